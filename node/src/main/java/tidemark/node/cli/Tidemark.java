@@ -1,0 +1,37 @@
+package tidemark.node.cli;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+import tidemark.core.ProblemException;
+
+/** The {@code tidemark} command. */
+@Command(
+    name = "tidemark",
+    version = "tidemark 0.1.0",
+    description = "Copies a PostgreSQL database over many channels, whole transactions only.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT)
+public final class Tidemark {
+  private Tidemark() {}
+
+  /**
+   * Runs a command and returns its exit code. {@code more} are subcommands beyond the product's.
+   */
+  public static int execute(String[] arguments, Object... more) {
+    CommandLine line = new CommandLine(new Tidemark());
+    for (Object command : more) {
+      line.addSubcommand(command);
+    }
+    return line.setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler(
+            (failure, command, parsed) -> {
+              if (!(failure instanceof ProblemException known)) {
+                throw failure;
+              }
+              known.problems().forEach(problem -> command.getErr().println("ERROR: " + problem));
+              return failure instanceof tidemark.node.config.ConfigException ? 2 : 1;
+            })
+        .execute(arguments);
+  }
+}
