@@ -1,0 +1,244 @@
+package tidemark.lab.checker;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import tidemark.core.log.Lsn;
+import tidemark.lab.checker.CheckReport.Kind;
+import tidemark.lab.checker.Outsider.Answer;
+import tidemark.lab.workload.ReadKind;
+import tidemark.lab.workload.Readers;
+
+/** Reads a replica until told to stop, and holds every answer against the source's truth. */
+public final class Checker implements AutoCloseable {
+  private static final long RETRY_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long LEAST_SCAN_PAUSE_NANOS = Duration.ofMillis(200).toNanos();
+  private static final Duration VERDICT_PATIENCE = Duration.ofMinutes(2);
+  private static final Set<ReadKind> SHORT_READS =
+      EnumSet.complementOf(EnumSet.of(ReadKind.WHOLE_TABLE));
+
+  private final String replicaUri;
+  private final Truth truth;
+  private final Readers readers;
+  private final Findings findings = new Findings();
+  private final Set<CompletableFuture<?>> verdicts = ConcurrentHashMap.newKeySet();
+  private final List<Thread> threads = new ArrayList<>();
+  private final List<Outsider> outsiders = new ArrayList<>();
+  private volatile boolean reading = true;
+
+  private Checker(String replicaUri, Truth truth, Readers readers) {
+    this.replicaUri = replicaUri;
+    this.truth = truth;
+    this.readers = readers;
+  }
+
+  /** The replica need not be readable yet. */
+  public static Checker start(String replicaUri, Truth truth, Readers readers) {
+    Checker checker = new Checker(replicaUri, truth, readers);
+    if (SHORT_READS.stream().anyMatch(kind -> readers.weight(kind) > 0)) {
+      for (int i = 0; i < readers.connections(); i++) {
+        checker.spawn("reader-" + i, checker::makeShortReads);
+      }
+    }
+    if (readers.weight(ReadKind.WHOLE_TABLE) > 0 && readers.scanTime() > 0) {
+      checker.spawn("scanner", checker::scanTables);
+    }
+    return checker;
+  }
+
+  /** Starts a probe whose reads also count here, for the LSN's order and for refusals. */
+  public LagProbe probeLag(LoadedSource source) {
+    return LagProbe.start(new Outsider(replicaUri, findings), source);
+  }
+
+  /** Whether a read covers the LSN in time. With {@link Lsn#ZERO}: whether any is answered. */
+  public boolean awaitLsn(Lsn lsn, Duration patience) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    try (Outsider outsider = new Outsider(replicaUri, findings)) {
+      do {
+        Optional<Answer> answer = outsider.read(List.of(truth.probe()), false);
+        if (answer.isPresent() && answer.get().lsn().covers(lsn)) {
+          return true;
+        }
+        LockSupport.parkNanos(answer.isPresent() ? RETRY_NANOS / 4 : RETRY_NANOS);
+      } while (System.nanoTime() - deadline < 0);
+    }
+    return false;
+  }
+
+  /** The highest LSN that any read has returned. */
+  public Lsn highestLsn() {
+    return findings.highest();
+  }
+
+  /** What has been found so far. */
+  public CheckReport report() {
+    return findings.report();
+  }
+
+  /**
+   * Waits for the replica to reach {@code end}, compares every row, and stops.
+   *
+   * @param patience for catching up, and again for refusals during the comparison
+   */
+  public CheckReport finish(Lsn end, Duration patience) {
+    boolean caughtUp = awaitLsn(end, patience);
+    stopReaders();
+    if (caughtUp) {
+      Queue<Read> reads = new ConcurrentLinkedQueue<>(truth.everything());
+      for (int i = 0; i < Math.min(8, Runtime.getRuntime().availableProcessors()); i++) {
+        spawn("comparer-" + i, outsider -> compare(outsider, reads, patience));
+      }
+      joinThreads();
+    } else {
+      findings.violated(
+          Kind.NEVER_CAUGHT_UP, "at %s and not %s after %s".formatted(highestLsn(), end, patience));
+    }
+    return stop();
+  }
+
+  /** Stops without the final comparison, once every read made so far has been judged. */
+  public CheckReport stop() {
+    stopReaders();
+    CompletableFuture.allOf(verdicts.toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, VERDICT_PATIENCE.toSeconds(), TimeUnit.SECONDS)
+        .join();
+    if (verdicts.removeIf(verdict -> !verdict.isDone())) {
+      findings.violated(Kind.FAILED_READ, "some reads were never judged");
+    }
+    return report();
+  }
+
+  @Override
+  public void close() {
+    stopReaders();
+  }
+
+  private void makeShortReads(Outsider outsider) {
+    long interval = (long) (1e9 * readers.connections() / readers.perSecond());
+    while (reading) {
+      long began = System.nanoTime();
+      boolean answered = check(outsider, choose(drawKind()));
+      // Random gaps keep the readers from falling in step with the publisher.
+      long gap = ThreadLocalRandom.current().nextLong(2 * interval + 1);
+      pause(answered ? began + gap - System.nanoTime() : RETRY_NANOS);
+    }
+  }
+
+  /** The longer a scan took, the longer the pause: its cost stays the same as tables grow. */
+  private void scanTables(Outsider outsider) {
+    while (reading) {
+      long began = System.nanoTime();
+      check(outsider, choose(ReadKind.WHOLE_TABLE));
+      long rest = (long) ((System.nanoTime() - began) * (1 / readers.scanTime() - 1));
+      pause(Math.max(rest, LEAST_SCAN_PAUSE_NANOS));
+    }
+  }
+
+  private void compare(Outsider outsider, Queue<Read> reads, Duration patience) {
+    for (Read read = reads.poll(); read != null; read = reads.poll()) {
+      long deadline = System.nanoTime() + patience.toNanos();
+      while (!check(outsider, read)) {
+        if (System.nanoTime() - deadline > 0) {
+          findings.violated(Kind.FAILED_READ, "never answered: " + read.queries());
+          return;
+        }
+        LockSupport.parkNanos(RETRY_NANOS);
+      }
+    }
+  }
+
+  private Read choose(ReadKind kind) {
+    return truth.choose(kind, findings.highest(), ThreadLocalRandom.current());
+  }
+
+  private ReadKind drawKind() {
+    double total = SHORT_READS.stream().mapToDouble(readers::weight).sum();
+    double draw = ThreadLocalRandom.current().nextDouble(total);
+    for (ReadKind kind : SHORT_READS) {
+      draw -= readers.weight(kind);
+      if (draw < 0) {
+        return kind;
+      }
+    }
+    return ReadKind.HOT;
+  }
+
+  private boolean check(Outsider outsider, Read read) {
+    boolean asTransaction = ThreadLocalRandom.current().nextDouble() < readers.repeatableRead();
+    Optional<Answer> answer = outsider.read(read.queries(), asTransaction);
+    answer.ifPresent(seen -> judge(read, seen));
+    return answer.isPresent();
+  }
+
+  private void judge(Read read, Answer seen) {
+    CompletableFuture<?> recorded =
+        read.judge()
+            .verdict(seen.lsn(), seen.values())
+            .thenAccept(
+                wrong -> {
+                  wrong.ifPresent(
+                      why -> findings.violated(Kind.WRONG_ANSWER, "at " + seen.lsn() + ": " + why));
+                  findings.checked();
+                })
+            .exceptionally(
+                failure -> {
+                  findings.violated(Kind.FAILED_READ, "could not be judged: " + failure);
+                  return null;
+                });
+    verdicts.add(recorded);
+    verdicts.removeIf(CompletableFuture::isDone);
+  }
+
+  private void pause(long nanos) {
+    long until = System.nanoTime() + nanos;
+    while (reading && until - System.nanoTime() > 0) {
+      LockSupport.parkNanos(until - System.nanoTime());
+    }
+  }
+
+  private synchronized void spawn(String name, Consumer<Outsider> work) {
+    Outsider outsider = new Outsider(replicaUri, findings);
+    Runnable task =
+        () -> {
+          try (outsider) {
+            work.accept(outsider);
+          } catch (RuntimeException failure) {
+            findings.violated(Kind.FAILED_READ, name + " stopped: " + failure);
+          }
+        };
+    Thread thread = new Thread(task, name);
+    thread.setDaemon(true);
+    outsiders.add(outsider);
+    threads.add(thread);
+    thread.start();
+  }
+
+  private synchronized void stopReaders() {
+    reading = false;
+    outsiders.forEach(Outsider::close);
+    threads.forEach(LockSupport::unpark);
+    joinThreads();
+  }
+
+  private synchronized void joinThreads() {
+    try {
+      for (Thread thread : threads) {
+        thread.join();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

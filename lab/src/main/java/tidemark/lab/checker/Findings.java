@@ -1,0 +1,75 @@
+package tidemark.lab.checker;
+
+import java.util.ArrayList;
+import java.util.List;
+import tidemark.core.log.Lsn;
+import tidemark.lab.checker.CheckReport.Kind;
+import tidemark.lab.checker.CheckReport.Violation;
+
+/** What all readers of one replica have found so far. */
+final class Findings {
+  private static final int DETAILS_KEPT = 20;
+
+  private final List<Violation> details = new ArrayList<>();
+  private Lsn highest = Lsn.ZERO;
+  private boolean everAnswered;
+  private long checked;
+  private long refused;
+  private long violations;
+  private boolean refusing;
+  private long refusingSinceNanos;
+  private long longestRefusalNanos;
+
+  synchronized Lsn highest() {
+    return highest;
+  }
+
+  synchronized boolean everAnswered() {
+    return everAnswered;
+  }
+
+  /**
+   * @param floor what {@link #highest} was before the read began
+   */
+  synchronized void answered(Lsn lsn, Lsn floor, long beganNanos) {
+    if (!lsn.covers(floor)) {
+      violated(Kind.WENT_BACKWARD, "a read saw %s after another had seen %s".formatted(lsn, floor));
+    }
+    highest = highest.max(lsn);
+    everAnswered = true;
+    // A slow read that began before the refusals says nothing about their end.
+    if (refusing && beganNanos - refusingSinceNanos >= 0) {
+      longestRefusalNanos = longestRefusalNanos();
+      refusing = false;
+    }
+  }
+
+  /** The wait for the first whole state is no outage, and is not timed. */
+  synchronized void refused() {
+    refused++;
+    if (everAnswered && !refusing) {
+      refusing = true;
+      refusingSinceNanos = System.nanoTime();
+    }
+  }
+
+  synchronized void checked() {
+    checked++;
+  }
+
+  synchronized void violated(Kind kind, String detail) {
+    violations++;
+    if (details.size() < DETAILS_KEPT) {
+      details.add(new Violation(kind, detail));
+    }
+  }
+
+  synchronized CheckReport report() {
+    return new CheckReport(
+        checked, refused, longestRefusalNanos() / 1e6, violations, List.copyOf(details));
+  }
+
+  private long longestRefusalNanos() {
+    return Math.max(longestRefusalNanos, refusing ? System.nanoTime() - refusingSinceNanos : 0);
+  }
+}

@@ -1,0 +1,91 @@
+package tidemark.lab.checker;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import tidemark.lab.checker.LoadedSource.Counts;
+import tidemark.lab.checker.Outsider.Answer;
+
+/** Reads a row and the consistent LSN every millisecond, and times each transaction by that. */
+public final class LagProbe implements AutoCloseable {
+  private static final long INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long RETRY_NANOS = Duration.ofMillis(10).toNanos();
+
+  private final Outsider outsider;
+  private final LoadedSource source;
+  private final long uncommittedBefore;
+  private final long startMicros = LoadedSource.nowMicros();
+  private final LagTally tally = new LagTally(startMicros);
+  private volatile boolean probing = true;
+
+  private LagProbe(Outsider outsider, LoadedSource source) {
+    this.outsider = outsider;
+    this.source = source;
+    this.uncommittedBefore = uncommitted();
+  }
+
+  /** Times the transactions scheduled from now on. See also {@link Checker#probeLag}. */
+  public static LagProbe start(String replicaUri, LoadedSource source) {
+    return start(new Outsider(replicaUri, new Findings()), source);
+  }
+
+  static LagProbe start(Outsider outsider, LoadedSource source) {
+    LagProbe probe = new LagProbe(outsider, source);
+    source.onCommit(probe::committed);
+    Thread thread = new Thread(probe::probe, "lag-probe");
+    thread.setDaemon(true);
+    thread.start();
+    return probe;
+  }
+
+  /** The present lag, for a live display. */
+  public double currentMs() {
+    return tally.current(LoadedSource.nowMicros()) / 1e3;
+  }
+
+  /** The figures so far. Transactions that are still on their way count as never seen. */
+  public LagReport report() {
+    return tally.report(LoadedSource.nowMicros(), Math.max(0, uncommitted() - uncommittedBefore));
+  }
+
+  /** Call it once the load has stopped: waits for the last transaction to be seen, and stops. */
+  public LagReport finish(Duration patience) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (!tally.allSeen() && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(INTERVAL_NANOS);
+    }
+    close();
+    return report();
+  }
+
+  @Override
+  public void close() {
+    probing = false;
+    outsider.close();
+  }
+
+  private long uncommitted() {
+    Counts counts = source.counts();
+    return counts.offered() - counts.committed();
+  }
+
+  private void committed(long lsn, long scheduledMicros) {
+    if (probing && scheduledMicros >= startMicros) {
+      tally.committed(lsn, scheduledMicros);
+    }
+  }
+
+  private void probe() {
+    List<String> query = List.of(source.truth().probe());
+    try (outsider) {
+      while (probing) {
+        long began = System.nanoTime();
+        Optional<Answer> answer = outsider.read(query, false);
+        answer.ifPresent(seen -> tally.seen(seen.lsn().bits(), LoadedSource.nowMicros()));
+        LockSupport.parkNanos(
+            answer.isPresent() ? began + INTERVAL_NANOS - System.nanoTime() : RETRY_NANOS);
+      }
+    }
+  }
+}
