@@ -1,0 +1,76 @@
+package tidemark.lab.rig;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import tidemark.core.ProblemException;
+
+/** One database of a {@link Postgres}, reached as its superuser. */
+public record Database(int port, String name) {
+  /** In libpq's form, as Tidemark and {@code psql} take it. */
+  public String uri() {
+    return "postgresql://postgres@127.0.0.1:%d/%s".formatted(port, name);
+  }
+
+  public Connection connect() throws SQLException {
+    return connect(new Properties());
+  }
+
+  /** Connects with more of the JDBC driver's properties. */
+  public Connection connect(Properties properties) throws SQLException {
+    String url = "jdbc:postgresql://127.0.0.1:%d/%s?user=postgres".formatted(port, name);
+    return DriverManager.getConnection(url, properties);
+  }
+
+  /** Runs each statement in a transaction of its own. */
+  public void execute(String... statements) {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      for (String sql : statements) {
+        statement.execute(sql);
+      }
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
+  /** The rows of a query as {@code psql -At} prints them: columns between bars, NULL as nothing. */
+  public List<String> rows(String sql) {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      List<String> rows = new ArrayList<>();
+      while (result.next()) {
+        List<String> columns = new ArrayList<>();
+        for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
+          String value = result.getString(i);
+          columns.add(value == null ? "" : value);
+        }
+        rows.add(String.join("|", columns));
+      }
+      return rows;
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
+  /** The first of {@link #rows}. */
+  public String value(String sql) {
+    return rows(sql).get(0);
+  }
+
+  private ProblemException failure(SQLException cause) {
+    ProblemException failure =
+        new ProblemException(
+            "a statement failed on " + uri(),
+            "SQLSTATE %s: %s".formatted(cause.getSQLState(), cause.getMessage()),
+            "");
+    failure.initCause(cause);
+    return failure;
+  }
+}

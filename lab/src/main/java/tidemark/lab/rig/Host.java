@@ -1,0 +1,82 @@
+package tidemark.lab.rig;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.security.auth.module.UnixSystem;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What the rig needs from the operating system and Java does not offer. */
+final class Host {
+  private static final String UNPRIVILEGED_USER = "nobody";
+
+  private Host() {}
+
+  static long userId() {
+    return new UnixSystem().getUid();
+  }
+
+  /** Runs in a session of its own, where Ctrl-C at the terminal does not reach. */
+  static List<String> detached(List<String> command) {
+    return onPath("setsid") ? prefixed(command, "setsid") : command;
+  }
+
+  /** PostgreSQL refuses to run as root. Both wrappers exec, so the pid stays the server's. */
+  static List<String> unprivileged(List<String> command) {
+    if (userId() != 0) {
+      return command;
+    }
+    if (onPath("setpriv")) {
+      return prefixed(
+          command, "setpriv", "--reuid=" + UNPRIVILEGED_USER, "--regid=65534", "--clear-groups");
+    }
+    return prefixed(command, "chroot", "-u", UNPRIVILEGED_USER, "/");
+  }
+
+  /** Gives a file to the user that {@link #unprivileged} commands run as. */
+  static void handOver(Path path) throws IOException {
+    if (userId() == 0) {
+      var users = path.getFileSystem().getUserPrincipalLookupService();
+      Files.setOwner(path, users.lookupPrincipalByName(UNPRIVILEGED_USER));
+    }
+  }
+
+  /** Sends a signal. A process that has just ended by itself is no error. */
+  static void signal(String signal, List<ProcessHandle> processes) {
+    List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s $0 \"$@\"", signal));
+    processes.forEach(process -> command.add(Long.toString(process.pid())));
+    run(command);
+  }
+
+  /** Runs a short command to its end and returns what it printed. */
+  static String run(List<String> command) {
+    try {
+      Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+      String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      awaitExit(process);
+      return output;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Waits through interrupts, since clean-up must finish on an interrupted thread too. */
+  static int awaitExit(Process process) {
+    return process.onExit().join().exitValue();
+  }
+
+  private static boolean onPath(String program) {
+    return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
+        .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
+  }
+
+  private static List<String> prefixed(List<String> command, String... prefix) {
+    return Stream.concat(Stream.of(prefix), command.stream()).toList();
+  }
+}

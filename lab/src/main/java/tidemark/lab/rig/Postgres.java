@@ -1,0 +1,216 @@
+package tidemark.lab.rig;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A real PostgreSQL server on loopback, with fsync on and {@code wal_level = logical}. It trusts
+ * every local connection, so it is for made-up data only.
+ */
+public final class Postgres implements AutoCloseable {
+  /** The oldest and the newest major version that the lab has; {@code lab/pom.xml} fetches them. */
+  public enum Version {
+    V15("15.14.0"),
+    V18("18.1.0");
+
+    public static final Version NEWEST = V18;
+
+    private final String artifact;
+
+    Version(String artifact) {
+      this.artifact = artifact;
+    }
+  }
+
+  /** A fast shutdown, and an immediate one: unlike SIGKILL, it gives shared memory back. */
+  private static final Child.Signals SIGNALS = new Child.Signals("INT", "QUIT");
+
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final int STATUS_LINE = 7;
+
+  private final Scratch scratch;
+  private final int port;
+  private final Child server;
+
+  private Postgres(Scratch scratch, Version version, Map<String, String> settings) {
+    this.scratch = scratch;
+    port = scratch.reservePorts();
+    Path binaries = PostgresBinaries.of(version.artifact);
+    initialize(binaries);
+    configure(defaults());
+    configure(settings);
+    List<String> command = List.of(binaries + "/postgres", "-D", dataFolder().toString());
+    server = new Child(scratch, "postgres", Host.unprivileged(command), SIGNALS);
+    awaitStatus("ready");
+  }
+
+  public static Postgres start() {
+    return start(Map.of());
+  }
+
+  public static Postgres start(Map<String, String> settings) {
+    return start(Version.NEWEST, settings);
+  }
+
+  /** Starts a new, empty server. {@code settings} go into its {@code postgresql.conf}. */
+  public static Postgres start(Version version, Map<String, String> settings) {
+    Scratch scratch = Scratch.create("postgres");
+    try {
+      return new Postgres(scratch, version, settings);
+    } catch (RuntimeException e) {
+      scratch.close();
+      throw e;
+    }
+  }
+
+  private void initialize(Path binaries) {
+    try {
+      Host.handOver(Files.createDirectory(dataFolder()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    List<String> command =
+        List.of(
+            binaries + "/initdb",
+            "--pgdata=" + dataFolder(),
+            "--username=postgres",
+            "--auth=trust",
+            "--encoding=UTF8",
+            "--locale=C",
+            "--no-sync");
+    Child initdb =
+        new Child(scratch, "initdb", Host.unprivileged(command), new Child.Signals("INT", "TERM"));
+    if (initdb.awaitExit(PATIENCE) != 0) {
+      throw initdb.failure("failed");
+    }
+  }
+
+  private Map<String, String> defaults() {
+    Map<String, String> settings = new LinkedHashMap<>();
+    settings.put("port", Integer.toString(port));
+    settings.put("listen_addresses", "127.0.0.1");
+    settings.put("unix_socket_directories", "");
+    settings.put("wal_level", "logical");
+    settings.put("max_connections", "300");
+    settings.put("max_wal_senders", "32");
+    settings.put("max_replication_slots", "32");
+    settings.put("timezone", "UTC");
+    return settings;
+  }
+
+  /** Adds settings to {@code postgresql.conf}; they take effect at the next restart or reload. */
+  public void configure(Map<String, String> settings) {
+    List<String> lines =
+        settings.entrySet().stream()
+            .map(each -> "%s = '%s'".formatted(each.getKey(), each.getValue().replace("'", "''")))
+            .toList();
+    try {
+      Files.write(dataFolder().resolve("postgresql.conf"), lines, StandardOpenOption.APPEND);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public int port() {
+    return port;
+  }
+
+  public Path dataFolder() {
+    return scratch.folder().resolve("data");
+  }
+
+  /** A database that exists already, such as {@code postgres}. */
+  public Database database(String name) {
+    return new Database(port, name);
+  }
+
+  public Database createDatabase(String name) {
+    database("postgres").execute("CREATE DATABASE \"" + name + "\"");
+    return database(name);
+  }
+
+  /** A clean shutdown. */
+  public void stop() {
+    server.stop();
+  }
+
+  /** {@code kill -9} of all the server's processes. */
+  public void kill() {
+    server.kill();
+  }
+
+  public void pause() {
+    server.pause();
+  }
+
+  public void resume() {
+    server.resume();
+  }
+
+  /**
+   * Starts the server again on the same port, after a {@link #kill} if it is still running, and
+   * waits until it accepts connections.
+   */
+  public void restart() {
+    server.restart();
+    awaitStatus("ready");
+  }
+
+  /** The cost so far, with all backends. */
+  public Usage usage() {
+    return server.usage();
+  }
+
+  public String log() {
+    return server.log();
+  }
+
+  private void awaitStatus(String... wanted) {
+    boolean reached =
+        Wait.until(
+            PATIENCE,
+            () -> {
+              server.requireAlive();
+              return List.of(wanted).contains(status());
+            });
+    if (!reached) {
+      throw server.failure("did not start");
+    }
+  }
+
+  /** What {@code pg_ctl} waits on. A killed server leaves its file behind, hence the pid. */
+  private String status() {
+    try {
+      List<String> lines = Files.readAllLines(pidFile());
+      boolean current =
+          lines.size() > STATUS_LINE && lines.get(0).equals(Long.toString(server.pid()));
+      return current ? lines.get(STATUS_LINE).strip() : "";
+    } catch (IOException notYetWritten) {
+      return "";
+    }
+  }
+
+  private Path pidFile() {
+    return dataFolder().resolve("postmaster.pid");
+  }
+
+  @Override
+  public void close() {
+    try (scratch) {
+      if (server.isAlive()) {
+        server.resume();
+      } else if (Files.exists(pidFile()) && !Scratch.exiting()) {
+        // Only its successor frees the shared memory of a killed server.
+        server.restart();
+        awaitStatus("starting", "ready");
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package tidemark.lab.rig;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class PostgresTest {
+  @ParameterizedTest
+  @EnumSource(Postgres.Version.class)
+  void keepsCommittedRowsThroughAKillAndAStop(Postgres.Version version) {
+    try (Postgres server = Postgres.start(version, Map.of("work_mem", "7MB"))) {
+      Database shop = server.createDatabase("shop");
+      assertThat("V" + shop.value("SHOW server_version")).startsWith(version + ".");
+      assertThat(shop.value("SHOW work_mem")).isEqualTo("7MB");
+      assertThat(shop.value("SHOW fsync")).isEqualTo("on");
+      shop.execute("CREATE TABLE t AS SELECT 42 AS n");
+
+      server.kill();
+      assertThatThrownBy(shop::connect).isInstanceOf(SQLException.class);
+      server.restart();
+      assertThat(server.log()).contains("automatic recovery in progress");
+      server.stop();
+      assertThat(server.log()).contains("database system is shut down");
+      server.restart();
+
+      assertThat(shop.rows("TABLE t")).containsExactly("42");
+      assertThat(server.usage().cpuSeconds()).isPositive();
+    }
+  }
+
+  @Test
+  void aPausedServerAnswersNothingAndIsStillCleanedUp() throws SQLException {
+    Path folder;
+    List<ProcessHandle> before = ProcessHandle.current().descendants().toList();
+    List<ProcessHandle> started;
+    try (Postgres server = Postgres.start();
+        Connection connection = server.database("postgres").connect()) {
+      folder = server.dataFolder().getParent();
+      started = ProcessHandle.current().descendants().filter(p -> !before.contains(p)).toList();
+      server.pause();
+      assertThat(connection.isValid(1)).isFalse();
+      server.resume();
+      assertThat(server.database("postgres").value("SELECT 1")).isEqualTo("1");
+      server.pause();
+    }
+    assertThat(folder).doesNotExist();
+    assertThat(started).isNotEmpty().noneMatch(ProcessHandle::isAlive);
+  }
+
+  @Test
+  void aBadSettingIsReportedWithTheServersOwnWords() {
+    assertThatThrownBy(() -> Postgres.start(Map.of("no_such_setting", "1")))
+        .hasMessageContaining("unrecognized configuration parameter");
+  }
+}
