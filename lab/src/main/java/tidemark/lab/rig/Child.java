@@ -134,7 +134,7 @@ public final class Child {
   }
 
   /** Java counts an orphan as alive until it is reaped, which in a container may be never. */
-  private static boolean holdsNothing(ProcessHandle member) {
+  static boolean holdsNothing(ProcessHandle member) {
     return !member.isAlive()
         || Host.run(List.of("cat", "/proc/" + member.pid() + "/stat")).contains(") Z ");
   }

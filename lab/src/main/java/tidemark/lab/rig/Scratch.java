@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 import tidemark.core.ProblemException;
 
 /**
@@ -69,6 +71,21 @@ public final class Scratch implements AutoCloseable {
   /** Whether this program is ending, so that failures are only the echo of the clean-up. */
   public static boolean exiting() {
     return exiting;
+  }
+
+  /** Runs a command without reporting what fails once Ctrl-C has begun to take its servers away. */
+  public static int exitCodeOf(IntSupplier command) {
+    try {
+      return command.getAsInt();
+    } catch (RuntimeException failure) {
+      if (!exiting) {
+        throw failure;
+      }
+      // Returning would race the signal for the exit code; the JVM halts when the sweep is over.
+      while (true) {
+        LockSupport.park();
+      }
+    }
   }
 
   public Path folder() {

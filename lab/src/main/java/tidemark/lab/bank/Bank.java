@@ -1,0 +1,184 @@
+package tidemark.lab.bank;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import tidemark.core.Invariant;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.lab.checker.LoadedSource;
+import tidemark.lab.checker.Truth;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Wait;
+
+/** The bank on a PostgreSQL source. One thread starts and stops its load; any may ask about it. */
+public final class Bank implements LoadedSource {
+  private static final Duration STALL_PATIENCE = Duration.ofMinutes(1);
+
+  private final Database source;
+  private final BankLoad load;
+  private final BankTruth truth;
+  private final CommitStream commits;
+  private final List<CommitListener> listeners = new CopyOnWriteArrayList<>();
+  private final NavigableMap<Integer, Shift> shiftsByFirstNumber = new ConcurrentSkipListMap<>();
+  private final List<Teller> tellers = new CopyOnWriteArrayList<>();
+  private final List<Thread> threads = new ArrayList<>();
+  private final LongAdder committed = new LongAdder();
+  private final LongAdder rows = new LongAdder();
+
+  private Bank(Database source, BankLoad load) {
+    this.source = source;
+    this.load = load;
+    truth = new BankTruth(load);
+    shiftsByFirstNumber.put(1, Shift.allAtOnce(1, 0));
+    commits = CommitStream.start(source, new Announcer());
+  }
+
+  /** Opens the bank in an empty database. The load is not started. */
+  public static Bank open(Database source, BankLoad load) {
+    createTables(source, load.accounts());
+    return new Bank(source, load);
+  }
+
+  /** The tables as they are before the first transfer. */
+  public static void createTables(Database database, int accounts) {
+    try (InputStream schema = Bank.class.getResourceAsStream("schema.sql")) {
+      database.execute(
+          new String(schema.readAllBytes(), UTF_8),
+          "INSERT INTO accounts (id) SELECT generate_series(1, %d)".formatted(accounts),
+          "VACUUM ANALYZE accounts");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public Database database() {
+    return source;
+  }
+
+  @Override
+  public String uri() {
+    return source.uri();
+  }
+
+  @Override
+  public void startLoad() {
+    int first = lastShift().firstNotDue();
+    begin(first, Shift.atRate(first, load.rate()), load.tellers(), Teller::work);
+  }
+
+  /** Transfers that are overdue are committed first, so their lateness counts as lag. */
+  @Override
+  public Lsn stopLoad() {
+    lastShift().end();
+    awaitWhileMoving(
+        "committing transfers", () -> threads.stream().noneMatch(Thread::isAlive), committed::sum);
+    dismissTellers();
+    awaitWhileMoving("sending its log", () -> truth.commits() >= committed.sum(), truth::commits);
+    return truth.lastCommit();
+  }
+
+  @Override
+  public Lsn buildBacklog(long transactions) {
+    int first = lastShift().firstNotDue();
+    int count = Math.min(16, Runtime.getRuntime().availableProcessors());
+    begin(first, Shift.allAtOnce(first, Math.toIntExact(transactions)), count, Teller::workInBulk);
+    return stopLoad();
+  }
+
+  @Override
+  public Counts counts() {
+    long done = committed.sum();
+    return new Counts(lastShift().firstNotDue() - 1L, done, rows.sum());
+  }
+
+  @Override
+  public void onCommit(CommitListener listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public Truth truth() {
+    return truth;
+  }
+
+  /** For a replica whose LSN only roughly tells what a snapshot holds, as a subscriber's does. */
+  public Truth truthWithoutLsn() {
+    return new WholeTransfers(truth);
+  }
+
+  @Override
+  public void close() {
+    lastShift().end();
+    dismissTellers();
+    commits.close();
+  }
+
+  private Shift lastShift() {
+    return shiftsByFirstNumber.lastEntry().getValue();
+  }
+
+  private void begin(int first, Shift shift, int tellerCount, BiConsumer<Teller, Shift> work) {
+    Invariant.check(tellers.isEmpty(), "the load is stopped before it is started again");
+    shiftsByFirstNumber.put(first, shift);
+    for (int i = 0; i < tellerCount; i++) {
+      Teller teller = new Teller(source, load, this::count);
+      Thread thread = new Thread(() -> work.accept(teller, shift), "teller-" + i);
+      thread.setDaemon(true);
+      tellers.add(teller);
+      threads.add(thread);
+      thread.start();
+    }
+  }
+
+  private void count(Transfer transfer) {
+    rows.add(transfer.rows());
+    committed.increment();
+  }
+
+  private void dismissTellers() {
+    tellers.forEach(Teller::close);
+    tellers.clear();
+    threads.clear();
+  }
+
+  private void awaitWhileMoving(String what, BooleanSupplier done, LongSupplier progress) {
+    while (!done.getAsBoolean()) {
+      long before = progress.getAsLong();
+      if (!Wait.until(STALL_PATIENCE, () -> done.getAsBoolean() || progress.getAsLong() > before)) {
+        String failure =
+            tellers.stream().map(Teller::lastFailure).findFirst().orElseGet(commits::lastFailure);
+        throw new ProblemException("the bank's database has stopped " + what, failure, "");
+      }
+    }
+  }
+
+  /** Listeners hear of a commit before the truth counts it, which {@link #stopLoad} relies on. */
+  private final class Announcer implements CommitStream.Listener {
+    @Override
+    public void committed(long commitLsn, int number) {
+      Map.Entry<Integer, Shift> shift = shiftsByFirstNumber.floorEntry(number);
+      long scheduled = shift.getValue().scheduledMicros(number);
+      listeners.forEach(listener -> listener.committed(commitLsn, scheduled));
+      truth.committed(commitLsn, number);
+    }
+
+    @Override
+    public void readThrough(long lsn) {
+      truth.knownThrough(lsn);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package tidemark.lab.bank;
+
+import java.util.SplittableRandom;
+import tidemark.node.config.ConfigException;
+
+/**
+ * The work that the bank does.
+ *
+ * @param rate transfers a second
+ * @param tellers connections that commit them; each waits for its commit's fsync
+ */
+public record BankLoad(long seed, int accounts, Keys keys, double rate, int tellers) {
+  /** A prime above any number of accounts, so that multiplying by it permutes them. */
+  private static final long SCATTER = 2_654_435_761L;
+
+  /** How the two accounts of a transfer are drawn. */
+  public enum Keys {
+    /** Rank = accounts x u^3. Of a million accounts, the hottest gets 1% of the picks. */
+    SKEWED,
+    UNIFORM
+  }
+
+  public BankLoad {
+    if (accounts < 2 || !(rate > 0) || tellers < 1) {
+      throw new ConfigException("the bank needs two accounts, a teller and a rate above 0", "", "");
+    }
+  }
+
+  /** With enough tellers for the rate as long as a commit takes under 4 ms. */
+  public static BankLoad of(long seed, int accounts, Keys keys, double rate) {
+    return new BankLoad(seed, accounts, keys, rate, (int) Math.max(8, Math.min(128, rate / 250)));
+  }
+
+  Transfer transfer(int number) {
+    SplittableRandom random = new SplittableRandom(seed * SCATTER + number);
+    int payer = draw(random);
+    int payee = draw(random);
+    long amount = 1L + random.nextInt(100_000);
+    long hold = random.nextInt(100) < 80 ? amount : 0;
+    return new Transfer(number, payer, payee == payer ? 1 + payer % accounts : payee, amount, hold);
+  }
+
+  /** The id of the account that is the {@code rank}-th hottest, from 0. */
+  int account(int rank) {
+    return 1 + (int) (rank * SCATTER % accounts);
+  }
+
+  private int draw(SplittableRandom random) {
+    double u = random.nextDouble();
+    return account((int) (accounts * (keys == Keys.SKEWED ? u * u * u : u)));
+  }
+}

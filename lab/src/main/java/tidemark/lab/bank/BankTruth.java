@@ -1,0 +1,141 @@
+package tidemark.lab.bank;
+
+import static tidemark.lab.bank.BankTable.ACCOUNTS;
+import static tidemark.lab.bank.BankTable.HOLDS;
+import static tidemark.lab.bank.BankTable.POSTINGS;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import tidemark.core.log.Lsn;
+import tidemark.lab.checker.Read;
+import tidemark.lab.checker.Truth;
+import tidemark.lab.workload.ReadKind;
+
+/** Judges reads by the {@link Ledger}, as soon as the log has been read up to their LSN. */
+final class BankTruth implements Truth {
+  private static final int HOT_ACCOUNTS = 16;
+  private static final int RANGE = 100;
+
+  private record Question(String query, Function<Ledger, String> answer) {}
+
+  private record Waiting(long lsn, Runnable judgement) {}
+
+  private final BankLoad load;
+  private final Ledger ledger;
+  private final PriorityQueue<Waiting> waiting =
+      new PriorityQueue<>(Comparator.comparingLong(Waiting::lsn));
+  private long knownThrough;
+
+  BankTruth(BankLoad load) {
+    this.load = load;
+    ledger = new Ledger(load);
+  }
+
+  synchronized void committed(long lsn, int number) {
+    ledger.committed(lsn, number);
+    knownThrough(lsn);
+  }
+
+  /** Every commit at or below the LSN has been reported. */
+  synchronized void knownThrough(long lsn) {
+    knownThrough = Math.max(knownThrough, lsn);
+    while (!waiting.isEmpty() && waiting.peek().lsn() <= knownThrough) {
+      waiting.poll().judgement().run();
+    }
+  }
+
+  synchronized int commits() {
+    return ledger.commits();
+  }
+
+  synchronized Lsn lastCommit() {
+    return new Lsn(ledger.lastCommitLsn());
+  }
+
+  /** A transfer that commits close to the LSN, on either side. */
+  synchronized Transfer transferNear(Lsn lsn, RandomGenerator random) {
+    // The replica moves on between the choice and the read, by about this many transfers.
+    int spread = 10 + (int) (load.rate() / 200);
+    return load.transfer(Math.max(1, ledger.numberAt(lsn.bits()) + random.nextInt(-10, spread)));
+  }
+
+  @Override
+  public Read choose(ReadKind kind, Lsn near, RandomGenerator random) {
+    Transfer transfer = transferNear(near, random);
+    int number = transfer.number();
+    int hot = load.account(random.nextInt(Math.min(HOT_ACCOUNTS, load.accounts())));
+    int any = 1 + random.nextInt(load.accounts());
+    return read(
+        switch (kind) {
+          case HOT -> List.of(row(ACCOUNTS, hot));
+          case RECENT ->
+              List.of(
+                  rows(POSTINGS, number - RANGE / 2, number + RANGE / 2),
+                  rows(HOLDS, number - RANGE / 2, number + RANGE / 2));
+          case ABSENT -> List.of(row(ACCOUNTS, load.accounts() + any), row(HOLDS, -number));
+          case RANGE -> List.of(rows(ACCOUNTS, any, any + RANGE));
+          case CROSS_TABLE ->
+              List.of(
+                  row(ACCOUNTS, transfer.payer()),
+                  row(ACCOUNTS, transfer.payee()),
+                  row(POSTINGS, number),
+                  row(HOLDS, number));
+          case WHOLE_TABLE -> List.of(checksum(ACCOUNTS), checksum(POSTINGS), checksum(HOLDS));
+        });
+  }
+
+  @Override
+  public List<Read> everything() {
+    return Stream.of(BankTable.values()).map(table -> read(List.of(checksum(table)))).toList();
+  }
+
+  @Override
+  public String probe() {
+    return "SELECT balance FROM accounts WHERE id = 2";
+  }
+
+  private static Question row(BankTable table, int key) {
+    return rows(table, key, key);
+  }
+
+  private static Question rows(BankTable table, int first, int last) {
+    return new Question(table.rowsQuery(first, last), ledger -> ledger.rows(table, first, last));
+  }
+
+  private static Question checksum(BankTable table) {
+    return new Question(table.checksumQuery(), ledger -> ledger.checksum(table));
+  }
+
+  private Read read(List<Question> questions) {
+    return new Read(
+        questions.stream().map(Question::query).toList(),
+        (lsn, answers) -> verdict(questions, lsn, answers));
+  }
+
+  private synchronized CompletableFuture<Optional<String>> verdict(
+      List<Question> questions, Lsn lsn, List<String> answers) {
+    CompletableFuture<Optional<String>> verdict = new CompletableFuture<>();
+    waiting.add(new Waiting(lsn.bits(), () -> verdict.complete(compare(questions, lsn, answers))));
+    knownThrough(knownThrough);
+    return verdict;
+  }
+
+  private Optional<String> compare(List<Question> questions, Lsn lsn, List<String> answers) {
+    ledger.moveTo(lsn.bits());
+    for (int i = 0; i < questions.size(); i++) {
+      String right = questions.get(i).answer().apply(ledger);
+      if (!right.equals(answers.get(i))) {
+        return Optional.of(
+            "%s gave [%s] where the source had [%s]"
+                .formatted(questions.get(i).query(), answers.get(i), right));
+      }
+    }
+    return Optional.empty();
+  }
+}

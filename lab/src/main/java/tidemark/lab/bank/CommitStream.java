@@ -1,0 +1,144 @@
+package tidemark.lab.bank;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Properties;
+import java.util.concurrent.locks.LockSupport;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyDual;
+import tidemark.core.log.Lsn;
+import tidemark.lab.rig.Database;
+
+/**
+ * Follows the source's log for the number and commit LSN of each transfer, through restarts of the
+ * source. Its publication has one column of one row of each, so that is all it has to decode.
+ */
+final class CommitStream implements AutoCloseable {
+  private static final String NAME = "bank_truth";
+  private static final long RELEASE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Called by the stream's own thread, in the order of the log. */
+  interface Listener {
+    void committed(long commitLsn, int number);
+
+    /** Every commit at or below the LSN has been reported. */
+    void readThrough(long lsn);
+  }
+
+  private final Database source;
+  private final Listener listener;
+  private volatile Connection connection;
+  private volatile boolean open = true;
+  private volatile String lastFailure = "";
+  private long readThrough;
+  private int number;
+
+  private CommitStream(Database source, Listener listener) {
+    this.source = source;
+    this.listener = listener;
+  }
+
+  static CommitStream start(Database source, Listener listener) {
+    source.execute(
+        "CREATE PUBLICATION %s FOR TABLE postings (transfer_id) WHERE (leg = 0)".formatted(NAME)
+            + " WITH (publish = 'insert')",
+        "SELECT pg_create_logical_replication_slot('%s', 'pgoutput')".formatted(slot(source)));
+    CommitStream stream = new CommitStream(source, listener);
+    Thread thread = new Thread(stream::follow, "bank-commits");
+    thread.setDaemon(true);
+    thread.start();
+    return stream;
+  }
+
+  /** A slot's name is unique in the whole server, which may hold several banks. */
+  private static String slot(Database source) {
+    return NAME + "_" + source.name();
+  }
+
+  String lastFailure() {
+    return lastFailure;
+  }
+
+  private void follow() {
+    Properties properties = new Properties();
+    properties.setProperty("replication", "database");
+    properties.setProperty("assumeMinServerVersion", "15");
+    properties.setProperty("preferQueryMode", "simple");
+    properties.setProperty("options", "-c wal_sender_timeout=0");
+    while (open) {
+      try (Connection current = source.connect(properties)) {
+        connection = current;
+        String start =
+            "START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s')"
+                .formatted(slot(source), new Lsn(readThrough), NAME);
+        read(current.unwrap(PGConnection.class).getCopyAPI().copyDual(start));
+      } catch (SQLException sourceIsDown) {
+        lastFailure = sourceIsDown.toString();
+      }
+      LockSupport.parkNanos(RETRY_NANOS);
+    }
+  }
+
+  private void read(CopyDual copy) throws SQLException {
+    long released = System.nanoTime();
+    while (open) {
+      byte[] bytes = copy.readFromCopy();
+      if (bytes == null) {
+        return;
+      }
+      ByteBuffer message = ByteBuffer.wrap(bytes);
+      boolean replyWanted = false;
+      if (message.get() == 'k') {
+        readThrough = Math.max(readThrough, message.getLong());
+        listener.readThrough(readThrough);
+        // A source that is shutting down waits until its last position has been confirmed.
+        replyWanted = bytes[bytes.length - 1] != 0;
+      } else {
+        decode(message.position(1 + 3 * Long.BYTES).slice());
+      }
+      if (replyWanted || System.nanoTime() - released > RELEASE_NANOS) {
+        release(copy);
+        released = System.nanoTime();
+      }
+    }
+  }
+
+  /** The offsets are those of "Logical Replication Message Formats" in PostgreSQL's manual. */
+  private void decode(ByteBuffer message) {
+    byte type = message.get(0);
+    if (type == 'I') {
+      byte[] digits = new byte[message.getInt(9)];
+      message.get(13, digits);
+      number = Integer.parseInt(new String(digits, US_ASCII));
+    } else if (type == 'B') {
+      number = 0;
+    } else if (type == 'C' && number != 0) {
+      readThrough = message.getLong(10);
+      listener.committed(readThrough, number);
+    }
+  }
+
+  private void release(CopyDual copy) throws SQLException {
+    ByteBuffer status = ByteBuffer.allocate(2 + 4 * Long.BYTES).put((byte) 'r');
+    status.putLong(readThrough).putLong(readThrough).putLong(readThrough);
+    copy.writeToCopy(status.array(), 0, status.capacity());
+    copy.flushCopy();
+  }
+
+  @Override
+  public void close() {
+    open = false;
+    try {
+      if (connection != null) {
+        connection.abort(Runnable::run);
+      }
+    } catch (SQLException alreadyBroken) {
+      // It is being thrown away.
+    }
+  }
+}

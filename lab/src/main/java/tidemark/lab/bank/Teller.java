@@ -1,0 +1,114 @@
+package tidemark.lab.bank;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.postgresql.PGConnection;
+import tidemark.lab.rig.Database;
+
+/** One connection that commits transfers, each exactly once, through restarts of the source. */
+final class Teller implements AutoCloseable {
+  private static final String UNIQUE_VIOLATION = "23505";
+  private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int BULK = 200;
+
+  private final Database source;
+  private final BankLoad load;
+  private final Consumer<Transfer> committed;
+  private volatile Connection connection;
+  private volatile boolean open = true;
+  private volatile String lastFailure = "";
+
+  Teller(Database source, BankLoad load, Consumer<Transfer> committed) {
+    this.source = source;
+    this.load = load;
+    this.committed = committed;
+  }
+
+  void work(Shift shift) {
+    for (int number = shift.claim(1); open && shift.awaitDue(number); number = shift.claim(1)) {
+      commit(load.transfer(number));
+    }
+  }
+
+  /** For a shift whose transfers are all due at once. */
+  void workInBulk(Shift shift) {
+    int end = shift.firstNotDue();
+    for (int first = shift.claim(BULK); open && first < end; first = shift.claim(BULK)) {
+      List<Transfer> transfers =
+          IntStream.range(first, Math.min(end, first + BULK)).mapToObj(load::transfer).toList();
+      try (PreparedStatement call = connect().prepareStatement("CALL transfers(?)")) {
+        long[] all =
+            transfers.stream().map(Teller::arguments).flatMapToLong(LongStream::of).toArray();
+        call.setArray(1, connection.unwrap(PGConnection.class).createArrayOf("bigint", all));
+        call.execute();
+        transfers.forEach(committed);
+      } catch (SQLException someMayHaveCommitted) {
+        disconnect();
+        transfers.forEach(this::commit);
+      }
+    }
+  }
+
+  String lastFailure() {
+    return lastFailure;
+  }
+
+  private void commit(Transfer transfer) {
+    while (open) {
+      try (PreparedStatement call = connect().prepareStatement("SELECT transfer(?, ?, ?, ?, ?)")) {
+        long[] arguments = arguments(transfer);
+        for (int i = 0; i < arguments.length; i++) {
+          call.setLong(i + 1, arguments[i]);
+        }
+        call.execute();
+      } catch (SQLException failure) {
+        // Its postings being there means that an attempt whose answer was lost did commit.
+        if (!UNIQUE_VIOLATION.equals(failure.getSQLState())) {
+          lastFailure = failure.toString();
+          disconnect();
+          LockSupport.parkNanos(RETRY_NANOS);
+          continue;
+        }
+      }
+      committed.accept(transfer);
+      return;
+    }
+  }
+
+  private static long[] arguments(Transfer transfer) {
+    return new long[] {
+      transfer.number(), transfer.payer(), transfer.payee(), transfer.amount(), transfer.hold()
+    };
+  }
+
+  private Connection connect() throws SQLException {
+    if (connection == null || connection.isClosed()) {
+      connection = source.connect();
+    }
+    return connection;
+  }
+
+  private void disconnect() {
+    try {
+      if (connection != null) {
+        connection.abort(Runnable::run);
+      }
+    } catch (SQLException alreadyBroken) {
+      // It is being thrown away.
+    }
+  }
+
+  /** May be called from another thread. */
+  @Override
+  public void close() {
+    open = false;
+    disconnect();
+  }
+}

@@ -1,0 +1,55 @@
+package tidemark.lab.bank;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import tidemark.core.log.Lsn;
+import tidemark.lab.checker.Read;
+import tidemark.lab.checker.Truth;
+import tidemark.lab.workload.ReadKind;
+
+/**
+ * What can be asked of a replica that does not know the LSN of a snapshot: that each transfer is
+ * there wholly or not at all, that the books balance, and that it ends up equal to the source.
+ */
+record WholeTransfers(BankTruth exact) implements Truth {
+  @Override
+  public Read choose(ReadKind kind, Lsn near, RandomGenerator random) {
+    return kind == ReadKind.WHOLE_TABLE ? books() : wholeOrAbsent(exact.transferNear(near, random));
+  }
+
+  private static Read books() {
+    return new Read(
+        List.of(Books.QUERY),
+        (lsn, answers) ->
+            completedFuture(
+                Optional.of(Books.parse(answers.get(0)))
+                    .filter(books -> !books.balance())
+                    .map(books -> "the books do not balance: " + books)));
+  }
+
+  private static Read wholeOrAbsent(Transfer transfer) {
+    List<BankTable> tables = List.of(BankTable.POSTINGS, BankTable.HOLDS);
+    List<String> whole =
+        tables.stream().map(table -> BankTable.text(Ledger.insertedRows(table, transfer))).toList();
+    return new Read(
+        tables.stream().map(each -> each.rowsQuery(transfer.number(), transfer.number())).toList(),
+        (lsn, answers) ->
+            completedFuture(
+                answers.equals(whole) || answers.stream().allMatch(String::isEmpty)
+                    ? Optional.empty()
+                    : Optional.of("%s shows as %s".formatted(transfer, answers))));
+  }
+
+  @Override
+  public List<Read> everything() {
+    return exact.everything();
+  }
+
+  @Override
+  public String probe() {
+    return exact.probe();
+  }
+}

@@ -1,0 +1,32 @@
+package tidemark.lab.rig;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+import tidemark.node.Json;
+
+/** Writes a cluster file from settings with dotted names, such as {@code queue.cap}. */
+final class ClusterFile {
+  private static final Pattern LITERAL = Pattern.compile("true|false|-?[0-9]+|\\[.*]|\".*\"");
+  private static final Pattern BARE_KEY = Pattern.compile("[A-Za-z0-9_-]+");
+
+  private ClusterFile() {}
+
+  static String text(Map<String, String> settings) {
+    Map<String, StringBuilder> tables = new LinkedHashMap<>();
+    tables.put("", new StringBuilder());
+    settings.forEach(
+        (name, value) -> {
+          int dot = name.indexOf('.', name.startsWith("nodes.") ? "nodes.".length() : 0);
+          String table = name.substring(0, Math.max(0, dot));
+          String key = name.substring(dot + 1);
+          tables
+              .computeIfAbsent(table, unused -> new StringBuilder("\n[" + table + "]\n"))
+              .append(BARE_KEY.matcher(key).matches() ? key : Json.write(key))
+              .append(" = ")
+              .append(LITERAL.matcher(value).matches() ? value : Json.write(value))
+              .append('\n');
+        });
+    return String.join("", tables.values());
+  }
+}

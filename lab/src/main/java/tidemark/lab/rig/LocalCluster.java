@@ -1,0 +1,244 @@
+package tidemark.lab.rig;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.node.Json;
+import tidemark.node.cli.Tidemark;
+
+/** Tidemark on this machine, each node a process of its own with its own folder. */
+public final class LocalCluster implements AutoCloseable {
+  private static final String MAIN_CLASS = Tidemark.class.getName();
+  private static final Duration COMMAND_PATIENCE = Duration.ofMinutes(2);
+
+  private final Scratch scratch;
+  private final Shape shape;
+  private final Database replica;
+  private final Map<String, Child> nodes = new LinkedHashMap<>();
+  private final AtomicInteger commands = new AtomicInteger();
+
+  /** What a cluster is to be like. Unless told otherwise it is {@link Shape#SMALL}. */
+  public static final class Builder {
+    private final Database replica;
+    private final Map<String, String> settings = new LinkedHashMap<>();
+    private final Map<String, String> mainClasses = new HashMap<>();
+    private final List<String> jvmOptions = new ArrayList<>();
+    private Shape shape = Shape.SMALL;
+
+    private Builder(String sourceUri, Database replica) {
+      this.replica = replica;
+      settings.put("source", sourceUri);
+      settings.put("replica", replica.uri());
+    }
+
+    public Builder shape(Shape shape) {
+      this.shape = shape;
+      return this;
+    }
+
+    public Builder channels(int channels) {
+      return set("channels", Integer.toString(channels));
+    }
+
+    /**
+     * Sets anything in the cluster file, as in {@code set("queue.cap", "64MB")}. Whole numbers,
+     * booleans, arrays and quoted text are written as they are, and other values as text.
+     */
+    public Builder set(String name, String value) {
+      settings.put(name, value);
+      return this;
+    }
+
+    /** Puts tables, such as {@code public.accounts}, on channels, such as "3" or "0-11". */
+    public Builder plan(Map<String, String> channelsByTable) {
+      channelsByTable.forEach((table, channels) -> set("plan." + table, Json.write(channels)));
+      return this;
+    }
+
+    /** Has one node run another class, which gets the same arguments. */
+    public Builder mainClass(String node, Class<?> mainClass) {
+      mainClasses.put(node, mainClass.getName());
+      return this;
+    }
+
+    /** Adds a JVM option for every node. */
+    public Builder jvmOption(String option) {
+      jvmOptions.add(option);
+      return this;
+    }
+
+    /** Starts the processes, and returns without waiting for them. */
+    public LocalCluster start() {
+      Scratch scratch = Scratch.create("cluster");
+      try {
+        return new LocalCluster(scratch, this);
+      } catch (RuntimeException e) {
+        scratch.close();
+        throw e;
+      }
+    }
+  }
+
+  public static Builder between(String sourceUri, Database replica) {
+    return new Builder(sourceUri, replica);
+  }
+
+  private LocalCluster(Scratch scratch, Builder wanted) {
+    this.scratch = scratch;
+    shape = wanted.shape;
+    replica = wanted.replica;
+    Map<String, String> settings = shape.equals(Shape.RUN) ? new LinkedHashMap<>() : members();
+    settings.putAll(wanted.settings);
+    try {
+      Files.writeString(configFile(), ClusterFile.text(settings));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    for (Shape.Node node : shape.nodes()) {
+      String mainClass = wanted.mainClasses.getOrDefault(node.name(), MAIN_CLASS);
+      List<String> command = Child.javaCommand(wanted.jvmOptions, mainClass, arguments(node));
+      nodes.put(node.name(), Child.start(scratch, node.name(), command));
+    }
+  }
+
+  private Map<String, String> members() {
+    Map<String, String> settings = new LinkedHashMap<>();
+    for (Shape.Node node : shape.nodes()) {
+      String prefix = "nodes." + node.name() + ".";
+      settings.put(prefix + "host", "127.0.0.1");
+      settings.put(prefix + "port", Integer.toString(scratch.reservePorts()));
+      settings.put(prefix + "roles", Json.write(node.roles()));
+      settings.put(prefix + "data-dir", dataFolder(node.name()).toString());
+    }
+    return settings;
+  }
+
+  private List<String> arguments(Shape.Node node) {
+    if (shape.equals(Shape.RUN)) {
+      return List.of(
+          "run",
+          "--config=" + configFile(),
+          "--data-dir=" + dataFolder(node.name()),
+          "--listen=127.0.0.1:" + scratch.reservePorts());
+    }
+    return List.of("node", "--config=" + configFile(), "--name=" + node.name());
+  }
+
+  public Path configFile() {
+    return scratch.folder().resolve("cluster.toml");
+  }
+
+  public Path dataFolder(String node) {
+    return scratch.folder().resolve(node);
+  }
+
+  public Child node(String name) {
+    return Objects.requireNonNull(nodes.get(name), () -> name + " is none of " + nodes.keySet());
+  }
+
+  public List<Child> nodes() {
+    return List.copyOf(nodes.values());
+  }
+
+  public List<Child> nodesWith(String role) {
+    return shape.nodes().stream()
+        .filter(node -> node.roles().contains(role))
+        .map(node -> node(node.name()))
+        .toList();
+  }
+
+  /** The cost so far. Nodes with the same roles are added up, under a name like "capture+gate". */
+  public Map<String, Usage> usageByRole() {
+    Map<String, Usage> usage = new LinkedHashMap<>();
+    for (Shape.Node node : shape.nodes()) {
+      String role = shape.equals(Shape.RUN) ? "run" : String.join("+", node.roles());
+      usage.merge(role, node(node.name()).usage(), Usage::plus);
+    }
+    return usage;
+  }
+
+  /** What an outside reader sees now; empty while reads are refused. */
+  public Optional<Lsn> consistentLsn() {
+    try (Connection connection = replica.connect();
+        Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery("SELECT tidemark.consistent_lsn()")) {
+      result.next();
+      return Optional.of(Lsn.parse(result.getString(1)));
+    } catch (SQLException refused) {
+      return Optional.empty();
+    }
+  }
+
+  /** Waits for the first whole state. Fails at once if a node ends meanwhile. */
+  public void awaitReadable(Duration patience) {
+    awaitLsn(Lsn.ZERO, patience);
+  }
+
+  /** Waits until readers see {@code lsn}. Fails at once if a node that is running now ends. */
+  public void awaitLsn(Lsn lsn, Duration patience) {
+    List<Child> running = nodes().stream().filter(Child::isAlive).toList();
+    boolean reached =
+        Wait.until(
+            patience,
+            () -> {
+              (running.isEmpty() ? nodes() : running).forEach(Child::requireAlive);
+              return consistentLsn().filter(seen -> seen.covers(lsn)).isPresent();
+            });
+    if (!reached) {
+      String goal = lsn.equals(Lsn.ZERO) ? "become readable" : "reach " + lsn;
+      throw new ProblemException(
+          "the replica did not %s in %d s".formatted(goal, patience.toSeconds()), logTails(), "");
+    }
+  }
+
+  /** The answer of {@code tidemark status --json}. */
+  public JsonNode status() {
+    Child status = command("status", "--json");
+    status.awaitExit(COMMAND_PATIENCE);
+    return status
+        .log()
+        .lines()
+        .filter(line -> line.startsWith("{"))
+        .findFirst()
+        .map(line -> Json.read(line, JsonNode.class))
+        .orElseThrow(() -> status.failure("printed no JSON"));
+  }
+
+  /** Starts one of Tidemark's commands, adding the option by which it finds this cluster. */
+  public Child command(String... arguments) {
+    List<String> all = new ArrayList<>(List.of(arguments));
+    all.add(
+        shape.equals(Shape.RUN) ? "--data-dir=" + dataFolder("run") : "--config=" + configFile());
+    return Child.java(scratch, arguments[0] + "-" + commands.incrementAndGet(), MAIN_CLASS, all);
+  }
+
+  /** The end of every node's log, to explain a failure. */
+  public String logTails() {
+    return nodes().stream()
+        .map(node -> "The log of " + node.name() + " ends:\n" + node.logTail())
+        .collect(Collectors.joining("\n"));
+  }
+
+  @Override
+  public void close() {
+    scratch.close();
+  }
+}
