@@ -34,6 +34,15 @@ public record Table(
    */
   public record KeyColumn(int position, String operatorSchema) {}
 
+  public boolean isKey(int position) {
+    for (KeyColumn column : key) {
+      if (column.position() == position) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The name that operators see and write in the configuration. */
   public String qualifiedName() {
     return schema + "." + name;

@@ -1,0 +1,193 @@
+package tidemark.core.apply;
+
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.Invariant;
+import tidemark.core.gate.Clearance;
+import tidemark.core.log.Change;
+import tidemark.core.log.CorruptException;
+import tidemark.core.log.Frame;
+import tidemark.core.log.Item;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.log.Offset;
+import tidemark.core.log.Tuple;
+
+/** Applies one channel: in order, once, and only what the gate has cleared. */
+public final class Worker {
+  private final int channel;
+  private final Inbox inbox;
+  private Moment applied;
+  private long ordinal;
+  private Moment reach;
+  private long passed;
+  private long attempt;
+
+  /**
+   * The current batch changes this channel's stage, so reading the stage must wait for the next.
+   */
+  private boolean stageChanged;
+
+  /** How many more bytes the current batch may take. */
+  private long room;
+
+  public Worker(int channel, Progress recovered) {
+    this.channel = channel;
+    inbox = new Inbox(channel, recovered.cursor());
+    applied = recovered.applied();
+    ordinal = recovered.ordinal();
+    reach = recovered.reach();
+    passed = recovered.cursor().passed();
+    attempt = recovered.cursor().attempt();
+  }
+
+  /** Where the next frame to {@link #receive} starts. */
+  public Offset received() {
+    return inbox.received();
+  }
+
+  /** Whether it can do nothing with the frames that it has. */
+  public boolean needsFrames() {
+    return inbox.isEmpty();
+  }
+
+  public void receive(Frame frame) {
+    inbox.receive(frame);
+  }
+
+  /** Whether reading frames or {@link #fill} could get any further under this clearance. */
+  public boolean hasWork(Clearance clearance) {
+    if (!reach.covers(clear(clearance))) {
+      return true;
+    }
+    if (inbox.isEmpty()) {
+      return received().frames() < clearance.tail().frames();
+    }
+    return nextPart().map(part -> mayPass(part, clearance)).orElse(true);
+  }
+
+  /**
+   * Adds up to about {@code maxBytes} of work to the batch, and returns the progress to commit with
+   * it. No further call may be made until that has committed.
+   */
+  public Progress fill(Batch batch, Clearance clearance, Stage stage, long maxBytes) {
+    stageChanged = false;
+    room = maxBytes;
+    while (!inbox.isEmpty() && room > 0 && step(batch, clearance, stage)) {
+      // Each step finishes one item or one frame.
+    }
+    reach = reach.max(clear(clearance));
+    Progress.Cursor cursor = new Progress.Cursor(inbox.frame(), inbox.item(), passed, attempt);
+    return new Progress(applied, ordinal, reach, cursor);
+  }
+
+  /** How far this channel is known to have nothing left to apply, within the gate. */
+  private Moment clear(Clearance clearance) {
+    if (inbox.isEmpty() && received().frames() >= clearance.tail().frames()) {
+      return clearance.gate();
+    }
+    Moment known = nextPart().map(part -> part.commit().justBefore()).orElse(inbox.frame().mark());
+    return known.max(applied).min(clearance.gate());
+  }
+
+  private Optional<Item.Part> nextPart() {
+    return inbox.isEmpty()
+        ? Optional.empty()
+        : inbox.peek().filter(Item.Part.class::isInstance).map(Item.Part.class::cast);
+  }
+
+  private boolean mayPass(Item.Part part, Clearance clearance) {
+    return applied.covers(part.commit()) || clearance.allows(part.commit());
+  }
+
+  private boolean step(Batch batch, Clearance clearance, Stage stage) {
+    if (inbox.attempt().orElseThrow() != attempt) {
+      attempt = inbox.attempt().orElseThrow();
+      changeStage(batch, new Stage.Clear(channel));
+    }
+    Optional<Item> next = inbox.peek();
+    if (next.isEmpty()) {
+      inbox.finishFrame();
+      return true;
+    }
+    if (next.get() instanceof Item.Part part) {
+      if (!mayPass(part, clearance) || !applyPart(part, batch, stage)) {
+        return false;
+      }
+    } else if (next.get() instanceof Item.Chunk chunk) {
+      changeStage(batch, new Stage.Put(channel, inbox.itemNumber(), chunk));
+    } else if (next.get() instanceof Item.Rollback rollback) {
+      changeStage(batch, new Stage.RollBack(channel, rollback.stream(), rollback.savepoint()));
+    } else {
+      throw new CorruptException("a frame of channel " + channel, "It holds a manifest.");
+    }
+    room -= inbox.finishItem();
+    return true;
+  }
+
+  /** Returns whether the part is finished. */
+  private boolean applyPart(Item.Part part, Batch batch, Stage stage) {
+    boolean streamed = part.stream() != Item.NO_STREAM;
+    if (applied.covers(part.commit())) {
+      // Queues that were rebuilt from the source start a little before the replica's position.
+      if (streamed) {
+        changeStage(batch, new Stage.RollBack(channel, part.stream(), 0));
+      }
+      return true;
+    }
+    if ((streamed && !applyChunks(part, batch, stage))
+        || !applyChanges(part.changes(), part.commit().lsn(), batch, stage)) {
+      return false;
+    }
+    applied = part.commit();
+    ordinal = 0;
+    passed = 0;
+    return true;
+  }
+
+  /** Returns whether no chunk of the part's stream is left. */
+  private boolean applyChunks(Item.Part part, Batch batch, Stage stage) {
+    for (long after = -1; room > 0 && !stageChanged; ) {
+      Optional<Stage.Staged> chunk = stage.nextChunk(channel, part.stream(), after);
+      if (chunk.isEmpty()) {
+        return true;
+      }
+      List<Change> changes = chunk.get().changes();
+      if (!applyChanges(changes, part.commit().lsn(), batch, stage)) {
+        return false;
+      }
+      after = chunk.get().number();
+      passed += changes.size();
+      room -= chunk.get().encoded().length;
+      batch.add(new Stage.Remove(channel, part.stream(), after));
+    }
+    return false;
+  }
+
+  /** Applies those of the changes that lie beyond the ordinal. Returns whether all are done. */
+  private boolean applyChanges(List<Change> changes, Lsn commit, Batch batch, Stage stage) {
+    Invariant.check(ordinal >= passed, "only applied changes are passed");
+    while (ordinal - passed < changes.size()) {
+      Change change = changes.get((int) (ordinal - passed));
+      if (change.kind() == Change.Kind.TAKE_OVER) {
+        Optional<Tuple> old = room > 0 ? stage.handedOver(change.handover()) : Optional.empty();
+        if (old.isEmpty()) {
+          return false; // The old key's channel is under the same gate, so it will get there.
+        }
+        room -= old.get().sizeBytes();
+        change = change.takenOver(old.get());
+      }
+      batch.add(change, commit);
+      ordinal++;
+      if (change.kind() == Change.Kind.HAND_OVER) {
+        return false; // The row must be copied as it is now, before the delete that follows.
+      }
+    }
+    return true;
+  }
+
+  private void changeStage(Batch batch, Stage.Step step) {
+    batch.add(step);
+    stageChanged = true;
+  }
+}

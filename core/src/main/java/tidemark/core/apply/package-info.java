@@ -1,0 +1,12 @@
+/**
+ * Turns a channel's frames into writes to the replica.
+ *
+ * <p>A {@link tidemark.core.apply.Worker} adds what its clearance allows to a {@link
+ * tidemark.core.apply.Batch} and returns its new {@link tidemark.core.apply.Progress}. The caller
+ * commits the two in one transaction, by compare-and-set on the old progress (rule 5). If that
+ * fails, or might have, it throws the worker away and builds another from the replica's progress.
+ *
+ * <p>Every committed version of a row is kept, stamped with the LSNs between which it was current
+ * (rule 6). So the consistent LSN may land anywhere, and workers need not agree on their batches.
+ */
+package tidemark.core.apply;

@@ -1,0 +1,197 @@
+package tidemark.core.capture;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import tidemark.core.Problem;
+import tidemark.core.log.Frame;
+import tidemark.core.log.Moment;
+import tidemark.core.log.Offset;
+import tidemark.core.log.Tail;
+import tidemark.core.routing.Plan;
+import tidemark.core.routing.Router;
+import tidemark.core.schema.Catalog;
+import tidemark.core.source.Event;
+
+/** One attempt at reading the source's log into the queues: events in, frames out. */
+public final class Capture {
+  /**
+   * How capture behaves. Every buffer has its bound here.
+   *
+   * @param heldBytes what open transactions may hold before the largest is sent ahead in chunks
+   * @param cutBytes what the senders may hold before a cut is made without waiting to be asked
+   * @param unacknowledgedBytes what may wait for the queues' answer before reading stops
+   * @param queueCapBytes what the queues may hold unapplied before reading stops
+   * @param manifests whether manifests vouch for idle channels; otherwise each needs heartbeats
+   */
+  public record Settings(
+      long heldBytes,
+      long cutBytes,
+      long unacknowledgedBytes,
+      long queueCapBytes,
+      boolean manifests) {}
+
+  /**
+   * What is read, and how it is split.
+   *
+   * @param noticePrefix how the source's event trigger signs its notices
+   */
+  public record Subject(Catalog catalog, Plan plan, String noticePrefix) {}
+
+  /**
+   * What the queues held when this attempt took them over.
+   *
+   * @param ends the end of each channel's queue, and then that of the manifests
+   */
+  public record Recovered(long attempt, List<Offset> ends, Marks marks) {}
+
+  /** Why reading has to pause (P5). */
+  public enum Throttle {
+    QUEUES_NOT_ANSWERING,
+    QUEUES_FULL
+  }
+
+  private final Settings settings;
+  private final Consumer<Frame> queues;
+  private final Marks marks;
+  private final Senders senders;
+  private final OpenTransactions open;
+
+  /** The log has been read, and split, up to here. Always a place where reading can resume. */
+  private Moment read;
+
+  private long unacknowledgedBytes;
+  private long queuedBytes;
+  private long appliedBytes;
+  private Optional<Problem> obstacle = Optional.empty();
+
+  /** {@code queues} takes each frame, and must later have it {@link #acknowledged}. */
+  public Capture(Settings settings, Subject subject, Recovered recovered, Consumer<Frame> queues) {
+    this.settings = settings;
+    this.queues =
+        frame -> {
+          unacknowledgedBytes += frame.sizeBytes();
+          queues.accept(frame);
+        };
+    marks = recovered.marks();
+    read = marks.lowest();
+    senders = new Senders(recovered.attempt(), recovered.ends(), read);
+    Router router = new Router(subject.catalog(), subject.plan());
+    SchemaWatch schema =
+        new SchemaWatch(router, subject.noticePrefix(), subject.catalog().fingerprint());
+    open = new OpenTransactions(new Splitter(router, schema), senders, settings.heldBytes());
+    for (int channel = 0; channel < senders.channels(); channel++) {
+      Sender sender = senders.of(channel);
+      queuedBytes += sender.durable().bytes();
+      if (sender.durable().frames() > 0) {
+        // Tells the worker at once to drop what the last attempt left unfinished.
+        sender.cut(read, this.queues);
+      }
+    }
+  }
+
+  public void accept(Event event) {
+    if (obstacle.isPresent()) {
+      return;
+    }
+    if (event instanceof Event.Content content) {
+      open.add(content);
+    } else if (event instanceof Event.Commit commit) {
+      commit(commit);
+    } else if (event instanceof Event.Abort abort) {
+      open.abort(abort.scope());
+    } else if (event instanceof Event.Keepalive keepalive) {
+      read = read.max(new Moment(keepalive.lsn(), read.micros()));
+    }
+    if (senders.openBytes() >= settings.cutBytes()) {
+      cut(false);
+    }
+  }
+
+  private void commit(Event.Commit event) {
+    Optional<Transaction> transaction = open.remove(event.xid());
+    if (read.covers(event.commit())) {
+      // A source that resumes too early repeats what every queue has.
+      transaction.ifPresent(repeated -> repeated.rollBack(0));
+      return;
+    }
+    obstacle = transaction.flatMap(Transaction::obstacle);
+    if (obstacle.isEmpty()) {
+      // Commit times can step back; a skew in time needs them in the log's order.
+      read = new Moment(event.commit().lsn(), Math.max(read.micros(), event.commit().micros()));
+      transaction.ifPresent(committed -> committed.commit(read));
+    }
+  }
+
+  /**
+   * Frames all that has been read. Cuts go on while throttled: the marks that they carry are what
+   * lets the queues drain.
+   *
+   * @param everyChannel send heartbeats also where a manifest would do, to see that the way is open
+   */
+  public void cut(boolean everyChannel) {
+    boolean vouching = settings.manifests() && !senders.of(senders.channels()).isCongested();
+    senders.cut(
+        read,
+        channel ->
+            everyChannel
+                || !vouching
+                || marks.owesBeyond(channel, senders.of(channel).sent().mark()),
+        queues);
+    if (vouching) {
+      senders.cutManifest(read, queues);
+    }
+  }
+
+  /** The frame is durable. Each queue's frames must be acknowledged in order. */
+  public void acknowledged(Frame frame) {
+    senders.of(frame.queue()).acknowledged(frame);
+    marks.durable(frame);
+    unacknowledgedBytes -= frame.sizeBytes();
+    if (frame.queue() < senders.channels()) {
+      queuedBytes += frame.sizeBytes();
+    }
+  }
+
+  /** The replica has durably taken this many bytes out of all channels' queues since they began. */
+  public void applied(long bytes) {
+    appliedBytes = bytes;
+  }
+
+  public Optional<Throttle> throttle() {
+    if (unacknowledgedBytes > settings.unacknowledgedBytes()) {
+      return Optional.of(Throttle.QUEUES_NOT_ANSWERING);
+    }
+    return unappliedBytes() + unacknowledgedBytes > settings.queueCapBytes()
+        ? Optional.of(Throttle.QUEUES_FULL)
+        : Optional.empty();
+  }
+
+  public long unappliedBytes() {
+    return queuedBytes - appliedBytes;
+  }
+
+  /** A committed transaction that cannot be replicated. Reading ends just before it. */
+  public Optional<Problem> obstacle() {
+    return obstacle;
+  }
+
+  /** Whether changes wait for the next cut. */
+  public boolean hasItems() {
+    return senders.openBytes() > 0;
+  }
+
+  /** Where the source's stream starts for a new attempt, and how far it has come later. */
+  public Moment read() {
+    return read;
+  }
+
+  public Moment lowestMark() {
+    return marks.lowest();
+  }
+
+  public Tail tail(int channel) {
+    Offset end = senders.of(channel).durable();
+    return new Tail(end.frames(), end.bytes(), marks.of(channel));
+  }
+}

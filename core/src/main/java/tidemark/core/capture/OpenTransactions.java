@@ -1,0 +1,52 @@
+package tidemark.core.capture;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.log.Item;
+import tidemark.core.source.Event;
+
+/** The transactions that have begun and not ended, within one bound on their memory (rule 8). */
+final class OpenTransactions {
+  private final Map<Integer, Transaction> byXid = new LinkedHashMap<>();
+  private final Splitter splitter;
+  private final Senders senders;
+  private final long maxHeldBytes;
+  private long heldBytes;
+  private long lastStream = Item.NO_STREAM;
+
+  OpenTransactions(Splitter splitter, Senders senders, long maxHeldBytes) {
+    this.splitter = splitter;
+    this.senders = senders;
+    this.maxHeldBytes = maxHeldBytes;
+  }
+
+  void add(Event.Content event) {
+    Transaction transaction =
+        byXid.computeIfAbsent(event.scope().xid(), xid -> new Transaction(++lastStream, senders));
+    long before = transaction.heldBytes();
+    splitter.split(event, transaction);
+    heldBytes += transaction.heldBytes() - before;
+    if (heldBytes > maxHeldBytes) {
+      Transaction largest =
+          Collections.max(byXid.values(), Comparator.comparingLong(Transaction::heldBytes));
+      heldBytes -= largest.heldBytes();
+      largest.spill();
+    }
+  }
+
+  /** PostgreSQL may abort a transaction of which it has sent nothing. */
+  void abort(Event.Scope scope) {
+    Optional<Transaction> transaction =
+        scope.savepoint() == 0 ? remove(scope.xid()) : Optional.ofNullable(byXid.get(scope.xid()));
+    transaction.ifPresent(found -> found.rollBack(scope.savepoint()));
+  }
+
+  Optional<Transaction> remove(int xid) {
+    Optional<Transaction> transaction = Optional.ofNullable(byXid.remove(xid));
+    heldBytes -= transaction.map(Transaction::heldBytes).orElse(0L);
+    return transaction;
+  }
+}

@@ -1,0 +1,73 @@
+package tidemark.core.capture;
+
+import java.util.Optional;
+import tidemark.core.Problem;
+import tidemark.core.log.Change;
+import tidemark.core.log.Key;
+import tidemark.core.log.Tuple;
+import tidemark.core.routing.Router;
+import tidemark.core.schema.Table;
+import tidemark.core.source.Event;
+
+/** Turns an event into changes on channels, or into the reason why it cannot be replicated. */
+final class Splitter {
+  private final Router router;
+  private final SchemaWatch schema;
+
+  Splitter(Router router, SchemaWatch schema) {
+    this.router = router;
+    this.schema = schema;
+  }
+
+  void split(Event.Content event, Transaction into) {
+    Optional<Problem> obstacle = schema.obstacle(event);
+    if (obstacle.isPresent()) {
+      into.obstruct(event.scope().savepoint(), obstacle.get());
+    } else if (event instanceof Event.Insert insert) {
+      add(Change.Kind.INSERT, insert, 0, insert.row(), into);
+    } else if (event instanceof Event.Delete delete) {
+      add(Change.Kind.DELETE, delete, 0, delete.row().keyOnly(route(delete).table()), into);
+    } else if (event instanceof Event.Update update) {
+      update(update, into);
+    }
+  }
+
+  /** An update of the key is a delete and an insert, since the two keys may be on two channels. */
+  private void update(Event.Update update, Transaction into) {
+    Table table = route(update).table();
+    Tuple before = update.before().orElse(update.row());
+    Tuple after = update.row().filledFrom(before);
+    if (update.before().isEmpty() || new Key(table, before).equals(new Key(table, after))) {
+      add(Change.Kind.UPDATE, update, 0, after, into);
+      return;
+    }
+    Tuple oldKey = before.keyOnly(table);
+    long handover = after.hasKept() ? update.at().bits() : 0;
+    if (after.hasKept()) {
+      add(Change.Kind.HAND_OVER, update, handover, oldKey, into);
+    }
+    add(Change.Kind.DELETE, update, 0, oldKey, into);
+    add(
+        after.hasKept() ? Change.Kind.TAKE_OVER : Change.Kind.INSERT,
+        update,
+        handover,
+        after,
+        into);
+  }
+
+  private void add(Change.Kind kind, Event.Row event, long handover, Tuple row, Transaction into) {
+    Router.Route route = route(event);
+    for (Table.KeyColumn column : route.table().key()) {
+      if (!row.hasValue(column.position())) {
+        into.obstruct(event.scope().savepoint(), SchemaWatch.keyMissing(route.table()));
+        return;
+      }
+    }
+    Change change = new Change(kind, event.table(), event.scope().savepoint(), handover, row);
+    into.add(route.channel(row), change);
+  }
+
+  private Router.Route route(Event.Row event) {
+    return router.route(event.table()).orElseThrow();
+  }
+}

@@ -1,0 +1,100 @@
+package tidemark.core.capture;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import tidemark.core.Problem;
+import tidemark.core.log.Change;
+import tidemark.core.log.Item;
+import tidemark.core.log.Moment;
+
+/** An open transaction: its latest changes in memory, and any earlier ones sent ahead as chunks. */
+final class Transaction {
+  /** What the objects around a change's bytes take on the heap, roughly. */
+  private static final int CHANGE_OVERHEAD_BYTES = 160;
+
+  private record Routed(int channel, Change change) {}
+
+  private record Obstacle(int savepoint, Problem problem) {}
+
+  private final long stream;
+  private final Senders senders;
+  private final BitSet streamedOn = new BitSet(0);
+  private List<Routed> held = new ArrayList<>();
+  private long heldBytes;
+  private Optional<Obstacle> obstacle = Optional.empty();
+
+  Transaction(long stream, Senders senders) {
+    this.stream = stream;
+    this.senders = senders;
+  }
+
+  void add(int channel, Change change) {
+    held.add(new Routed(channel, change));
+    heldBytes += change.row().sizeBytes() + CHANGE_OVERHEAD_BYTES;
+  }
+
+  /** Notes something that cannot be replicated. It matters only if it is committed. */
+  void obstruct(int savepoint, Problem problem) {
+    if (obstacle.isEmpty() || savepoint < obstacle.get().savepoint()) {
+      obstacle = Optional.of(new Obstacle(savepoint, problem));
+    }
+  }
+
+  Optional<Problem> obstacle() {
+    return obstacle.map(Obstacle::problem);
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  /** Frees memory by sending the held changes ahead (rule 9). */
+  void spill() {
+    takeByChannel(
+        (channel, changes) -> {
+          senders.add(channel, Item.Chunk.of(stream, changes));
+          streamedOn.set(channel);
+        });
+  }
+
+  void rollBack(int savepoint) {
+    held.removeIf(routed -> routed.change().savepoint() >= savepoint);
+    obstacle = obstacle.filter(found -> found.savepoint() < savepoint);
+    streamedOn.stream().forEach(c -> senders.add(c, new Item.Rollback(stream, savepoint)));
+  }
+
+  void commit(Moment commit) {
+    takeByChannel((channel, changes) -> sendPart(channel, commit, changes));
+    for (int channel = streamedOn.nextSetBit(0); channel >= 0; channel = streamedOn.nextSetBit(0)) {
+      sendPart(channel, commit, List.of());
+    }
+  }
+
+  private void sendPart(int channel, Moment commit, List<Change> changes) {
+    boolean streamed = streamedOn.get(channel);
+    streamedOn.clear(channel);
+    Item.Part part = new Item.Part(commit, streamed ? stream : Item.NO_STREAM, changes);
+    if (!senders.commit(channel, part) && streamed) {
+      // The chunks went out before the commit LSN showed that the channel has this part already.
+      senders.add(channel, new Item.Rollback(stream, 0));
+    }
+  }
+
+  private void takeByChannel(BiConsumer<Integer, List<Change>> taker) {
+    held.sort(Comparator.comparingInt(Routed::channel)); // Stable: a channel keeps its order.
+    for (int next = 0; next < held.size(); ) {
+      int channel = held.get(next).channel();
+      List<Change> changes = new ArrayList<>(2);
+      while (next < held.size() && held.get(next).channel() == channel) {
+        changes.add(held.get(next++).change());
+      }
+      taker.accept(channel, changes);
+    }
+    held = new ArrayList<>(0);
+    heldBytes = 0;
+  }
+}

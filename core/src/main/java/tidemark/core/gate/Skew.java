@@ -1,0 +1,37 @@
+package tidemark.core.gate;
+
+import tidemark.core.Invariant;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+
+/**
+ * How far a channel may apply ahead of the slowest, in bytes of log and in source time.
+ *
+ * <p>It is counted from the consistent LSN, which is durable, so the bound holds after a crash too.
+ * That LSN moves up to just before the next unapplied commit, however far off that is. So the
+ * slowest channel's next part is always one byte and no time away: no skew can deadlock or crawl.
+ */
+public record Skew(long bytes, long micros) {
+  public static final Skew UNLIMITED = new Skew(Long.MAX_VALUE, Long.MAX_VALUE);
+
+  public Skew {
+    Invariant.check(bytes >= 1 && micros >= 0, "a skew leaves room for one transaction");
+  }
+
+  public static Skew ofBytes(long bytes) {
+    return new Skew(bytes, Long.MAX_VALUE);
+  }
+
+  public static Skew ofMicros(long micros) {
+    return new Skew(Long.MAX_VALUE, micros);
+  }
+
+  public Moment limit(Moment consistent) {
+    return new Moment(
+        new Lsn(add(consistent.lsn().bits(), bytes)), add(consistent.micros(), micros));
+  }
+
+  private static long add(long base, long distance) {
+    return base > Long.MAX_VALUE - distance ? Long.MAX_VALUE : base + distance;
+  }
+}

@@ -1,0 +1,98 @@
+package tidemark.core.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/** A growing buffer of big-endian values. */
+public final class ByteWriter {
+  private byte[] bytes;
+  private int size;
+
+  public ByteWriter(int capacity) {
+    bytes = new byte[capacity];
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public ByteWriter int8(int value) {
+    reserve(1);
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  public ByteWriter flag(boolean value) {
+    return int8(value ? 1 : 0);
+  }
+
+  public ByteWriter int16(int value) {
+    return int8(value >>> 8).int8(value);
+  }
+
+  public ByteWriter int32(int value) {
+    reserve(4);
+    size += 4;
+    return int32At(size - 4, value);
+  }
+
+  /** Overwrites four bytes, for a length that is known only after what it measures. */
+  public ByteWriter int32At(int index, int value) {
+    bytes[index] = (byte) (value >>> 24);
+    bytes[index + 1] = (byte) (value >>> 16);
+    bytes[index + 2] = (byte) (value >>> 8);
+    bytes[index + 3] = (byte) value;
+    return this;
+  }
+
+  public ByteWriter int64(long value) {
+    return int32((int) (value >>> 32)).int32((int) value);
+  }
+
+  /** Seven bits to a byte, lowest first: for numbers that are usually small. */
+  public ByteWriter varint(long value) {
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      int8((int) rest | 0x80);
+      rest >>>= 7;
+    }
+    return int8((int) rest);
+  }
+
+  public ByteWriter bytes(byte[] source, int offset, int length) {
+    reserve(length);
+    System.arraycopy(source, offset, bytes, size, length);
+    size += length;
+    return this;
+  }
+
+  /** The bytes, preceded by their number. */
+  public ByteWriter block(byte[] source) {
+    return varint(source.length).bytes(source, 0, source.length);
+  }
+
+  public ByteWriter text(String value) {
+    return block(value.getBytes(UTF_8));
+  }
+
+  /** A number in decimal digits, as PostgreSQL reads it. */
+  public ByteWriter decimal(long value) {
+    byte[] digits = Long.toString(value).getBytes(UTF_8);
+    return bytes(digits, 0, digits.length);
+  }
+
+  public byte[] toArray() {
+    return slice(0, size);
+  }
+
+  public byte[] slice(int from, int to) {
+    return Arrays.copyOfRange(bytes, from, to);
+  }
+
+  private void reserve(int more) {
+    if (bytes.length - size < more) {
+      bytes = Arrays.copyOf(bytes, Math.addExact(Math.addExact(size, more), size / 2 + 64));
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package tidemark.core.log;
+
+import java.util.List;
+
+/**
+ * One change to one row, on the channel that owns the row's key.
+ *
+ * @param savepoint 0 outside any savepoint; otherwise a number that is higher for one that was set
+ *     later, so that a rollback to savepoint n undoes exactly the changes so far with n or more
+ * @param handover the name that a {@code HAND_OVER} and its {@code TAKE_OVER} share: the place of
+ *     their update in the source's log, which is the same whenever it is read again; otherwise 0
+ */
+public record Change(Kind kind, int table, int savepoint, long handover, Tuple row) {
+  /** The ordinals are part of the frame format. */
+  public enum Kind {
+    INSERT,
+    UPDATE,
+    DELETE,
+    /** An update changed this row's key: set its values aside for the new key's channel. */
+    HAND_OVER,
+    /** An insert whose kept columns are among the values that were handed over. */
+    TAKE_OVER
+  }
+
+  private static final List<Kind> KINDS = List.of(Kind.values());
+
+  /** The insert that this {@code TAKE_OVER} is, given the row that was handed over. */
+  public Change takenOver(Tuple handedOver) {
+    return new Change(Kind.INSERT, table, savepoint, handover, row.filledFrom(handedOver));
+  }
+
+  public static void writeAll(List<Change> changes, ByteWriter out) {
+    out.varint(changes.size());
+    for (Change change : changes) {
+      out.int8(KINDS.indexOf(change.kind)).varint(Integer.toUnsignedLong(change.table));
+      change.row.writeTo(out.varint(change.savepoint).varint(change.handover));
+    }
+  }
+
+  public static List<Change> readAll(ByteReader in) {
+    return in.list(Change::read);
+  }
+
+  private static Change read(ByteReader in) {
+    int kind = in.int8();
+    if (kind >= KINDS.size()) {
+      throw in.corrupt("a change has the unknown kind " + kind);
+    }
+    return new Change(
+        KINDS.get(kind), (int) in.varint(), (int) in.varint(), in.varint(), Tuple.read(in));
+  }
+}

@@ -1,0 +1,77 @@
+package tidemark.core.log;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import tidemark.core.ProblemException;
+
+/**
+ * What a sender appends to its queue. It says: with me, the queue holds every part of its channel
+ * up to my mark. A frame with an empty body is a heartbeat.
+ *
+ * @param queue the channel's number; the manifests' queue comes after the last channel
+ * @param attempt which reading of the source's log wrote it; a new one voids all open streams
+ * @param start where the queue ended before, with the previous mark: the link of the chain
+ * @param continues the body goes on in the next frame, as it must for a value larger than a frame
+ */
+public record Frame(
+    int queue, long attempt, Offset start, Moment mark, boolean continues, byte[] body) {
+  public static final int MAX_BODY_BYTES = 1 << 20;
+  private static final int VERSION = 1;
+  private static final int OVERHEAD_BYTES = 70;
+
+  public int sizeBytes() {
+    return OVERHEAD_BYTES + body.length;
+  }
+
+  public Offset end() {
+    return new Offset(start.frames() + 1, start.bytes() + sizeBytes(), mark);
+  }
+
+  /** Rule 2: a frame is taken only if it starts exactly where the one before it ended. */
+  public void checkFollows(int expectedQueue, Offset expected) {
+    if (queue != expectedQueue || !start.equals(expected)) {
+      throw new ProblemException(
+          "the frames of channel %d do not form a chain".formatted(expectedQueue),
+          "Expected a frame at %s, but found one of channel %d at %s."
+              .formatted(expected, queue, start),
+          "A queue or the replica has come back with an old disk. Nothing was skipped.");
+    }
+  }
+
+  public byte[] encode() {
+    ByteWriter out = new ByteWriter(sizeBytes());
+    start.writeTo(out.int8(VERSION).flag(continues).int32(queue).int64(attempt));
+    mark.writeTo(out);
+    byte[] bytes = out.int32(body.length).bytes(body, 0, body.length).int32(0).toArray();
+    ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, checksum(bytes));
+    return bytes;
+  }
+
+  public static Frame decode(byte[] bytes) {
+    ByteReader in = new ByteReader("a frame", bytes);
+    int version = in.int8();
+    if (version != VERSION) {
+      throw in.corrupt("its format is version " + version + ", not " + VERSION);
+    }
+    boolean continues = in.flag();
+    Frame frame =
+        new Frame(
+            in.int32(),
+            in.int64(),
+            Offset.read(in),
+            Moment.read(in),
+            continues,
+            in.bytes(in.int32()));
+    if (in.int32() != checksum(bytes)) {
+      throw in.corrupt("its checksum does not match");
+    }
+    in.expectEnd();
+    return frame;
+  }
+
+  private static int checksum(byte[] encoded) {
+    CRC32C crc = new CRC32C();
+    crc.update(encoded, 0, encoded.length - Integer.BYTES);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,144 @@
+package tidemark.core.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.schema.Table;
+
+/**
+ * A row's values, as a view of bytes in the {@code TupleData} format of {@code pgoutput}. They pass
+ * from source to replica as text, uninterpreted, which is what makes every type work.
+ *
+ * <p>A column holds a value, is null, or is <em>kept</em>: an update left a large value unchanged,
+ * so the source did not send it.
+ */
+public final class Tuple {
+  private static final int VALUE = 't';
+  private static final int NULL = 'n';
+  private static final int KEPT = 'u';
+  private static final int VALUE_HEADER_BYTES = 5;
+
+  private final byte[] bytes;
+
+  /** Where each column starts, and then where the last one ends. */
+  private final int[] starts;
+
+  private Tuple(byte[] bytes, int[] starts) {
+    this.bytes = bytes;
+    this.starts = starts;
+  }
+
+  public static Tuple read(ByteReader in) {
+    int[] starts = new int[in.int16() + 1];
+    for (int column = 0; column < starts.length - 1; column++) {
+      starts[column] = in.position();
+      int state = in.int8();
+      if (state == VALUE) {
+        in.skip(in.int32());
+      } else if (state != NULL && state != KEPT) {
+        throw in.corrupt("a column has the unknown state " + state);
+      }
+    }
+    starts[starts.length - 1] = in.position();
+    return new Tuple(in.array(), starts);
+  }
+
+  public static Tuple of(List<Optional<String>> values) {
+    ByteWriter out = new ByteWriter(64).int16(values.size());
+    for (Optional<String> value : values) {
+      if (value.isPresent()) {
+        byte[] text = value.get().getBytes(UTF_8);
+        out.int8(VALUE).int32(text.length).bytes(text, 0, text.length);
+      } else {
+        out.int8(NULL);
+      }
+    }
+    return parse(out);
+  }
+
+  public int columns() {
+    return starts.length - 1;
+  }
+
+  public int sizeBytes() {
+    return starts[columns()] - starts[0];
+  }
+
+  public boolean hasValue(int column) {
+    return bytes[starts[column]] == VALUE;
+  }
+
+  public boolean isKept(int column) {
+    return bytes[starts[column]] == KEPT;
+  }
+
+  public boolean hasKept() {
+    for (int column = 0; column < columns(); column++) {
+      if (isKept(column)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The bytes that {@link #from(int)} and {@link #to(int)} point into. Not to be changed. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  public int from(int column) {
+    return starts[column] + VALUE_HEADER_BYTES;
+  }
+
+  public int to(int column) {
+    return starts[column + 1];
+  }
+
+  public String text(int column) {
+    return new String(bytes, from(column), to(column) - from(column), UTF_8);
+  }
+
+  /** This row, with its kept columns taken from an older version where that has their value. */
+  public Tuple filledFrom(Tuple older) {
+    if (!hasKept()) {
+      return this;
+    }
+    ByteWriter out = new ByteWriter(sizeBytes()).int16(columns());
+    for (int column = 0; column < columns(); column++) {
+      (isKept(column) && older.hasValue(column) ? older : this).writeColumn(column, out);
+    }
+    return parse(out);
+  }
+
+  /** This row with null in every column outside the key. */
+  public Tuple keyOnly(Table table) {
+    ByteWriter out = new ByteWriter(32).int16(columns());
+    for (int column = 0; column < columns(); column++) {
+      if (table.isKey(column)) {
+        writeColumn(column, out);
+      } else {
+        out.int8(NULL);
+      }
+    }
+    return parse(out);
+  }
+
+  public boolean sameAt(int column, Tuple other) {
+    return Arrays.equals(
+        bytes, starts[column], to(column), other.bytes, other.starts[column], other.to(column));
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.int16(columns()).bytes(bytes, starts[0], sizeBytes());
+  }
+
+  private static Tuple parse(ByteWriter out) {
+    return read(new ByteReader("a row", out.toArray()));
+  }
+
+  void writeColumn(int column, ByteWriter out) {
+    out.bytes(bytes, starts[column], to(column) - starts[column]);
+  }
+}

@@ -1,0 +1,72 @@
+package tidemark.core.routing;
+
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Set;
+import tidemark.core.log.CorruptException;
+import tidemark.core.log.Tuple;
+import tidemark.core.schema.Table;
+
+/**
+ * The hash that {@code PARTITION BY HASH} would give a row's key, so that a PostgreSQL server can
+ * tell by itself which slice holds a key.
+ *
+ * <p>Only key columns of a few types count. For those, equal values are spelled alike; {@code 1.0}
+ * and {@code 1.00} are one numeric key, and must not end up on two channels.
+ */
+public final class PartitionHash {
+  private static final Set<Integer> INTEGERS = Set.of(20, 21, 23);
+  private static final Set<Integer> TEXTS = Set.of(25, 1043);
+  private static final int UUID_OID = 2950;
+
+  private final int[] positions;
+  private final int[] types;
+
+  public PartitionHash(Table table) {
+    positions = hashedColumns(table);
+    types = Arrays.stream(positions).map(i -> table.columns().get(i).typeOid()).toArray();
+  }
+
+  public static boolean supports(Table table) {
+    return hashedColumns(table).length > 0;
+  }
+
+  /** The row's remainder for {@code modulus} slices. */
+  public int slice(Tuple row, int modulus) {
+    long hash = 0;
+    for (int i = 0; i < positions.length; i++) {
+      hash ^=
+          column(row, positions[i], types[i]) + 0x49a0f4dd15e5a8e3L + (hash << 54) + (hash >>> 7);
+    }
+    return (int) Long.remainderUnsigned(hash, modulus);
+  }
+
+  private static int[] hashedColumns(Table table) {
+    return table.key().stream()
+        .mapToInt(Table.KeyColumn::position)
+        .filter(
+            position -> {
+              int type = table.columns().get(position).typeOid();
+              return INTEGERS.contains(type) || TEXTS.contains(type) || type == UUID_OID;
+            })
+        .toArray();
+  }
+
+  private static long column(Tuple row, int position, int type) {
+    if (TEXTS.contains(type)) {
+      return Lookup3.ofBytes(row.array(), row.from(position), row.to(position));
+    }
+    try {
+      if (type == UUID_OID) {
+        byte[] bytes = HexFormat.of().parseHex(row.text(position).replace("-", ""));
+        return Lookup3.ofBytes(bytes, 0, bytes.length);
+      }
+      // Folded so that a value hashes alike in all three integer widths.
+      long value = Long.parseLong(row.text(position));
+      int high = (int) (value >> 32);
+      return Lookup3.ofInt((int) value ^ (value >= 0 ? high : ~high));
+    } catch (IllegalArgumentException e) {
+      throw new CorruptException("a row's key", "Its value does not fit its type.");
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package tidemark.core.source;
+
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.log.Tuple;
+
+/** Something that happened in the source's log. */
+public sealed interface Event {
+  /** Where in a transaction something happened. See {@link Change#savepoint}. */
+  record Scope(int xid, int savepoint) {}
+
+  /** Something inside a transaction. */
+  sealed interface Content extends Event {
+    Scope scope();
+  }
+
+  /** A change to one row. */
+  sealed interface Row extends Content {
+    int table();
+
+    Tuple row();
+  }
+
+  record Insert(Scope scope, int table, Tuple row) implements Row {}
+
+  /**
+   * An update.
+   *
+   * @param before at least the old key; sent when the key changed, and sometimes when it did not
+   */
+  record Update(Scope scope, int table, Lsn at, Optional<Tuple> before, Tuple row) implements Row {}
+
+  record Delete(Scope scope, int table, Tuple row) implements Row {}
+
+  record Truncate(Scope scope, List<Integer> tables) implements Content {}
+
+  /** How the source sees a table, sent before its first change. */
+  record Relation(Scope scope, int table, String name, List<Attribute> attributes)
+      implements Content {}
+
+  /** A column, as a {@link Relation} gives it. */
+  record Attribute(String name, int typeOid, int typeModifier) {}
+
+  /** A transactional {@code pg_logical_emit_message}. */
+  record Notice(Scope scope, String prefix, String content) implements Content {}
+
+  record Commit(int xid, Moment commit) implements Event {}
+
+  /** The rollback of a savepoint, or with savepoint 0 of the whole transaction. */
+  record Abort(Scope scope) implements Event {}
+
+  /** Every transaction that commits at or below {@code lsn} has been sent. */
+  record Keepalive(Lsn lsn) implements Event {}
+}

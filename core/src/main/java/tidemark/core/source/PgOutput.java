@@ -1,0 +1,190 @@
+package tidemark.core.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.log.ByteReader;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.log.Tuple;
+
+/** Decodes one connection's replication messages: {@code pgoutput}, version 2, text values. */
+public final class PgOutput {
+  /** PostgreSQL counts time from 2000. */
+  public static final long EPOCH_MICROS = 946_684_800_000_000L;
+
+  private enum State {
+    BETWEEN,
+    IN_COMMITTED,
+    IN_STREAM
+  }
+
+  private State state = State.BETWEEN;
+  private int xid;
+
+  /** Returns the message's event; none for a message that only frames others. */
+  public Optional<Event> decode(byte[] message) {
+    ByteReader in = new ByteReader("a message from the source", message);
+    int type = in.int8();
+    Optional<Event> event =
+        switch (type) {
+          case 'w' -> data(in);
+          case 'k' -> keepalive(in);
+          default -> throw in.corrupt("its type is unknown: " + type);
+        };
+    in.expectEnd();
+    return event;
+  }
+
+  /** Whether this is a keepalive that the source wants answered at once. */
+  public static boolean wantsReply(byte[] message) {
+    return message.length > 1 && message[0] == 'k' && message[message.length - 1] != 0;
+  }
+
+  private Optional<Event> keepalive(ByteReader in) {
+    Lsn lsn = lsn(in);
+    in.skip(9); // The source's clock, and whether it wants a reply.
+    // In the middle of a committed transaction, nothing promises that the LSN lies below it.
+    return state == State.IN_COMMITTED ? Optional.empty() : Optional.of(new Event.Keepalive(lsn));
+  }
+
+  private Optional<Event> data(ByteReader in) {
+    Lsn at = lsn(in);
+    in.skip(16); // The log's end and the source's clock.
+    int tag = in.int8();
+    switch (tag) {
+      case 'B' -> {
+        move(State.BETWEEN, State.IN_COMMITTED, in);
+        in.skip(16); // The commit record's start, which is not the commit LSN, and its time.
+        xid = in.int32();
+      }
+      case 'S' -> {
+        move(State.BETWEEN, State.IN_STREAM, in);
+        xid = in.int32();
+        in.skip(1);
+      }
+      case 'E' -> move(State.IN_STREAM, State.BETWEEN, in);
+      case 'C' -> {
+        move(State.IN_COMMITTED, State.BETWEEN, in);
+        return Optional.of(commit(xid, in));
+      }
+      case 'c' -> {
+        move(State.BETWEEN, State.BETWEEN, in);
+        return Optional.of(commit(in.int32(), in));
+      }
+      case 'A' -> {
+        move(State.BETWEEN, State.BETWEEN, in);
+        return Optional.of(new Event.Abort(scope(in.int32(), in.int32(), in)));
+      }
+      case 'O', 'Y' -> in.skip(in.remaining()); // Origins and type names: the catalog has those.
+      case 'M' -> {
+        return notice(in);
+      }
+      default -> {
+        return Optional.of(change(tag, at, in));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Event change(int tag, Lsn at, ByteReader in) {
+    Event.Scope scope = scope(in);
+    return switch (tag) {
+      case 'I' -> new Event.Insert(scope, in.int32(), tuple(in.int8(), "N", in));
+      case 'U' -> update(scope, at, in);
+      case 'D' -> new Event.Delete(scope, in.int32(), tuple(in.int8(), "KO", in));
+      case 'T' -> truncate(scope, in);
+      case 'R' -> relation(scope, in);
+      default -> throw in.corrupt("its tag is unknown: " + tag);
+    };
+  }
+
+  private static Event commit(int xid, ByteReader in) {
+    in.skip(9); // Flags and the commit record's start. Its end is what a restart must name.
+    return new Event.Commit(xid, new Moment(lsn(in), in.int64() + EPOCH_MICROS));
+  }
+
+  private static Event update(Event.Scope scope, Lsn at, ByteReader in) {
+    int table = in.int32();
+    int first = in.int8();
+    if (first == 'N') {
+      return new Event.Update(scope, table, at, Optional.empty(), Tuple.read(in));
+    }
+    Tuple before = tuple(first, "KO", in);
+    return new Event.Update(scope, table, at, Optional.of(before), tuple(in.int8(), "N", in));
+  }
+
+  private static Event truncate(Event.Scope scope, ByteReader in) {
+    int count = in.int32();
+    in.skip(1);
+    List<Integer> tables = new ArrayList<>();
+    while (tables.size() < count) {
+      tables.add(in.int32());
+    }
+    return new Event.Truncate(scope, tables);
+  }
+
+  private static Event relation(Event.Scope scope, ByteReader in) {
+    int table = in.int32();
+    String name = in.cString() + "." + in.cString();
+    in.skip(1);
+    int count = in.int16();
+    List<Event.Attribute> attributes = new ArrayList<>();
+    while (attributes.size() < count) {
+      in.skip(1);
+      attributes.add(new Event.Attribute(in.cString(), in.int32(), in.int32()));
+    }
+    return new Event.Relation(scope, table, name, attributes);
+  }
+
+  private Optional<Event> notice(ByteReader in) {
+    int subXid = state == State.IN_STREAM ? in.int32() : xid;
+    boolean transactional = in.flag();
+    in.skip(8);
+    String prefix = in.cString();
+    String content = new String(in.bytes(in.int32()), UTF_8);
+    return transactional && state != State.BETWEEN
+        ? Optional.of(new Event.Notice(scope(xid, subXid, in), prefix, content))
+        : Optional.empty();
+  }
+
+  private Event.Scope scope(ByteReader in) {
+    return switch (state) {
+      case BETWEEN -> throw in.corrupt("a change lies outside any transaction");
+      case IN_COMMITTED -> new Event.Scope(xid, 0);
+      case IN_STREAM -> scope(xid, in.int32(), in);
+    };
+  }
+
+  /** Subtransactions get their ids after their parent, so the difference orders them. */
+  private static Event.Scope scope(int xid, int subXid, ByteReader in) {
+    if (subXid - xid < 0) {
+      throw in.corrupt("a subtransaction is older than its transaction");
+    }
+    return new Event.Scope(xid, subXid - xid);
+  }
+
+  private static Tuple tuple(int tag, String allowed, ByteReader in) {
+    if (allowed.indexOf(tag) < 0) {
+      throw in.corrupt("a row has the unexpected tag " + tag);
+    }
+    return Tuple.read(in);
+  }
+
+  private static Lsn lsn(ByteReader in) {
+    long bits = in.int64();
+    if (bits < 0) {
+      throw in.corrupt("an LSN is out of range");
+    }
+    return new Lsn(bits);
+  }
+
+  private void move(State from, State to, ByteReader in) {
+    if (state != from) {
+      throw in.corrupt("it is out of order");
+    }
+    state = to;
+  }
+}
