@@ -1,0 +1,13 @@
+# Experiments
+
+Three trials made before Tidemark was written, each with its code and its figures. They are kept as they ran, so that
+a figure can be checked, and are not part of the build.
+
+| Folder | Question | Decision |
+|---|---|---|
+| [`peers`](peers/RESULTS.md) | What do PostgreSQL's own replicators achieve, and how fast can a source be decoded? | [One reader](../one-reader.md) |
+| [`queue`](queue/RESULTS.md) | Kafka or BookKeeper for 40 fsynced logs? | [The queue](../queue.md) |
+| [`layout`](layout/RESULTS.md) | Which tables let channels commit apart and readers see whole transactions? | [The replica's layout](../replica-layout.md) |
+
+They predate the project's vocabulary: in `layout`, `@C` is the consistent LSN, and an "epoch" is a range of LSNs that
+all channels apply as one batch.

@@ -1,0 +1,45 @@
+# The queue is BookKeeper
+
+## The problem
+A channel's mark may be announced only when its frame is on disk, and the gate is the lowest of 40 marks. So every
+transaction waits for the slowest of 40 fsynced appends, and a queue that stalls stalls the whole replica. We did not
+want a replication protocol of our own, which left the choice of someone else's log.
+
+## Options
+[The trial](experiments/queue/RESULTS.md) appended a frame to each of 40 channels every 5 ms, at 120,000 rows a second,
+with three copies. It timed each tick until all 40 frames were acknowledged and read back. Most figures are single runs;
+medians repeated well, and p99 varied by a factor of two.
+
+| | p50 / p99, one host | p50 / p99, three VMs | Worst lag with one server gone |
+|---|---|---|---|
+| **BookKeeper 4.18, a ledger per channel** | **2.5 / 47 ms** | **12 / 54 ms** | **65-234 ms** |
+| Kafka 4.4, a partition per channel | 62 / 93 ms (tuned: 47 / 80) | 178 / 263 ms | |
+| Kafka, 6 shared partitions | 12 / 34 ms | 42 / 74 ms | 1.6-5.0 s |
+| Kafka, 3 shared partitions | 5.3 / 11 ms | 42 / 159 ms | |
+| Kafka, a partition per channel, no fsync | 4.1 / 9.4 ms | 25 / 70 ms | |
+
+With 400 channels and 10 ms ticks, the medians were 8.1 ms for BookKeeper and 1,292 ms for Kafka with fsync.
+
+The designs explain the gap. A bookie writes all ledgers into one journal and syncs it once for all, while Kafka syncs
+each partition in turn. BookKeeper goes on with any two of three answers; Kafka waits for every in-sync replica until a
+timeout removes one.
+
+## The choice
+BookKeeper, with a chain of ledgers for each channel: three copies and two acknowledgements, or one embedded copy on a
+single machine. The ZooKeeper that it needs also gives us leases and membership.
+
+Kafka is quick only if it gives up fsync, so that one power cut could take back an announced mark, or if channels share
+partitions, so that a stalled channel has to re-read its neighbours' data. For someone who can accept a freeze of
+seconds at each server failure it is the easier system to operate, and on three partitions it has the better tail.
+
+We pay by building rollover, trimming and recovery of the chains ourselves, and with 107 MB of jars against 43.
+
+## What went wrong on the way
+- With exactly three bookies and default settings, killing one failed the writer. `delayEnsembleChange` mends that, but a
+  new three-copy ledger still needs three live bookies.
+- A reader that long-polls learns of an entry only from the next one, a tick late (6.1 ms against 2.5). Explicit
+  confirmations, which looked like the cure, were slower still (29 ms). The writer has to tell the readers.
+- A speculative read after 20 ms suited 40 channels and made 400 collapse, twice.
+- ZooKeeper would not start after a power loss, because its first snapshot had never been synced.
+- With a bookie down, the client logged 6.8 million lines in about 40 s.
+- BookKeeper's p99 of about 50 ms was not explained. Rollover, trimming, fencing and catch-up reads were not in the trial.
