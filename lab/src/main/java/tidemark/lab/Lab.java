@@ -1,5 +1,6 @@
 package tidemark.lab;
 
+import tidemark.lab.generator.GeneratorCommand;
 import tidemark.node.cli.Tidemark;
 
 /** The {@code tidemark} command with the lab's subcommands added. */
@@ -7,6 +8,6 @@ public final class Lab {
   private Lab() {}
 
   public static void main(String[] arguments) {
-    System.exit(Tidemark.execute(arguments));
+    System.exit(Tidemark.execute(arguments, new GeneratorCommand()));
   }
 }

@@ -1,0 +1,142 @@
+package tidemark.lab.generator;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.lab.checker.CheckReport;
+import tidemark.lab.checker.Checker;
+import tidemark.lab.checker.LagProbe;
+import tidemark.lab.checker.LagReport;
+import tidemark.lab.generator.Control.Action;
+import tidemark.lab.workload.Workload;
+import tidemark.node.Json;
+
+/** {@code tidemark generator}, and the subcommands that steer one that is running. */
+@Command(name = "generator", description = "Serves a synthetic source log, until it is killed.")
+public final class GeneratorCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  private record Summary(boolean running, String end, String released, long commits, long rows) {}
+
+  private record Verdict(CheckReport check, LagReport lag) {}
+
+  @Spec private CommandSpec command;
+
+  @Option(names = "--workload", description = "A built-in name or a file. Default: bank.")
+  private Optional<String> workload = Optional.empty();
+
+  @Option(names = "--rate", description = "Transactions a second, instead of the workload's.")
+  private Optional<Double> rate = Optional.empty();
+
+  @Option(names = "--size", description = "A factor on preloaded keys and the rows of batches.")
+  private Optional<Double> size = Optional.empty();
+
+  @Option(names = "--time", description = "A factor on the times of phases and batches.")
+  private Optional<Double> time = Optional.empty();
+
+  @Option(names = "--seed", description = "Instead of the workload's.")
+  private Optional<Long> seed = Optional.empty();
+
+  @Option(
+      names = "--data-dir",
+      defaultValue = "generator-data",
+      description = "Started again on it, the same log goes on. Default: ${DEFAULT-VALUE}.")
+  private Path dataDir;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      defaultValue = "127.0.0.1:7400",
+      description = "Default: ${DEFAULT-VALUE}.")
+  private String listen;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (Stream.of(workload, rate, size, time, seed).anyMatch(Optional::isPresent)) {
+      GeneratorServer.prepare(dataDir, chosenWorkload());
+    }
+    try (GeneratorServer server =
+        GeneratorServer.start(dataDir, Control.address("generator://" + listen))) {
+      print(server.uri());
+      server.awaitClose();
+    }
+    return 0;
+  }
+
+  @Command(description = "Starts the load.")
+  void start(@Parameters(paramLabel = "URI") String uri) {
+    steer(uri, Action.START, 0);
+  }
+
+  @Command(description = "Stops the load.")
+  void stop(@Parameters(paramLabel = "URI") String uri) {
+    steer(uri, Action.STOP, 0);
+  }
+
+  @Command(description = "Stops the load, and commits this many transactions at once.")
+  void backlog(
+      @Parameters(paramLabel = "URI") String uri,
+      @Parameters(paramLabel = "TRANSACTIONS") long transactions) {
+    steer(uri, Action.BACKLOG, transactions);
+  }
+
+  @Command(description = "Prints where the log ends and how much of it is released.")
+  void status(@Parameters(paramLabel = "URI") String uri) {
+    steer(uri, Action.STATUS, 0);
+  }
+
+  @Command(description = "Runs the load for a while, checks a replica and prints the findings.")
+  int check(
+      @Parameters(paramLabel = "URI") String uri,
+      @Parameters(paramLabel = "REPLICA") String replica,
+      @Option(names = "--seconds", defaultValue = "30") int seconds)
+      throws InterruptedException {
+    try (GeneratorSource source = GeneratorSource.connect(uri);
+        Checker checker = Checker.start(replica, source.truth(), source.workload().readers())) {
+      if (!checker.awaitLsn(Lsn.ZERO, PATIENCE)) {
+        throw new ProblemException("the replica cannot be read", checker.report().toString(), "");
+      }
+      LagProbe probe = checker.probeLag(source);
+      source.startLoad();
+      Thread.sleep(Duration.ofSeconds(seconds).toMillis());
+      Lsn end = source.stopLoad();
+      LagReport lag = probe.finish(PATIENCE);
+      CheckReport report = checker.finish(end, PATIENCE);
+      print(Json.write(new Verdict(report, lag)));
+      return report.violations() == 0 ? 0 : 1;
+    }
+  }
+
+  private Workload chosenWorkload() {
+    Workload loaded = Workload.load(workload.orElse("bank"));
+    return loaded
+        .withRate(rate.orElse(loaded.rate().perSecond()))
+        .withSize(size.orElse(1.0))
+        .withTime(time.orElse(1.0))
+        .withSeed(seed.orElse(loaded.seed()));
+  }
+
+  private void steer(String uri, Action action, long amount) {
+    Control.Status status = Control.send(uri, action, amount);
+    String end = new Lsn(status.end()).toString();
+    String released = new Lsn(status.released()).toString();
+    boolean running = status.timeline().running();
+    print(Json.write(new Summary(running, end, released, status.commits(), status.rows())));
+  }
+
+  private void print(String line) {
+    PrintWriter out = command.commandLine().getOut();
+    out.println(line);
+    out.flush();
+  }
+}

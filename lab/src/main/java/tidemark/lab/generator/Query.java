@@ -1,0 +1,93 @@
+package tidemark.lab.generator;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** One question, put both ways: as SQL for the replica, and as a computation on the model. */
+record Query(String sql, Function<Model, String> expected) {
+
+  /** Every column of one row. Aggregated, so that a doubled row shows twice. */
+  static Query row(Layout layout, int table, long key) {
+    Rows rows = layout.rows().get(table);
+    List<String> columns = rows.spec().key();
+    String filter = quote(columns.get(0)) + " = " + key / rows.keysPerId();
+    if (columns.size() == 2) {
+      filter += " AND " + quote(columns.get(1)) + " = " + key % rows.keysPerId();
+    }
+    String sql = "SELECT string_agg(%s, ';') FROM %s WHERE %s";
+    return new Query(
+        sql.formatted(rowText(rows), name(rows), filter),
+        model -> {
+          Bytes text = new Bytes();
+          int stamp = model.table(table).stamp(key);
+          if (stamp != TableModel.ABSENT) {
+            rows.writeRow(text, key, stamp, '|');
+          }
+          return text.toString();
+        });
+  }
+
+  /** The count, and a digest of every column, where the key's first column is in a range. */
+  static Query range(Layout layout, int table, long firstId, long lastId) {
+    Rows rows = layout.rows().get(table);
+    String sql =
+        "SELECT count(*) || ':' || coalesce(sum(('x' || left(md5(%s), 8))::bit(32)::bigint), 0)"
+            + " FROM %s WHERE %s BETWEEN %d AND %d";
+    String id = quote(rows.spec().key().get(0));
+    return new Query(
+        sql.formatted(rowText(rows), name(rows), id, firstId, lastId),
+        model -> digest(rows, model.table(table), firstId, lastId));
+  }
+
+  /** The count and a checksum that the model keeps up to date, and so never has to scan for. */
+  static Query wholeTable(Layout layout, int table) {
+    Rows rows = layout.rows().get(table);
+    String sql = "SELECT count(*) || ':' || coalesce(sum(%s # %s), 0) FROM %s";
+    return new Query(
+        sql.formatted(quote(rows.spec().key().get(0)), quote(rows.summedColumn()), name(rows)),
+        model -> model.table(table).count() + ":" + model.table(table).checksum());
+  }
+
+  private static String digest(Rows rows, TableModel table, long firstId, long lastId) {
+    MessageDigest md5 = md5();
+    Bytes text = new Bytes();
+    long end = (Math.min(lastId, table.extent()) + 1) * rows.keysPerId();
+    long count = 0;
+    long sum = 0;
+    for (long key = Math.max(0, firstId) * rows.keysPerId(); key < end; key++) {
+      if (table.stamp(key) != TableModel.ABSENT) {
+        text.clear();
+        rows.writeRow(text, key, table.stamp(key), '|');
+        sum += Integer.toUnsignedLong(ByteBuffer.wrap(text.digest(md5)).getInt());
+        count++;
+      }
+    }
+    return count + ":" + sum;
+  }
+
+  private static MessageDigest md5() {
+    try {
+      return MessageDigest.getInstance("MD5");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static String rowText(Rows rows) {
+    return rows.definition().columns().stream()
+        .map(column -> quote(column.name()))
+        .collect(Collectors.joining(", ", "concat_ws('|', ", ")"));
+  }
+
+  private static String name(Rows rows) {
+    return "public." + quote(rows.spec().name());
+  }
+
+  private static String quote(String name) {
+    return '"' + name + '"';
+  }
+}
