@@ -1,5 +1,7 @@
 package tidemark.lab;
 
+import tidemark.lab.bench.BenchCommand;
+import tidemark.lab.demo.DemoCommand;
 import tidemark.lab.generator.GeneratorCommand;
 import tidemark.node.cli.Tidemark;
 
@@ -8,6 +10,7 @@ public final class Lab {
   private Lab() {}
 
   public static void main(String[] arguments) {
-    System.exit(Tidemark.execute(arguments, new GeneratorCommand()));
+    System.exit(
+        Tidemark.execute(arguments, new DemoCommand(), new BenchCommand(), new GeneratorCommand()));
   }
 }

@@ -26,9 +26,9 @@ public record BankLoad(long seed, int accounts, Keys keys, double rate, int tell
     }
   }
 
-  /** With enough tellers for the rate as long as a commit takes under 4 ms. */
+  /** With enough tellers for the rate as long as a commit takes under 2.5 ms. */
   public static BankLoad of(long seed, int accounts, Keys keys, double rate) {
-    return new BankLoad(seed, accounts, keys, rate, (int) Math.max(8, Math.min(128, rate / 250)));
+    return new BankLoad(seed, accounts, keys, rate, (int) Math.max(8, Math.min(128, rate / 400)));
   }
 
   Transfer transfer(int number) {

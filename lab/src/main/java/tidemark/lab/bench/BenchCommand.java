@@ -1,0 +1,125 @@
+package tidemark.lab.bench;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import tidemark.lab.bank.Bank;
+import tidemark.lab.bank.BankLoad;
+import tidemark.lab.bench.BenchOptions.Peer;
+import tidemark.lab.bench.BenchOptions.Source;
+import tidemark.lab.bench.BenchReport.Result;
+import tidemark.lab.checker.Checker;
+import tidemark.lab.checker.LoadedSource;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Scratch;
+import tidemark.lab.rig.Shape;
+import tidemark.lab.workload.Readers;
+import tidemark.lab.workload.Workload;
+import tidemark.node.Json;
+
+/** Runs Tidemark and then each peer, and prints what they did. */
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description = "Measures lag, drain rate and cost on this machine, checking reads throughout.")
+public final class BenchCommand implements Callable<Integer> {
+  @Mixin private BenchOptions options;
+
+  @Override
+  public Integer call() {
+    options.check();
+    System.err.println("seed " + options.seed);
+    return Scratch.exitCodeOf(this::run);
+  }
+
+  private int run() {
+    Map<String, Result> results = new LinkedHashMap<>();
+    Result tidemark = options.source == Source.POSTGRES ? fromBank() : fromGenerator();
+    results.put("tidemark", tidemark);
+    if (options.runs(Peer.NATIVE)) {
+      results.put("native", nativeSubscription());
+    }
+    BenchReport report =
+        new BenchReport(BenchReport.FORMAT, setup(), machine(), tidemark.violations(), results);
+    System.out.print(BenchTable.of(report));
+    if (options.json) {
+      System.out.println(Json.write(report));
+    }
+    return report.violations() == 0 ? 0 : 1;
+  }
+
+  private Result fromBank() {
+    try (Stage stage = new Stage(options.version())) {
+      stage.openBank(options.bankLoad());
+      return tidemark(stage, Readers.DEFAULT);
+    }
+  }
+
+  private Result fromGenerator() {
+    Workload workload = options.generatorWorkload();
+    try (Stage stage = new Stage(options.version())) {
+      stage.startGenerator(workload);
+      return tidemark(stage, workload.readers());
+    }
+  }
+
+  private Result tidemark(Stage stage, Readers readers) {
+    LoadedSource source = stage.source();
+    LocalCluster.Builder cluster =
+        LocalCluster.between(source.uri(), stage.replica())
+            .shape(Shape.parse(options.cluster))
+            .channels(options.channels)
+            .plan(source.plan(options.channels));
+    options.settings.forEach(cluster::set);
+    try (Replicator replicator = new TidemarkCluster(cluster.start());
+        Checker checker = Checker.start(stage.replica().uri(), source.truth(), readers)) {
+      return new Trial("tidemark", stage, replicator, checker).run(options.phases());
+    }
+  }
+
+  private Result nativeSubscription() {
+    BankLoad load = options.bankLoad();
+    Readers usual = Readers.DEFAULT;
+    // Its LSN moves within a transaction, so reads are single statements.
+    Readers readers =
+        new Readers(usual.connections(), usual.perSecond(), usual.mix(), 0, usual.scanTime());
+    try (Stage stage = new Stage(options.version())) {
+      Bank bank = stage.openBank(load);
+      try (Replicator peer = Subscription.start(bank.database(), stage.replica(), load.accounts());
+          Checker checker = Checker.start(stage.replica().uri(), bank.truthWithoutLsn(), readers)) {
+        return new Trial("native", stage, peer, checker).run(options.phases());
+      }
+    }
+  }
+
+  private BenchReport.Setup setup() {
+    return new BenchReport.Setup(
+        options.source.name().toLowerCase(Locale.ROOT),
+        options.workload,
+        options.keys.name().toLowerCase(Locale.ROOT),
+        options.size,
+        options.seed,
+        options.channels,
+        options.cluster,
+        options.settings,
+        options.postgres);
+  }
+
+  private static BenchReport.Machine machine() {
+    try {
+      return new BenchReport.Machine(
+          Runtime.getRuntime().availableProcessors(),
+          Stage.memoryMb(),
+          System.getProperty("java.version"),
+          Files.getFileStore(Scratch.parent()).type());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

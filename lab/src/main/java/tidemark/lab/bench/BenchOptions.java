@@ -1,0 +1,172 @@
+package tidemark.lab.bench;
+
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Option;
+import tidemark.lab.bank.BankLoad;
+import tidemark.lab.bench.Phases.Phase;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Shape;
+import tidemark.lab.workload.Workload;
+import tidemark.node.config.ConfigException;
+
+/** What the bench is asked to do. No default depends on the machine, so that runs compare. */
+final class BenchOptions {
+  enum Source {
+    GENERATOR,
+    POSTGRES
+  }
+
+  enum Peer {
+    NATIVE,
+    NONE
+  }
+
+  @Option(names = "--source", paramLabel = "KIND", description = "generator (default) or postgres.")
+  Source source = Source.GENERATOR;
+
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME|FILE",
+      description = "The generator's workload (default: bank). PostgreSQL runs the bank only.")
+  String workload = "bank";
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Transactions a second (default: the workload's; 25,000 for the bank).")
+  Optional<Double> rate = Optional.empty();
+
+  @Option(
+      names = "--keys",
+      paramLabel = "KIND",
+      description = "How the bank picks accounts: skewed (default) or uniform.")
+  BankLoad.Keys keys = BankLoad.Keys.SKEWED;
+
+  @Option(
+      names = "--size",
+      paramLabel = "FACTOR",
+      description = "Scales the preloaded rows (default: 1, which is a million accounts).")
+  double size = 1;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Default: a fresh one, which is printed.")
+  long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+  @Option(
+      names = "--phases",
+      split = ",",
+      paramLabel = "PHASE",
+      description = "lag, drain, or both (default).")
+  Set<Phase> phases = EnumSet.allOf(Phase.class);
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "Length of the lag phase (default: 60).")
+  int seconds = 60;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "N",
+      description = "Seconds of load before lag is measured (default: 15).")
+  int warmUp = 15;
+
+  @Option(
+      names = "--backlog",
+      paramLabel = "N",
+      description = "Transactions to drain (default: 1,000,000).")
+  long backlog = 1_000_000;
+
+  @Option(names = "--channels", paramLabel = "N", description = "Default: 40.")
+  int channels = 40;
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "SHAPE",
+      description =
+          "run, small (default), full, standby, or groups of roles such as"
+              + " 3xcoordination+queue,capture+gate,2xapply.")
+  String cluster = "small";
+
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "A setting for the cluster file, such as apply.connections=8. Repeatable.")
+  Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--peers",
+      split = ",",
+      paramLabel = "PEER",
+      description = "What to run after Tidemark: native (default with postgres) or none.")
+  Set<Peer> peers = EnumSet.noneOf(Peer.class);
+
+  @Option(names = "--postgres", paramLabel = "MAJOR", description = "15 or 18 (default).")
+  int postgres = 18;
+
+  @Option(names = "--json", description = "End with one line of JSON.")
+  boolean json;
+
+  /** Finds every mistake that can be found before a server is started. */
+  void check() {
+    require(seconds >= 1 && backlog >= 1, "--seconds and --backlog must be at least 1");
+    require(warmUp >= 0, "--warm-up cannot be negative");
+    require(channels >= 1, "--channels must be at least 1");
+    require(rate.stream().allMatch(each -> each > 0), "--rate must be above 0");
+    if (source == Source.POSTGRES) {
+      require(workload.equals("bank"), "--workload needs --source generator");
+      bankLoad();
+    } else {
+      require(
+          keys == BankLoad.Keys.SKEWED || workload.equals("bank"), "--keys is for the bank only");
+      generatorWorkload();
+      require(!runs(Peer.NATIVE), "--peers needs --source postgres");
+    }
+    Shape.parse(cluster);
+    version();
+  }
+
+  boolean runs(Peer peer) {
+    return peers.isEmpty()
+        ? source == Source.POSTGRES && peer == Peer.NATIVE
+        : peers.contains(peer);
+  }
+
+  BankLoad bankLoad() {
+    return BankLoad.of(seed, (int) Math.round(1e6 * size), keys, rate.orElse(25_000.0));
+  }
+
+  Workload generatorWorkload() {
+    Workload loaded = Workload.load(keys == BankLoad.Keys.UNIFORM ? "bank-uniform" : workload);
+    return loaded.withSeed(seed).withSize(size).withRate(rate.orElse(loaded.rate().perSecond()));
+  }
+
+  Phases phases() {
+    return new Phases(phases, Duration.ofSeconds(warmUp), Duration.ofSeconds(seconds), backlog);
+  }
+
+  Postgres.Version version() {
+    return EnumSet.allOf(Postgres.Version.class).stream()
+        .filter(version -> version.name().equals("V" + postgres))
+        .findFirst()
+        .orElseThrow(() -> mistake("the lab has no PostgreSQL " + postgres));
+  }
+
+  private static void require(boolean holds, String message) {
+    if (!holds) {
+      throw mistake(message);
+    }
+  }
+
+  private static ConfigException mistake(String message) {
+    return new ConfigException(message, "", "See: tidemark bench --help");
+  }
+}

@@ -1,0 +1,75 @@
+package tidemark.lab.bench;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import java.util.Map;
+import tidemark.lab.checker.CheckReport.Violation;
+import tidemark.lab.checker.LagReport;
+
+/**
+ * The bench's output, field for field as {@code --json} prints it; {@code docs/bench.md} says what
+ * each means.
+ *
+ * @param violations Tidemark's alone: some peers are expected to show torn reads
+ * @param results by replicator, Tidemark first
+ */
+record BenchReport(
+    int format, Setup setup, Machine machine, long violations, Map<String, Result> results) {
+
+  static final int FORMAT = 1;
+
+  record Setup(
+      String source,
+      String workload,
+      String keys,
+      double size,
+      long seed,
+      int channels,
+      String cluster,
+      Map<String, String> settings,
+      int postgres) {}
+
+  record Machine(int cores, long memoryMb, String java, String fileSystem) {}
+
+  /** A phase that was not run is null, and is left out of the JSON. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Result(
+      Lag lag,
+      Drain drain,
+      long readsChecked,
+      long readsRefused,
+      long violations,
+      List<Violation> violationDetails) {}
+
+  record Lag(
+      double seconds,
+      double warmUpSeconds,
+      double offeredTxPerSecond,
+      double achievedTxPerSecond,
+      double achievedRowsPerSecond,
+      double p50Ms,
+      double p99Ms,
+      double p999Ms,
+      double maxMs,
+      @JsonProperty("seconds_above_1s") double secondsAbove1s,
+      boolean grows,
+      long neverSeen,
+      Map<String, Cost> roles,
+      List<LagReport.Second> timeline) {}
+
+  record Drain(
+      long transactions,
+      long rows,
+      double seconds,
+      double startSeconds,
+      double txPerSecond,
+      double rowsPerSecond,
+      Map<String, Cost> roles) {}
+
+  /**
+   * @param cores CPU seconds for each second of the phase
+   * @param peakMb the most that was resident up to the end of the phase
+   */
+  record Cost(double cores, long peakMb) {}
+}

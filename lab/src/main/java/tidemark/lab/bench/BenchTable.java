@@ -1,0 +1,120 @@
+package tidemark.lab.bench;
+
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import tidemark.lab.bench.BenchReport.Cost;
+import tidemark.lab.bench.BenchReport.Result;
+
+/** The report for people: a row for each figure and a column for each replicator. */
+final class BenchTable {
+  private final StringBuilder text = new StringBuilder();
+  private final Collection<Result> results;
+
+  private BenchTable(Collection<Result> results) {
+    this.results = results;
+  }
+
+  static String of(BenchReport report) {
+    BenchTable table = new BenchTable(report.results().values());
+    table.heading(report);
+    if (table.results.stream().allMatch(result -> result.lag() != null)) {
+      table.lag();
+    }
+    if (table.results.stream().allMatch(result -> result.drain() != null)) {
+      table.drain();
+    }
+    table.checks(report.results());
+    return table.text.toString();
+  }
+
+  private void heading(BenchReport report) {
+    BenchReport.Setup setup = report.setup();
+    BenchReport.Machine machine = report.machine();
+    text.append(
+        "Source %s, workload %s, keys %s, size %s, seed %d%n"
+            .formatted(setup.source(), setup.workload(), setup.keys(), setup.size(), setup.seed()));
+    text.append(
+        "Cluster %s, %d channels%s%n"
+            .formatted(
+                setup.cluster(),
+                setup.channels(),
+                setup.settings().isEmpty() ? "" : ", " + setup.settings()));
+    text.append(
+        "%d cores, Java %s, PostgreSQL %d, fsync on %s%n%n"
+            .formatted(machine.cores(), machine.java(), setup.postgres(), machine.fileSystem()));
+    line("", report.results().keySet());
+  }
+
+  private void lag() {
+    text.append("Lag\n");
+    row("offered, tx/s", "%,.0f", result -> result.lag().offeredTxPerSecond());
+    row("achieved, tx/s", "%,.0f", result -> result.lag().achievedTxPerSecond());
+    row("achieved, rows/s", "%,.0f", result -> result.lag().achievedRowsPerSecond());
+    row("p50, ms", "%,.1f", result -> result.lag().p50Ms());
+    row("p99, ms", "%,.1f", result -> result.lag().p99Ms());
+    row("p99.9, ms", "%,.1f", result -> result.lag().p999Ms());
+    row("worst, ms", "%,.1f", result -> result.lag().maxMs());
+    row("seconds above 1 s", "%,.1f", result -> result.lag().secondsAbove1s());
+    row("grows", "%s", result -> result.lag().grows() ? "YES" : "no");
+    costs(result -> result.lag().roles());
+  }
+
+  private void drain() {
+    text.append("Drain\n");
+    row("backlog, rows", "%,d", result -> result.drain().rows());
+    row("seconds", "%,.1f", result -> result.drain().seconds());
+    row("of which to start", "%,.1f", result -> result.drain().startSeconds());
+    row("tx/s", "%,.0f", result -> result.drain().txPerSecond());
+    row("rows/s", "%,.0f", result -> result.drain().rowsPerSecond());
+    costs(result -> result.drain().roles());
+  }
+
+  private void checks(Map<String, Result> byName) {
+    text.append("Reads\n");
+    row("checked", "%,d", Result::readsChecked);
+    row("refused", "%,d", Result::readsRefused);
+    row("violations", "%,d", Result::violations);
+    byName.forEach(
+        (name, result) ->
+            result
+                .violationDetails()
+                .forEach(
+                    each ->
+                        text.append("%s: %s: %s%n".formatted(name, each.kind(), each.detail()))));
+  }
+
+  private void costs(Function<Result, Map<String, Cost>> phase) {
+    text.append("  cores / peak MB\n");
+    Set<String> roles = new LinkedHashSet<>();
+    results.forEach(result -> roles.addAll(phase.apply(result).keySet()));
+    for (String role : roles) {
+      row(
+          "  " + role,
+          "%s",
+          result ->
+              Optional.ofNullable(phase.apply(result).get(role))
+                  .map(
+                      cost -> String.format(Locale.ROOT, "%.2f / %5d", cost.cores(), cost.peakMb()))
+                  .orElse("-"));
+    }
+  }
+
+  private void row(String label, String format, Function<Result, Object> figure) {
+    line(
+        "  " + label,
+        results.stream()
+            .map(each -> String.format(Locale.ROOT, format, figure.apply(each)))
+            .toList());
+  }
+
+  private void line(String label, Collection<String> cells) {
+    text.append("%-26s".formatted(label));
+    cells.forEach(cell -> text.append("%16s".formatted(cell)));
+    text.append('\n');
+  }
+}

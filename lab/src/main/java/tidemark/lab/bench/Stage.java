@@ -1,0 +1,94 @@
+package tidemark.lab.bench;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import tidemark.lab.bank.Bank;
+import tidemark.lab.bank.BankLoad;
+import tidemark.lab.checker.LoadedSource;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.GeneratorProcess;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Usage;
+import tidemark.lab.workload.Workload;
+
+/** A fresh source and an empty replica, set up in the same way for every replicator. */
+final class Stage implements AutoCloseable {
+  private final Postgres.Version version;
+  private final List<Postgres> servers = new ArrayList<>();
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+  private final Database replica;
+  private LoadedSource source;
+  private Supplier<Usage> sourceUsage;
+
+  /** The stage is of no use until it has been given a source. */
+  Stage(Postgres.Version version) {
+    this.version = version;
+    replica = startServer().createDatabase("bank");
+  }
+
+  Bank openBank(BankLoad load) {
+    Postgres server = startServer();
+    Bank bank = Bank.open(server.createDatabase("bank"), load);
+    closers.push(bank::close);
+    source = bank;
+    sourceUsage = server::usage;
+    return bank;
+  }
+
+  void startGenerator(Workload workload) {
+    GeneratorProcess generator = GeneratorProcess.start(workload);
+    closers.push(generator::close);
+    source = generator.source();
+    sourceUsage = generator.process()::usage;
+  }
+
+  private Postgres startServer() {
+    Map<String, String> settings =
+        Map.of(
+            "shared_buffers", Math.min(2048, memoryMb() / 16) + "MB",
+            "max_wal_size", "8GB",
+            // Otherwise an enabled subscription waits up to 5 s for its worker.
+            "wal_retrieve_retry_interval", "100ms");
+    Postgres server = Postgres.start(version, settings);
+    closers.push(server::close);
+    servers.add(server);
+    return server;
+  }
+
+  static long memoryMb() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        >> 20;
+  }
+
+  LoadedSource source() {
+    return source;
+  }
+
+  Database replica() {
+    return replica;
+  }
+
+  Usage sourceUsage() {
+    return sourceUsage.get();
+  }
+
+  Usage replicaUsage() {
+    return servers.get(0).usage();
+  }
+
+  /** So that a phase does not pay for writing out what came before it. */
+  void checkpoint() {
+    servers.forEach(server -> server.database("postgres").execute("CHECKPOINT"));
+  }
+
+  @Override
+  public void close() {
+    closers.forEach(Runnable::run);
+  }
+}

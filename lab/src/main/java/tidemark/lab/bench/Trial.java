@@ -1,0 +1,200 @@
+package tidemark.lab.bench;
+
+import static tidemark.lab.bench.Meter.rounded;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.lab.bench.BenchReport.Cost;
+import tidemark.lab.bench.BenchReport.Drain;
+import tidemark.lab.bench.BenchReport.Lag;
+import tidemark.lab.bench.BenchReport.Result;
+import tidemark.lab.bench.Phases.Phase;
+import tidemark.lab.checker.CheckReport;
+import tidemark.lab.checker.Checker;
+import tidemark.lab.checker.LagProbe;
+import tidemark.lab.checker.LagReport;
+import tidemark.lab.checker.LoadedSource;
+import tidemark.lab.checker.LoadedSource.Counts;
+import tidemark.lab.rig.Usage;
+import tidemark.lab.rig.Wait;
+
+/** Puts one replicator through the phases, with the checker reading all the while. */
+final class Trial {
+  private static final Duration TICK = Duration.ofSeconds(1);
+
+  /** A replica may take as long as it needs, provided that it never stands still for this long. */
+  private static final Duration STALL = Duration.ofMinutes(2);
+
+  private final String name;
+  private final Stage stage;
+  private final LoadedSource source;
+  private final Replicator replicator;
+  private final Checker checker;
+  private Lsn end = Lsn.ZERO;
+
+  Trial(String name, Stage stage, Replicator replicator, Checker checker) {
+    this.name = name;
+    this.stage = stage;
+    this.source = stage.source();
+    this.replicator = replicator;
+    this.checker = checker;
+  }
+
+  Result run(Phases phases) {
+    // A server's peak memory is only what has been seen. Looking is not free, so do it seldom.
+    ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
+    try {
+      var unused = sampler.scheduleWithFixedDelay(this::usageByRole, 5, 5, TimeUnit.SECONDS);
+      return measure(phases);
+    } finally {
+      sampler.shutdownNow();
+    }
+  }
+
+  private Result measure(Phases phases) {
+    await(end);
+    Lag lag = phases.wanted().contains(Phase.LAG) ? lag(phases) : null;
+    Drain drain = phases.wanted().contains(Phase.DRAIN) ? drain(phases.backlog()) : null;
+    tell("comparing every row");
+    replicator.settle();
+    CheckReport checks = checker.finish(end, STALL);
+    return new Result(
+        lag,
+        drain,
+        checks.readsChecked(),
+        checks.readsRefused(),
+        checks.violations(),
+        checks.details());
+  }
+
+  private Lag lag(Phases phases) {
+    tell(
+        "lag for %d s after %d s of warm-up"
+            .formatted(phases.length().toSeconds(), phases.warmUp().toSeconds()));
+    stage.checkpoint();
+    source.startLoad();
+    Wait.sleep(phases.warmUp());
+    Meter meter = new Meter(this::usageByRole);
+    try (LagProbe probe = checker.probeLag(source)) {
+      Counts before = source.counts();
+      watch(meter, phases.length());
+      Counts after = source.counts();
+      double seconds = meter.seconds();
+      Map<String, Cost> costs = meter.costs();
+      end = source.stopLoad();
+      await(end);
+      LagReport lag = probe.finish(STALL);
+      return new Lag(
+          rounded(seconds),
+          (double) phases.warmUp().toSeconds(),
+          perSecond(after.offered() - before.offered(), seconds),
+          perSecond(after.committed() - before.committed(), seconds),
+          perSecond(after.rows() - before.rows(), seconds),
+          lag.p50Ms(),
+          lag.p99Ms(),
+          lag.p999Ms(),
+          lag.maxMs(),
+          rounded(lag.secondsAbove1s()),
+          grows(lag.timeline()),
+          lag.neverSeen(),
+          costs,
+          lag.timeline());
+    }
+  }
+
+  private void watch(Meter meter, Duration length) {
+    for (long second = 1; second <= length.toSeconds(); second++) {
+      replicator.requireHealthy();
+      Wait.sleep(Duration.ofMillis((long) (1000 * ((double) second - meter.seconds()))));
+    }
+  }
+
+  private Drain drain(long transactions) {
+    tell("building a backlog of %,d transactions".formatted(transactions));
+    // Lets the slot's restart point move up, so that the drain does not decode the lag phase again.
+    stage.checkpoint();
+    Wait.sleep(TICK);
+    replicator.stopCapture();
+    Counts before = source.counts();
+    Lsn first = source.buildBacklog(1);
+    end = transactions > 1 ? source.buildBacklog(transactions - 1) : first;
+    Counts after = source.counts();
+    stage.checkpoint();
+    tell("draining it");
+    Meter meter = new Meter(this::usageByRole);
+    replicator.startCapture();
+    await(first);
+    double startSeconds = meter.seconds();
+    await(end);
+    double seconds = meter.seconds();
+    long committed = after.committed() - before.committed();
+    long rows = after.rows() - before.rows();
+    return new Drain(
+        committed,
+        rows,
+        rounded(seconds),
+        rounded(startSeconds),
+        perSecond(committed, seconds),
+        perSecond(rows, seconds),
+        meter.costs());
+  }
+
+  private void await(Lsn goal) {
+    Lsn reached = checker.highestLsn();
+    long movedAt = System.nanoTime();
+    while (!checker.awaitLsn(goal, TICK)) {
+      replicator.requireHealthy();
+      if (!checker.highestLsn().equals(reached)) {
+        reached = checker.highestLsn();
+        movedAt = System.nanoTime();
+      } else if (System.nanoTime() - movedAt > STALL.toNanos()) {
+        throw new ProblemException(
+            "%s stands still at %s, short of %s".formatted(name, reached, goal),
+            checker.report().details() + "\n" + replicator.logTails(),
+            "");
+      }
+    }
+  }
+
+  /** Medians, so that a spike is not taken for a trend; and a margin, so that noise is not. */
+  static boolean grows(List<LagReport.Second> timeline) {
+    int third = timeline.size() / 3;
+    if (third == 0) {
+      return false;
+    }
+    double early = medianMs(timeline.subList(0, third));
+    double late = medianMs(timeline.subList(timeline.size() - third, timeline.size()));
+    return late > 1.2 * early + 50;
+  }
+
+  private static double medianMs(List<LagReport.Second> seconds) {
+    return seconds.stream()
+        .mapToDouble(LagReport.Second::p50Ms)
+        .sorted()
+        .toArray()[seconds.size() / 2];
+  }
+
+  private static double perSecond(long count, double seconds) {
+    return Math.rint((double) count / seconds);
+  }
+
+  private Map<String, Usage> usageByRole() {
+    Map<String, Usage> usage = new LinkedHashMap<>();
+    usage.put("source", stage.sourceUsage());
+    usage.putAll(replicator.usageByRole());
+    usage.put("replica", stage.replicaUsage());
+    usage.put("bench", Usage.ofThisProcess());
+    return usage;
+  }
+
+  private void tell(String step) {
+    System.err.println(name + ": " + step);
+  }
+}

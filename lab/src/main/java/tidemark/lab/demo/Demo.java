@@ -1,0 +1,148 @@
+package tidemark.lab.demo;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import tidemark.core.log.Lsn;
+import tidemark.lab.bank.Bank;
+import tidemark.lab.bank.BankLoad;
+import tidemark.lab.checker.CheckReport;
+import tidemark.lab.checker.Checker;
+import tidemark.lab.checker.LagProbe;
+import tidemark.lab.checker.LagReport;
+import tidemark.lab.rig.Child;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.Wait;
+import tidemark.lab.workload.Readers;
+
+/** One run of the demo, from starting the servers to the verdict. */
+final class Demo {
+  private static final int CHANNELS = 40;
+  private static final int ACCOUNTS = 20_000;
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final Duration WARM_UP = Duration.ofSeconds(3);
+
+  /** The last line of {@code --json}. Scripts rely on these names. */
+  record Outcome(
+      int channels,
+      long transactions,
+      long readsChecked,
+      long violations,
+      double lagP50Ms,
+      double lagP99Ms,
+      double lagMaxMs,
+      @JsonProperty("seconds_above_1s") double secondsAbove1s,
+      long seed) {}
+
+  private final Screen screen;
+  private final int cores = Runtime.getRuntime().availableProcessors();
+  private final BankLoad load =
+      BankLoad.of(
+          ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE),
+          ACCOUNTS,
+          BankLoad.Keys.SKEWED,
+          Math.min(5000, 200 * cores));
+
+  Demo(Screen screen) {
+    this.screen = screen;
+  }
+
+  Outcome run(Duration length) {
+    screen.heading("Tidewater Savings, replicated by Tidemark");
+    screen.say("Starting two PostgreSQL servers ...");
+    CompletableFuture<Postgres> second = CompletableFuture.supplyAsync(Postgres::start);
+    Outcome outcome;
+    try (Postgres sourceServer = Postgres.start();
+        Postgres replicaServer = second.join();
+        Bank bank = Bank.open(sourceServer.createDatabase("bank"), load)) {
+      Database replica = replicaServer.createDatabase("bank");
+      try (LocalCluster cluster = startCluster(bank, replica);
+          Checker checker = Checker.start(replica.uri(), bank.truth(), readers())) {
+        outcome = watch(bank, cluster, checker, new Auditor(replica), length);
+      }
+    }
+    screen.say("Everything has been stopped and removed.");
+    return outcome;
+  }
+
+  private LocalCluster startCluster(Bank bank, Database replica) {
+    LocalCluster cluster =
+        LocalCluster.between(bank.uri(), replica)
+            .shape(cores >= 8 ? Shape.FULL : Shape.SMALL)
+            .channels(CHANNELS)
+            .start();
+    List<String> names = cluster.nodes().stream().map(Child::name).toList();
+    screen.say("Starting %d nodes: %s ...", names.size(), String.join(" ", names));
+    cluster.awaitReadable(PATIENCE);
+    screen.say("Copied %,d accounts. Look for yourself, from another terminal:%n", ACCOUNTS);
+    screen.say(
+        "  psql %s -c 'SELECT tidemark.consistent_lsn(), count(*), sum(amount) FROM postings'%n",
+        replica.uri());
+    return cluster;
+  }
+
+  private Readers readers() {
+    Readers usual = Readers.DEFAULT;
+    return new Readers(
+        2, Math.min(200, 25 * cores), usual.mix(), usual.repeatableRead(), usual.scanTime());
+  }
+
+  private Outcome watch(
+      Bank bank, LocalCluster cluster, Checker checker, Auditor auditor, Duration length) {
+    screen.say(
+        "Running %,.0f transfers a second over %d channels for %d s, after %d s to warm up.",
+        load.rate(), CHANNELS, length.toSeconds(), WARM_UP.toSeconds());
+    screen.say("Ctrl-C stops and cleans up.%n");
+    bank.startLoad();
+    Wait.sleep(WARM_UP);
+    try (LagProbe probe = checker.probeLag(bank)) {
+      Instant start = Instant.now();
+      for (int second = 1; second <= length.toSeconds(); second++) {
+        Wait.sleep(Duration.between(Instant.now(), start.plusSeconds(second)));
+        cluster.nodes().forEach(Child::requireAlive);
+        screen.show(
+            new Screen.Moment(
+                second,
+                bank.counts().committed(),
+                probe.report(),
+                checker.report(),
+                auditor.audit()));
+      }
+      Lsn end = bank.stopLoad();
+      LagReport lag = probe.finish(PATIENCE);
+      return conclude(bank, lag, checker.finish(end, PATIENCE), auditor.imbalances());
+    }
+  }
+
+  private Outcome conclude(Bank bank, LagReport lag, CheckReport checks, long imbalances) {
+    long transfers = bank.counts().committed();
+    long violations = checks.violations() + imbalances;
+    screen.say("%n%,d transfers, %,d row changes.", transfers, bank.counts().rows());
+    screen.say(
+        "Lag from commit to an outside read: p50 %.0f ms, p99 %.0f ms, worst %.0f ms; %.1f s above 1 s.",
+        lag.p50Ms(), lag.p99Ms(), lag.maxMs(), lag.secondsAbove1s());
+    checks.details().forEach(each -> screen.say("%s: %s", each.kind(), each.detail()));
+    screen.verdict(
+        violations == 0,
+        violations == 0
+            ? "All %,d reads saw exactly the source's state at their LSN."
+                .formatted(checks.readsChecked())
+            : "%,d VIOLATIONS in %,d reads.".formatted(violations, checks.readsChecked()));
+    return new Outcome(
+        CHANNELS,
+        transfers,
+        checks.readsChecked(),
+        violations,
+        lag.p50Ms(),
+        lag.p99Ms(),
+        lag.maxMs(),
+        lag.secondsAbove1s(),
+        load.seed());
+  }
+}

@@ -1,0 +1,38 @@
+package tidemark.lab.demo;
+
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tidemark.lab.rig.Scratch;
+import tidemark.node.Json;
+import tidemark.node.config.ConfigException;
+
+/** The options of {@code tidemark demo}. */
+@Command(
+    name = "demo",
+    showDefaultValues = true,
+    description = "Replicates a small bank on this machine, checks every read, and cleans up.")
+public final class DemoCommand implements Callable<Integer> {
+  @Option(names = "--seconds", paramLabel = "N", description = "How long the bank is open.")
+  private int seconds = 60;
+
+  @Option(names = "--json", description = "End with one line of JSON.")
+  private boolean json;
+
+  @Override
+  public Integer call() {
+    if (seconds < 1) {
+      throw new ConfigException("--seconds must be at least 1", "", "");
+    }
+    return Scratch.exitCodeOf(
+        () -> {
+          Screen screen = Screen.ofStandardOutput();
+          Demo.Outcome outcome = new Demo(screen).run(Duration.ofSeconds(seconds));
+          if (json) {
+            screen.say(Json.write(outcome));
+          }
+          return outcome.violations() == 0 ? 0 : 1;
+        });
+  }
+}

@@ -1,0 +1,153 @@
+package tidemark.lab.demo;
+
+import java.io.Console;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import tidemark.lab.bank.Books;
+import tidemark.lab.checker.CheckReport;
+import tidemark.lab.checker.LagReport;
+import tidemark.lab.rig.Scratch;
+
+/** The demo's output: a panel that is redrawn on a terminal, and a line a second elsewhere. */
+final class Screen {
+  private static final String ESCAPE = "\033[";
+  private static final int CHART_SECONDS = 60;
+
+  record Moment(
+      int second,
+      long transfers,
+      LagReport lag,
+      CheckReport checks,
+      Optional<Auditor.Audit> audit) {}
+
+  private final boolean terminal;
+  private final boolean colour;
+  private int panelLines;
+
+  private Screen(boolean terminal) {
+    this.terminal = terminal;
+    colour = terminal && System.getenv().getOrDefault("NO_COLOR", "").isEmpty();
+  }
+
+  static Screen ofStandardOutput() {
+    return new Screen(isTerminal() && !"dumb".equals(System.getenv("TERM")));
+  }
+
+  /** From Java 22 a console may exist without a terminal, and says so by a new method. */
+  @SuppressWarnings("SystemConsoleNull")
+  private static boolean isTerminal() {
+    Console console = System.console();
+    try {
+      return console != null && (Boolean) Console.class.getMethod("isTerminal").invoke(console);
+    } catch (ReflectiveOperationException olderJava) {
+      return true;
+    }
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  void say(String format, Object... values) {
+    say(String.format(Locale.ROOT, format, values));
+  }
+
+  /** Silent after Ctrl-C, when all that is left to tell is that the servers have gone. */
+  void say(String line) {
+    if (!Scratch.exiting()) {
+      System.out.println(line);
+    }
+  }
+
+  void heading(String line) {
+    say(styled("1", line));
+  }
+
+  void verdict(boolean good, String line) {
+    say(judged(good, line));
+  }
+
+  void show(Moment now) {
+    if (!terminal) {
+      say(plainLine(now));
+      return;
+    }
+    List<String> panel = panel(now);
+    StringBuilder frame = new StringBuilder(panelLines == 0 ? "" : ESCAPE + panelLines + "F");
+    // Wrapping is off while drawing, since a wrapped line would spoil the count of lines.
+    panel.forEach(line -> frame.append(ESCAPE + "?7l" + ESCAPE + "2K" + line + ESCAPE + "?7h\n"));
+    say(frame.substring(0, frame.length() - 1));
+    panelLines = panel.size();
+  }
+
+  private static String plainLine(Moment now) {
+    return String.format(
+        Locale.ROOT,
+        "%3d s  %,9d transfers  lag p99 %4.0f ms  %,7d reads checked  %d violations  %s",
+        now.second(),
+        now.transfers(),
+        latest(now.lag()).p99Ms(),
+        now.checks().readsChecked(),
+        now.checks().violations(),
+        now.audit()
+            .map(
+                seen ->
+                    (seen.books().balance() ? "books balance at " : "BOOKS OFF at ") + seen.lsn())
+            .orElse("read refused"));
+  }
+
+  private List<String> panel(Moment now) {
+    LagReport.Second lag = latest(now.lag());
+    Optional<Books> books = now.audit().map(Auditor.Audit::books);
+    long violations = now.checks().violations();
+    return List.of(
+        "  source    %,d transfers after %d s".formatted(now.transfers(), now.second()),
+        "  replica   "
+            + now.audit().map(seen -> "consistent at " + seen.lsn()).orElse("read refused"),
+        "  lag       p50 %.0f ms, p99 %.0f ms".formatted(lag.p50Ms(), lag.p99Ms()),
+        "            " + styled("36", chart(now.lag().timeline())),
+        "  postings  " + books.map(b -> sides("out", b.debits(), "in", b.credits())).orElse(""),
+        "  holds     " + books.map(b -> sides("placed", b.holds(), "held", b.held())).orElse(""),
+        "  books     "
+            + books.map(b -> judged(b.balance(), b.balance() ? "balance" : "OFF")).orElse(""),
+        "  checker   %,d reads, %s"
+            .formatted(
+                now.checks().readsChecked(), judged(violations == 0, violations + " violations")));
+  }
+
+  private static String sides(String left, long leftCents, String right, long rightCents) {
+    return "$%,.2f %s %s $%,.2f %s"
+        .formatted(
+            (double) leftCents / 100,
+            left,
+            leftCents == rightCents ? "=" : "<>",
+            (double) rightCents / 100,
+            right);
+  }
+
+  /** The p99 of each recent second, against the highest of them. */
+  private static String chart(List<LagReport.Second> timeline) {
+    String bars = "UTF-8".equals(System.getProperty("native.encoding")) ? "▁▂▃▄▅▆▇█" : "_.-=+*#";
+    List<LagReport.Second> recent =
+        timeline.subList(Math.max(0, timeline.size() - CHART_SECONDS), timeline.size());
+    double top = recent.stream().mapToDouble(LagReport.Second::p99Ms).reduce(1, Math::max);
+    StringBuilder chart = new StringBuilder();
+    recent.forEach(
+        each -> chart.append(bars.charAt((int) (each.p99Ms() / top * (bars.length() - 1)))));
+    return chart + " up to %.0f ms".formatted(top);
+  }
+
+  /** The second that has just begun has too few transactions to speak for. */
+  private static LagReport.Second latest(LagReport lag) {
+    List<LagReport.Second> timeline = lag.timeline();
+    return timeline.isEmpty()
+        ? new LagReport.Second(0, 0, lag.p50Ms(), lag.p99Ms(), lag.maxMs())
+        : timeline.get(Math.max(0, timeline.size() - 2));
+  }
+
+  private String judged(boolean good, String text) {
+    return styled(good ? "32" : "1;31", text);
+  }
+
+  private String styled(String style, String text) {
+    return colour ? ESCAPE + style + "m" + text + ESCAPE + "0m" : text;
+  }
+}
