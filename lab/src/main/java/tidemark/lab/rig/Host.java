@@ -2,7 +2,6 @@ package tidemark.lab.rig;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.security.auth.module.UnixSystem;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,11 +14,12 @@ import java.util.stream.Stream;
 /** What the rig needs from the operating system and Java does not offer. */
 final class Host {
   private static final String UNPRIVILEGED_USER = "nobody";
+  private static final long USER_ID = Long.parseLong(run(List.of("id", "-u")).strip());
 
   private Host() {}
 
   static long userId() {
-    return new UnixSystem().getUid();
+    return USER_ID;
   }
 
   /** Runs in a session of its own, where Ctrl-C at the terminal does not reach. */
@@ -36,7 +36,7 @@ final class Host {
       return prefixed(
           command, "setpriv", "--reuid=" + UNPRIVILEGED_USER, "--regid=65534", "--clear-groups");
     }
-    return prefixed(command, "chroot", "-u", UNPRIVILEGED_USER, "/");
+    return prefixed(command, "chroot", "--userspec=" + UNPRIVILEGED_USER, "/");
   }
 
   /** Gives a file to the user that {@link #unprivileged} commands run as. */
