@@ -189,7 +189,7 @@ public final class GeneratorServer implements AutoCloseable {
     end(streaming.getAndSet(socket));
     socket.getOutputStream().write('K');
     threads.execute(() -> takeReleases(socket, in));
-    new Walsender(log, cursor, lsn, socket.getOutputStream()).run(() -> !socket.isClosed());
+    new Walsender(log, cursor, socket.getOutputStream()).run(() -> !socket.isClosed());
   }
 
   private void takeReleases(Socket socket, DataInputStream in) {

@@ -35,7 +35,8 @@ final class GeneratorTruth implements Truth {
   private final Oracle forScans;
   private final String probe;
   private final PriorityBlockingQueue<Held> held =
-      new PriorityBlockingQueue<>(256, Comparator.comparing(Held::lsn));
+      new PriorityBlockingQueue<>(
+          256, Comparator.comparing(Held::lsn).thenComparingLong(Held::dueNanos));
 
   /** {@code end} tells where the log ends at present. */
   GeneratorTruth(Layout layout, LongSupplier end) {

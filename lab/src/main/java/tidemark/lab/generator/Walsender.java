@@ -25,13 +25,11 @@ final class Walsender {
   /** The batches that this connection has begun, with the tables described within each. */
   private final Map<Integer, BitSet> begun = new HashMap<>();
 
-  private long announced;
   private long keepaliveDue;
 
-  Walsender(SourceLog log, Cursor cursor, long from, OutputStream socket) {
+  Walsender(SourceLog log, Cursor cursor, OutputStream socket) {
     this.log = log;
     this.cursor = cursor;
-    this.announced = from;
     this.socket = socket;
     this.messages = new Messages(log.layout());
   }
@@ -78,9 +76,8 @@ final class Walsender {
       }
       cursor.take(Changes.IGNORED);
     }
-    announced = step.end();
     if (step.committedRows() == 0) {
-      messages.keepalive(announced);
+      messages.keepalive(cursor.lsn());
     }
   }
 
@@ -136,7 +133,7 @@ final class Walsender {
     long now = LoadedSource.nowMicros();
     messages.tick(now);
     if (now >= keepaliveDue) {
-      messages.keepalive(announced);
+      messages.keepalive(cursor.lsn());
       keepaliveDue = now + KEEPALIVE_MICROS;
     }
   }
