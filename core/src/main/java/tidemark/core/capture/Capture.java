@@ -60,6 +60,9 @@ public final class Capture {
   /** The log has been read, and split, up to here. Always a place where reading can resume. */
   private Moment read;
 
+  /** The highest mark that an earlier attempt left in a channel's queue. */
+  private Moment readBefore = Moment.ZERO;
+
   private long unacknowledgedBytes;
   private long queuedBytes;
   private long appliedBytes;
@@ -83,6 +86,7 @@ public final class Capture {
     for (int channel = 0; channel < senders.channels(); channel++) {
       Sender sender = senders.of(channel);
       queuedBytes += sender.durable().bytes();
+      readBefore = readBefore.max(sender.durable().mark());
       if (sender.durable().frames() > 0) {
         // Tells the worker at once to drop what the last attempt left unfinished.
         sender.cut(read, this.queues);
@@ -162,9 +166,10 @@ public final class Capture {
     if (unacknowledgedBytes > settings.unacknowledgedBytes()) {
       return Optional.of(Throttle.QUEUES_NOT_ANSWERING);
     }
-    return unappliedBytes() + unacknowledgedBytes > settings.queueCapBytes()
-        ? Optional.of(Throttle.QUEUES_FULL)
-        : Optional.empty();
+    // What an earlier attempt queued above the gate drains only once the other channels have their
+    // parts too. If it fills the cap, stopping short of it would be for ever.
+    boolean full = unappliedBytes() + unacknowledgedBytes > settings.queueCapBytes();
+    return full && read.covers(readBefore) ? Optional.of(Throttle.QUEUES_FULL) : Optional.empty();
   }
 
   public long unappliedBytes() {

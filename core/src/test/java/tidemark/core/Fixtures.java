@@ -1,0 +1,72 @@
+package tidemark.core;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.capture.Capture;
+import tidemark.core.log.ByteReader;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.log.Tuple;
+import tidemark.core.routing.Plan;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+
+/** Tables and rows for tests. Every table has a key, a small column and a large one. */
+public final class Fixtures {
+  /** Stands for a column that an update left unchanged and the source did not send. */
+  public static final String KEPT = "(kept)";
+
+  public static final String NULL = "(null)";
+
+  private Fixtures() {}
+
+  public static Table table(int id) {
+    return new Table(
+        id,
+        "public",
+        "t" + id,
+        List.of(
+            new Table.Column("id", 20, -1, "bigint"),
+            new Table.Column("small", 25, -1, "text"),
+            new Table.Column("large", 25, -1, "text")),
+        List.of(new Table.KeyColumn(0, "pg_catalog")),
+        List.of(),
+        0);
+  }
+
+  /** {@code slices} gives the channels of each table, by its id. */
+  public static Capture.Subject subject(int channels, Map<Integer, List<Integer>> slices) {
+    List<Table> tables = slices.keySet().stream().sorted().map(Fixtures::table).toList();
+    return new Capture.Subject(
+        new Catalog(tables, List.of(), "fingerprint"),
+        new Plan(Lsn.ZERO, channels, slices),
+        "tidemark");
+  }
+
+  public static Tuple row(String... columns) {
+    ByteWriter out = new ByteWriter(64).int16(columns.length);
+    for (String column : columns) {
+      if (column.equals(KEPT) || column.equals(NULL)) {
+        out.int8(column.equals(KEPT) ? 'u' : 'n');
+      } else {
+        Tuple value = Tuple.of(List.of(Optional.of(column)));
+        out.bytes(value.array(), 2, value.sizeBytes());
+      }
+    }
+    return Tuple.read(new ByteReader("a test row", out.toArray()));
+  }
+
+  /** The reverse of {@link #row}. */
+  public static List<String> columns(Tuple row) {
+    String[] columns = new String[row.columns()];
+    Arrays.setAll(columns, i -> row.hasValue(i) ? row.text(i) : row.isKept(i) ? KEPT : NULL);
+    return List.of(columns);
+  }
+
+  public static Moment at(long lsn) {
+    return new Moment(new Lsn(lsn), 0);
+  }
+}

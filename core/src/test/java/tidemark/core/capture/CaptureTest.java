@@ -1,0 +1,54 @@
+package tidemark.core.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.core.Fixtures.at;
+import static tidemark.core.Fixtures.row;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tidemark.core.Fixtures;
+import tidemark.core.Problem;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Offset;
+import tidemark.core.source.Event;
+
+class CaptureTest {
+  private static final int CAP_BYTES = 1000;
+  private static final Offset EMPTY = Offset.start(at(100));
+  private static final Event.Scope TRANSACTION = new Event.Scope(700, 0);
+
+  @Test
+  void readsOnWhileTheCapIsFilledByPartsAboveTheGate() {
+    Capture capture = recover(new Offset(9, 2 * CAP_BYTES, at(500)), EMPTY);
+
+    capture.accept(new Event.Keepalive(new Lsn(499)));
+    assertThat(capture.throttle()).isEmpty();
+
+    capture.accept(new Event.Keepalive(new Lsn(500)));
+    assertThat(capture.throttle()).contains(Capture.Throttle.QUEUES_FULL);
+  }
+
+  @Test
+  void stopsJustBeforeACommittedTruncate() {
+    Capture capture = recover(EMPTY, EMPTY);
+
+    capture.accept(new Event.Insert(TRANSACTION, 7, row("1", "a", "b")));
+    capture.accept(new Event.Truncate(TRANSACTION, List.of(7)));
+    capture.accept(new Event.Commit(TRANSACTION.xid(), at(200)));
+    capture.accept(new Event.Keepalive(new Lsn(300)));
+
+    assertThat(capture.obstacle().map(Problem::message)).contains("cannot replicate a TRUNCATE");
+    assertThat(capture.read()).isEqualTo(at(100));
+    assertThat(capture.hasItems()).isFalse();
+  }
+
+  private static Capture recover(Offset first, Offset second) {
+    Marks marks = new Marks(List.of(first.mark(), second.mark()), EMPTY.mark());
+    return new Capture(
+        new Capture.Settings(1 << 20, 1 << 20, 1 << 20, CAP_BYTES, false),
+        Fixtures.subject(2, Map.of(7, List.of(0, 1))),
+        new Capture.Recovered(2, List.of(first, second, EMPTY), marks),
+        frame -> {});
+  }
+}
