@@ -24,7 +24,8 @@ public final class Batch {
     this.catalog = catalog;
   }
 
-  void add(Change change, Lsn commit) {
+  /** Returns how many bytes the batch grew by beyond the change's own. */
+  int add(Change change, Lsn commit) {
     Table table = catalog.get(change.table());
     if (table == null || table.columns().size() != change.row().columns()) {
       throw new CorruptException("a change", "It fits no table with OID " + change.table() + ".");
@@ -32,9 +33,9 @@ public final class Batch {
     newestCommit = newestCommit.max(commit);
     if (change.kind() == Change.Kind.HAND_OVER) {
       add(new Stage.HandOver(table, change.row(), change.handover(), commit));
-    } else {
-      tables.computeIfAbsent(table.id(), id -> new TableBatch(table)).add(change, commit);
+      return 0;
     }
+    return tables.computeIfAbsent(table.id(), id -> new TableBatch(table)).add(change, commit);
   }
 
   void add(Stage.Step step) {

@@ -38,11 +38,12 @@ final class TableBatch {
     this.table = table;
   }
 
-  void add(Change change, Lsn commit) {
+  /** Returns how many bytes were copied into the change's kept columns. */
+  int add(Change change, Lsn commit) {
     Key key = new Key(table, change.row());
     History history = histories.putIfAbsent(key, new History(change, commit));
     if (history == null) {
-      return;
+      return 0;
     }
     if (history.exists == (change.kind() == Change.Kind.INSERT)) {
       throw new ProblemException(
@@ -58,6 +59,7 @@ final class TableBatch {
     history.exists = change.kind() != Change.Kind.DELETE;
     history.row = change.row().filledFrom(history.row);
     history.last = commit;
+    return history.row.sizeBytes() - change.row().sizeBytes();
   }
 
   Writes writes() {

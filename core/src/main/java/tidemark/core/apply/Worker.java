@@ -177,7 +177,7 @@ public final class Worker {
         room -= old.get().sizeBytes();
         change = change.takenOver(old.get());
       }
-      batch.add(change, commit);
+      room -= batch.add(change, commit);
       ordinal++;
       if (change.kind() == Change.Kind.HAND_OVER) {
         return false; // The row must be copied as it is now, before the delete that follows.

@@ -1,0 +1,175 @@
+package tidemark.core.apply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tidemark.core.Fixtures.KEPT;
+import static tidemark.core.Fixtures.NULL;
+import static tidemark.core.Fixtures.at;
+import static tidemark.core.Fixtures.row;
+import static tidemark.core.log.Change.Kind.DELETE;
+import static tidemark.core.log.Change.Kind.INSERT;
+import static tidemark.core.log.Change.Kind.UPDATE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import tidemark.core.Fixtures;
+import tidemark.core.ProblemException;
+import tidemark.core.gate.Clearance;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Change;
+import tidemark.core.log.Frame;
+import tidemark.core.log.Item;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.log.Offset;
+import tidemark.core.log.Tail;
+import tidemark.core.log.Tuple;
+
+class WorkerTest {
+  private static final int TABLE = 7;
+  private static final int BATCH_BYTES = 100_000;
+  private static final Stage NOTHING_STAGED =
+      new Stage() {
+        @Override
+        public Optional<Staged> nextChunk(int channel, long stream, long after) {
+          return Optional.empty();
+        }
+
+        @Override
+        public Optional<Tuple> handedOver(long handover) {
+          return Optional.empty();
+        }
+      };
+
+  private final Worker worker = new Worker(0, Progress.start(at(0), Offset.start(at(0))));
+  private final Batch batch = new Batch(Map.of(TABLE, Fixtures.table(TABLE)));
+
+  @Test
+  void aPartAboveTheGateWaitsWhileTheReachMovesUpToTheGate() {
+    receive(10, change(INSERT, "1", "a", "x"));
+    receive(30, change(INSERT, "2", "b", "y"));
+
+    Progress progress = fill(20);
+
+    assertThat(writes()).containsExactly("inserted [1, a, x] from 10");
+    assertThat(progress.applied()).isEqualTo(at(10));
+    assertThat(progress.reach()).isEqualTo(at(20));
+  }
+
+  @Test
+  void everyCommittedVersionOfARowIsKept() {
+    receive(10, change(UPDATE, "1", "a", "x"));
+    receive(20, change(UPDATE, "1", "b", "x"));
+    receive(30, change(UPDATE, "1", "c", "x"));
+
+    fill(30);
+
+    assertThat(writes())
+        .containsExactly(
+            "passing [1, a, x] from 10 to 20",
+            "passing [1, b, x] from 20 to 30",
+            "updated [1, c, x] from 30 to 10");
+  }
+
+  @Test
+  void aRowThatLivesOnlyInsideOneTransactionLeavesNoTrace() {
+    receive(10, change(INSERT, "1", "a", "x"), change(DELETE, "1", NULL, NULL));
+
+    fill(10);
+
+    assertThat(writes()).isEmpty();
+  }
+
+  @Test
+  void aRowThatIsDeletedAndInsertedAgainIsAbsentInBetween() {
+    receive(10, change(DELETE, "1", NULL, NULL));
+    receive(20, change(INSERT, "1", "b", "y"));
+
+    fill(20);
+
+    assertThat(writes()).containsExactly("updated [1, b, y] from 20 to 10");
+  }
+
+  @Test
+  void aKeptColumnComesFromTheBatchIfItIsThereAndIsLeftToTheReplicaIfNot() {
+    receive(10, change(UPDATE, "1", "a", KEPT));
+    receive(20, change(UPDATE, "1", "b", "new"));
+    receive(30, change(UPDATE, "1", "c", KEPT));
+
+    fill(30);
+
+    assertThat(writes())
+        .containsExactly(
+            "passing [1, a, (kept)] from 10 to 20",
+            "passing [1, b, new] from 20 to 30",
+            "updated [1, c, new] from 30 to 10");
+  }
+
+  @Test
+  void copiesOfAKeptValueCountTowardsTheSizeOfTheBatch() {
+    receive(1, change(INSERT, "1", "a", "x".repeat(BATCH_BYTES / 10)));
+    for (int commit = 2; commit <= 500; commit++) {
+      receive(commit, change(UPDATE, "1", "b", KEPT));
+    }
+
+    fill(500);
+
+    assertThat(batch.writes().get(0).passing()).hasSizeBetween(5, 10);
+  }
+
+  @Test
+  void aSecondInsertOfAKeyIsAnError() {
+    receive(10, change(INSERT, "1", "a", "x"));
+    receive(20, change(INSERT, "1", "b", "y"));
+
+    assertThatThrownBy(() -> fill(20))
+        .isInstanceOf(ProblemException.class)
+        .hasMessageContaining("second insert for key (1)");
+  }
+
+  @Test
+  void aGapInTheChainStopsTheChannel() {
+    Frame afterAGap = new Frame(0, 1, new Offset(1, 70, at(10)), at(20), false, new byte[0]);
+
+    assertThatThrownBy(() -> worker.receive(afterAGap))
+        .isInstanceOf(ProblemException.class)
+        .hasMessageContaining("do not form a chain");
+  }
+
+  private static Change change(Change.Kind kind, String... columns) {
+    return new Change(kind, TABLE, 0, 0, row(columns));
+  }
+
+  private void receive(long commit, Change... changes) {
+    ByteWriter body = new ByteWriter(0);
+    new Item.Part(at(commit), Item.NO_STREAM, List.of(changes)).writeTo(body);
+    worker.receive(new Frame(0, 1, worker.received(), at(commit), false, body.toArray()));
+  }
+
+  private Progress fill(long gate) {
+    Offset end = worker.received();
+    Tail tail = new Tail(end.frames(), end.bytes(), end.mark());
+    return worker.fill(
+        batch, new Clearance(at(gate), Moment.MAX, tail), NOTHING_STAGED, BATCH_BYTES);
+  }
+
+  private List<String> writes() {
+    List<String> lines = new ArrayList<>();
+    for (Writes writes : batch.writes()) {
+      writes.passing().forEach(version -> lines.add(describe("passing", version)));
+      writes.deleted().forEach(version -> lines.add(describe("deleted", version)));
+      writes.updated().forEach(version -> lines.add(describe("updated", version)));
+      writes.inserted().forEach(version -> lines.add(describe("inserted", version)));
+    }
+    return lines;
+  }
+
+  private static String describe(String how, Writes.Version version) {
+    String to = version.to().equals(Lsn.MAX) ? "" : " to " + version.to().bits();
+    return "%s %s from %d%s"
+        .formatted(how, Fixtures.columns(version.row()), version.from().bits(), to);
+  }
+}
