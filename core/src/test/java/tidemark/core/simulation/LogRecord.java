@@ -1,0 +1,23 @@
+package tidemark.core.simulation;
+
+import java.util.List;
+import tidemark.core.source.Wire;
+
+/**
+ * A record in the source's log.
+ *
+ * @param writtenAt when it appears, by the world's clock
+ */
+record LogRecord(long start, long end, long writtenAt, Body body) {
+  sealed interface Body {}
+
+  record Write(int xid, int subXid, Wire.Content content) implements Body {}
+
+  /** Aborts these subtransactions; the whole transaction if its own id is among them. */
+  record Abort(int xid, List<Integer> subXids) implements Body {}
+
+  record Commit(int xid, long micros) implements Body {}
+
+  /** Activity in another database. */
+  record Unrelated() implements Body {}
+}

@@ -1,0 +1,81 @@
+package tidemark.core.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tidemark.core.apply.Writes;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Tuple;
+
+/** The replica's current and undo tables. */
+final class Rows {
+  record Version(RowId row, Values values, Lsn from, Lsn to) {}
+
+  private final World world;
+  private final Disk disk;
+  private final Map<RowId, Version> current = new HashMap<>();
+  private final Map<Long, Version> undo = new HashMap<>();
+  private long undone;
+
+  Rows(World world, Disk disk, Map<RowId, Values> copied) {
+    this.world = world;
+    this.disk = disk;
+    copied.forEach((row, values) -> current.put(row, new Version(row, values, Lsn.ZERO, Lsn.MAX)));
+  }
+
+  void write(Writes writes) {
+    int table = writes.table().id();
+    for (Writes.Version version : writes.passing()) {
+      world.reach(Rare.VERSION_PASSED_WITHIN_BATCH);
+      disk.put(undo, undone++, filled(table, version, version.to()));
+    }
+    writes.deleted().forEach(version -> retire(RowId.of(table, version.row()), version.to()));
+    for (Writes.Version version : writes.updated()) {
+      Version next = filled(table, version, Lsn.MAX);
+      retire(next.row(), version.to());
+      disk.put(current, next.row(), next);
+    }
+    for (Writes.Version version : writes.inserted()) {
+      Version next = filled(table, version, Lsn.MAX);
+      DurableOnce.require(!current.containsKey(next.row()), next.row(), "is inserted twice");
+      disk.put(current, next.row(), next);
+    }
+  }
+
+  Version stored(RowId row) {
+    DurableOnce.require(current.containsKey(row), row, "should exist and does not");
+    return current.get(row);
+  }
+
+  /** What a reader at this LSN sees. */
+  List<Version> visibleAt(Lsn lsn) {
+    List<Version> visible = new ArrayList<>(current.values());
+    visible.addAll(undo.values());
+    visible.removeIf(version -> !lsn.covers(version.from()) || lsn.covers(version.to()));
+    return visible;
+  }
+
+  void collect(Lsn consistent) {
+    for (long number : List.copyOf(undo.keySet())) {
+      if (consistent.covers(undo.get(number).to())) {
+        disk.remove(undo, number);
+      }
+    }
+  }
+
+  private void retire(RowId row, Lsn to) {
+    Version old = stored(row);
+    DurableOnce.require(to.covers(old.from()), row, "is changed again by an earlier transaction");
+    disk.put(undo, undone++, new Version(row, old.values(), old.from(), to));
+    disk.remove(current, row);
+  }
+
+  private Version filled(int table, Writes.Version version, Lsn to) {
+    Tuple tuple = version.row();
+    RowId row = RowId.of(table, tuple);
+    world.reachIf(tuple.isKept(2), Rare.KEPT_COLUMN_FILLED);
+    String large = tuple.isKept(2) ? stored(row).values().large() : tuple.text(2);
+    return new Version(row, new Values(tuple.text(1), large), version.from(), to);
+  }
+}

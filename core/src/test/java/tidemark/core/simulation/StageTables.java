@@ -1,0 +1,95 @@
+package tidemark.core.simulation;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import tidemark.core.apply.Stage;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Tuple;
+
+/** The replica's staged chunks and handed-over rows. */
+final class StageTables implements Stage {
+  private record ChunkId(int channel, long stream, long number) {}
+
+  private record Handed(Tuple row, Lsn commit) {}
+
+  private final World world;
+  private final Disk disk;
+  private final Rows rows;
+  private final Map<ChunkId, Staged> chunks = new HashMap<>();
+  private final Map<Long, Handed> handovers = new HashMap<>();
+
+  StageTables(World world, Disk disk, Rows rows) {
+    this.world = world;
+    this.disk = disk;
+    this.rows = rows;
+  }
+
+  @Override
+  public Optional<Staged> nextChunk(int channel, long stream, long after) {
+    return find(id -> id.channel() == channel && id.stream() == stream && id.number() > after)
+        .stream()
+        .min(Comparator.comparingLong(ChunkId::number))
+        .map(chunks::get);
+  }
+
+  @Override
+  public Optional<Tuple> handedOver(long handover) {
+    world.reach(handovers.containsKey(handover) ? Rare.ROW_TAKEN_OVER : Rare.TAKE_OVER_WAITED);
+    return Optional.ofNullable(handovers.get(handover)).map(Handed::row);
+  }
+
+  void make(Step step) {
+    if (step instanceof Put put) {
+      ChunkId id = new ChunkId(put.channel(), put.chunk().stream(), put.number());
+      DurableOnce.require(!chunks.containsKey(id), id, "is staged twice");
+      disk.put(chunks, id, new Staged(put.number(), Integer.MAX_VALUE, put.chunk().encoded()));
+    } else if (step instanceof RollBack rollBack) {
+      find(id -> id.channel() == rollBack.channel() && id.stream() == rollBack.stream())
+          .forEach(id -> rollBack(id, rollBack.savepoint()));
+    } else if (step instanceof Remove remove) {
+      ChunkId id = new ChunkId(remove.channel(), remove.stream(), remove.number());
+      DurableOnce.require(chunks.containsKey(id), id, "is applied twice");
+      disk.remove(chunks, id);
+    } else if (step instanceof Clear clear) {
+      List<ChunkId> left = find(id -> id.channel() == clear.channel());
+      world.reachIf(!left.isEmpty(), Rare.STAGE_CLEARED_FOR_NEW_ATTEMPT);
+      left.forEach(id -> disk.remove(chunks, id));
+    } else if (step instanceof HandOver over) {
+      RowId row = RowId.of(over.table().id(), over.key());
+      DurableOnce.require(!handovers.containsKey(over.handover()), row, "is handed over twice");
+      Handed handed = new Handed(row.with(rows.stored(row).values()), over.commit());
+      disk.put(handovers, over.handover(), handed);
+    }
+  }
+
+  void collect(Lsn consistent) {
+    for (long name : List.copyOf(handovers.keySet())) {
+      if (consistent.covers(handovers.get(name).commit())) {
+        disk.remove(handovers, name);
+      }
+    }
+  }
+
+  boolean isEmpty() {
+    return chunks.isEmpty() && handovers.isEmpty();
+  }
+
+  private void rollBack(ChunkId id, int savepoint) {
+    Staged chunk = chunks.get(id);
+    if (savepoint == 0) {
+      world.reach(Rare.STREAM_DISCARDED_FROM_STAGE);
+      disk.remove(chunks, id);
+    } else if (savepoint < chunk.rolledBack()) {
+      world.reach(Rare.SAVEPOINT_UNDONE_IN_STAGE);
+      disk.put(chunks, id, new Staged(chunk.number(), savepoint, chunk.encoded()));
+    }
+  }
+
+  private List<ChunkId> find(Predicate<ChunkId> condition) {
+    return chunks.keySet().stream().filter(condition).toList();
+  }
+}

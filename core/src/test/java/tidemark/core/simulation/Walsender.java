@@ -1,0 +1,123 @@
+package tidemark.core.simulation;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import tidemark.core.log.Lsn;
+import tidemark.core.source.Wire;
+
+/**
+ * One connection to the source. Like PostgreSQL, it reads the log from further back than it was
+ * asked to, and skips a transaction whose commit record <em>starts</em> below that LSN. Each
+ * connection has its own threshold for streaming, so a transaction rarely comes the same way twice.
+ */
+final class Walsender {
+  private static final class Decoded {
+    final List<LogRecord> unsent = new ArrayList<>();
+    final Set<Integer> streamedSubXids = new HashSet<>();
+    boolean streamed;
+  }
+
+  private final World world;
+  private final List<LogRecord> log;
+  private final long from;
+  private final Set<Integer> everStreamed;
+  private final int streamAfter;
+  private final Map<Integer, Decoded> open = new HashMap<>();
+  private final Deque<byte[]> outbox = new ArrayDeque<>();
+  private int next;
+
+  /** {@code everStreamed} collects the transactions that any connection has streamed. */
+  Walsender(World world, History history, Lsn from, Set<Integer> everStreamed) {
+    this.world = world;
+    this.log = history.log();
+    this.from = from.bits();
+    this.everStreamed = everStreamed;
+    streamAfter = world.oneOf(1, 2, 5, Integer.MAX_VALUE);
+  }
+
+  Optional<byte[]> poll() {
+    while (outbox.isEmpty() && isWritten(next)) {
+      LogRecord record = log.get(next++);
+      decode(record);
+      if (!isWritten(next) || world.percent(10)) {
+        outbox.add(Wire.keepalive(record.end()));
+      }
+    }
+    return Optional.ofNullable(outbox.poll());
+  }
+
+  private boolean isWritten(int index) {
+    return index < log.size() && log.get(index).writtenAt() <= world.now();
+  }
+
+  private void decode(LogRecord record) {
+    if (record.body() instanceof LogRecord.Write write) {
+      Decoded transaction = open.computeIfAbsent(write.xid(), xid -> new Decoded());
+      transaction.unsent.add(record);
+      if (record.start() >= from && transaction.unsent.size() >= streamAfter) {
+        stream(write.xid(), transaction);
+      }
+    } else if (record.body() instanceof LogRecord.Abort abort && open.containsKey(abort.xid())) {
+      abort(abort, open.get(abort.xid()));
+    } else if (record.body() instanceof LogRecord.Commit commit && open.containsKey(commit.xid())) {
+      Decoded transaction = open.remove(commit.xid());
+      if (record.start() >= from) {
+        commit(record, commit, transaction);
+      }
+    }
+  }
+
+  private void abort(LogRecord.Abort abort, Decoded transaction) {
+    transaction.unsent.removeIf(record -> abort.subXids().contains(write(record).subXid()));
+    for (int subXid : abort.subXids()) {
+      if (subXid == abort.xid()
+          ? transaction.streamed
+          : transaction.streamedSubXids.contains(subXid)) {
+        outbox.add(Wire.streamAbort(abort.xid(), subXid));
+      }
+    }
+  }
+
+  private void commit(LogRecord record, LogRecord.Commit commit, Decoded transaction) {
+    if (transaction.streamed) {
+      stream(commit.xid(), transaction);
+      outbox.add(Wire.streamCommit(commit.xid(), record.start(), record.end(), commit.micros()));
+      return;
+    }
+    world.reachIf(everStreamed.contains(commit.xid()), Rare.STREAM_RESENT_IN_ONE_PIECE);
+    outbox.add(Wire.begin(commit.xid(), record.start()));
+    for (LogRecord change : transaction.unsent) {
+      outbox.add(write(change).content().at(change.start(), OptionalInt.empty()));
+      if (world.percent(5)) {
+        outbox.add(Wire.keepalive(record.end())); // Says nothing about the rest having been sent.
+      }
+    }
+    outbox.add(Wire.commit(record.start(), record.end(), commit.micros()));
+  }
+
+  private void stream(int xid, Decoded transaction) {
+    world.reach(Rare.SOURCE_STREAMED);
+    everStreamed.add(xid);
+    outbox.add(Wire.streamStart(xid, !transaction.streamed));
+    for (LogRecord record : transaction.unsent) {
+      outbox.add(
+          write(record).content().at(record.start(), OptionalInt.of(write(record).subXid())));
+      transaction.streamedSubXids.add(write(record).subXid());
+    }
+    outbox.add(Wire.streamStop());
+    transaction.unsent.clear();
+    transaction.streamed = true;
+  }
+
+  private static LogRecord.Write write(LogRecord record) {
+    return (LogRecord.Write) record.body();
+  }
+}

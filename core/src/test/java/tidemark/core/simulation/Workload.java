@@ -1,0 +1,152 @@
+package tidemark.core.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.Fixtures;
+import tidemark.core.log.Frame;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.source.Wire;
+
+/** Writes a history: a few sessions at once, on few keys, so that they meet often. */
+final class Workload {
+  private final World world;
+  private final Scenario scenario;
+  private final History history;
+  private final Map<RowId, Values> committed = new HashMap<>();
+  private final List<Session> sessions = new ArrayList<>();
+  private final int keys;
+  private final int commitPercent;
+  private long micros = 1_800_000_000_000_000L;
+  private int nextXid;
+  private int writes;
+  private int hugeValuesLeft;
+
+  private Workload(World world, Scenario scenario) {
+    this.world = world;
+    this.scenario = scenario;
+    keys = world.oneOf(2, 5, 10);
+    commitPercent = world.oneOf(4, 15, 40);
+    nextXid = world.oneOf(700, Integer.MAX_VALUE - 10, -10); // Transaction ids wrap around.
+    for (int i = 0; i < keys; i++) {
+      committed.put(anyRow(), values());
+    }
+    hugeValuesLeft = scenario.hugeValues() ? 2 : 0;
+    history = new History(scenario, new Moment(new Lsn(1 << 24), micros), committed);
+  }
+
+  static History write(World world, Scenario scenario) {
+    Workload workload = new Workload(world, scenario);
+    while (workload.history.log().size() < scenario.records()) {
+      workload.step();
+    }
+    List.copyOf(workload.sessions).forEach(workload::commit);
+    return workload.history;
+  }
+
+  private void step() {
+    if (sessions.isEmpty() || (sessions.size() < 3 && world.percent(15))) {
+      sessions.add(new Session(nextXid++));
+    }
+    Session session = world.oneOf(sessions);
+    if (world.percent(5)) {
+      append(new LogRecord.Unrelated(), world.oneOf(100, 1 << 30));
+    } else if (world.percent(10)) {
+      session.savepoint(nextXid++);
+    } else if (session.depth() > 0 && world.percent(10)) {
+      session.release();
+    } else if (session.depth() > 0 && world.percent(15)) {
+      rollBack(session, world.between(1, session.depth()));
+    } else if (world.percent(2)) {
+      rollBack(session, 0);
+      sessions.remove(session);
+    } else {
+      change(session);
+      if (world.percent(commitPercent)) {
+        commit(session);
+      }
+    }
+  }
+
+  private void change(Session session) {
+    RowId row = anyRow();
+    if (isLocked(row, session)) {
+      return;
+    }
+    Optional<Values> old = read(row, session);
+    Wire.Content content;
+    if (old.isEmpty()) {
+      Values values = values();
+      session.write(row, Optional.of(values));
+      content = Wire.insert(row.table(), row.with(values));
+    } else if (world.percent(20)) {
+      session.write(row, Optional.empty());
+      content = Wire.delete(row.table(), row.keyOnly());
+    } else {
+      content = update(session, row, old.get());
+    }
+    append(new LogRecord.Write(session.xid(), session.subXid(), content), 64);
+  }
+
+  private Wire.Content update(Session session, RowId row, Values old) {
+    boolean kept = world.percent(60);
+    Values sent = kept ? new Values("v" + writes++, Fixtures.KEPT) : values();
+    Values values = kept ? new Values(sent.small(), old.large()) : sent;
+    RowId other = new RowId(row.table(), world.between(1, keys));
+    boolean moves = !isLocked(other, session) && read(other, session).isEmpty();
+    RowId target = moves ? other : row;
+    session.write(row, Optional.empty());
+    session.write(target, Optional.of(values));
+    return moves || world.percent(10)
+        ? Wire.update(row.table(), row.keyOnly(), target.with(sent))
+        : Wire.update(row.table(), row.with(sent));
+  }
+
+  private void rollBack(Session session, int level) {
+    int xid = session.xid();
+    append(new LogRecord.Abort(xid, session.rollBack(level)), 40);
+  }
+
+  private void commit(Session session) {
+    sessions.remove(session);
+    micros += world.percent(5) ? 3_600_000_000L : world.between(0, 3000);
+    // Sessions read the clock before they get their place in the log, so times can step back.
+    append(new LogRecord.Commit(session.xid(), micros - world.oneOf(0, 0, 0, 9000)), 40);
+    session
+        .written()
+        .forEach(
+            (row, values) ->
+                values.ifPresentOrElse(v -> committed.put(row, v), () -> committed.remove(row)));
+    history.committed(session.written().keySet(), committed);
+  }
+
+  private void append(LogRecord.Body body, int bytes) {
+    long writtenAt = (long) history.log().size() * scenario.faultMillis() / scenario.records();
+    history.append(new LogRecord(history.end(), history.end() + bytes, writtenAt, body));
+  }
+
+  private Optional<Values> read(RowId row, Session session) {
+    return session.written().getOrDefault(row, Optional.ofNullable(committed.get(row)));
+  }
+
+  private boolean isLocked(RowId row, Session asker) {
+    return sessions.stream().anyMatch(other -> !other.equals(asker) && other.hasLocked(row));
+  }
+
+  private RowId anyRow() {
+    return new RowId(world.between(1, Scenario.TABLES), world.between(1, keys));
+  }
+
+  private Values values() {
+    int padding = world.percent(10) ? 2000 : world.oneOf(0, 0, 60);
+    if (hugeValuesLeft > 0 && world.percent(10)) {
+      hugeValuesLeft--;
+      padding = world.between(1, 2) * Frame.MAX_BODY_BYTES + world.between(-100, 100);
+    }
+    writes++;
+    return new Values("v" + writes++, "L" + writes + ".".repeat(padding));
+  }
+}
