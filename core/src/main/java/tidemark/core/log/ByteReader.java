@@ -103,6 +103,14 @@ public final class ByteReader {
     return from;
   }
 
+  /** Checks that only the checksum of {@link ByteWriter#sealed} is left, and that it matches. */
+  public void expectSeal() {
+    if (ByteWriter.checksum(bytes, position) != int32()) {
+      throw corrupt("its checksum does not match");
+    }
+    expectEnd();
+  }
+
   public void expectEnd() {
     if (remaining() > 0) {
       throw corrupt(remaining() + " bytes follow its end");

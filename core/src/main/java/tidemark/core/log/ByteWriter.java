@@ -3,6 +3,9 @@ package tidemark.core.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.zip.CRC32C;
 
 /** A growing buffer of big-endian values. */
 public final class ByteWriter {
@@ -80,6 +83,28 @@ public final class ByteWriter {
   public ByteWriter decimal(long value) {
     byte[] digits = Long.toString(value).getBytes(UTF_8);
     return bytes(digits, 0, digits.length);
+  }
+
+  /** A count, then each element. */
+  public <T> ByteWriter list(List<T> elements, BiConsumer<T, ByteWriter> writer) {
+    varint(elements.size());
+    elements.forEach(element -> writer.accept(element, this));
+    return this;
+  }
+
+  /** All that was written, followed by its checksum. */
+  public byte[] sealed() {
+    return int32(checksum(bytes, size)).toArray();
+  }
+
+  static int checksum(byte[] bytes, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    return (int) crc.getValue();
+  }
+
+  public void copyTo(byte[] target, int offset) {
+    System.arraycopy(bytes, 0, target, offset, size);
   }
 
   public byte[] toArray() {

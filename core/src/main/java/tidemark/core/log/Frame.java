@@ -1,7 +1,5 @@
 package tidemark.core.log;
 
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import tidemark.core.ProblemException;
 
 /**
@@ -42,9 +40,7 @@ public record Frame(
     ByteWriter out = new ByteWriter(sizeBytes());
     start.writeTo(out.int8(VERSION).flag(continues).int32(queue).int64(attempt));
     mark.writeTo(out);
-    byte[] bytes = out.int32(body.length).bytes(body, 0, body.length).int32(0).toArray();
-    ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, checksum(bytes));
-    return bytes;
+    return out.int32(body.length).bytes(body, 0, body.length).sealed();
   }
 
   public static Frame decode(byte[] bytes) {
@@ -62,16 +58,7 @@ public record Frame(
             Moment.read(in),
             continues,
             in.bytes(in.int32()));
-    if (in.int32() != checksum(bytes)) {
-      throw in.corrupt("its checksum does not match");
-    }
-    in.expectEnd();
+    in.expectSeal();
     return frame;
-  }
-
-  private static int checksum(byte[] encoded) {
-    CRC32C crc = new CRC32C();
-    crc.update(encoded, 0, encoded.length - Integer.BYTES);
-    return (int) crc.getValue();
   }
 }

@@ -4,16 +4,22 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 import tidemark.core.ProblemException;
+import tidemark.node.config.ConfigException;
 
 /** The {@code tidemark} command. */
 @Command(
     name = "tidemark",
     version = "tidemark 0.1.0",
     description = "Copies a PostgreSQL database over many channels, whole transactions only.",
+    subcommands = {RunCommand.class, NodeCommand.class, StatusCommand.class, DestroyCommand.class},
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT)
 public final class Tidemark {
   private Tidemark() {}
+
+  public static void main(String[] arguments) {
+    System.exit(execute(arguments));
+  }
 
   /**
    * Runs a command and returns its exit code. {@code more} are subcommands beyond the product's.
@@ -30,7 +36,7 @@ public final class Tidemark {
                 throw failure;
               }
               known.problems().forEach(problem -> command.getErr().println("ERROR: " + problem));
-              return failure instanceof tidemark.node.config.ConfigException ? 2 : 1;
+              return failure instanceof ConfigException ? 2 : 1;
             })
         .execute(arguments);
   }

@@ -1,0 +1,86 @@
+package tidemark.node.apply;
+
+import java.util.Optional;
+import tidemark.core.apply.Progress;
+import tidemark.core.apply.Worker;
+import tidemark.core.gate.Clearance;
+import tidemark.core.log.Moment;
+import tidemark.core.log.Tail;
+import tidemark.node.queue.QueueEnd;
+import tidemark.node.queue.QueueReader;
+import tidemark.node.replica.Position;
+
+/**
+ * One channel on this node. The {@link Dispatcher} and the lanes take turns at it, under the
+ * dispatcher's lock, except for what is volatile.
+ */
+final class Channel {
+  /** A clearance, and the queue's end that goes with it. */
+  record Grant(Clearance clearance, QueueEnd end) {}
+
+  private record Claim(Worker worker, Position position) {}
+
+  final int id;
+  final QueueReader queue;
+  volatile Grant grant = new Grant(Clearance.NONE, new QueueEnd(Tail.UNKNOWN, 0));
+  volatile Moment reach = Moment.ZERO;
+  volatile String trouble = "";
+
+  boolean inLane;
+
+  /** How many of its batches in a row have failed. */
+  int strikes;
+
+  long restUntilNanos = System.nanoTime();
+  private Optional<Claim> claim = Optional.empty();
+
+  Channel(int id, QueueReader queue) {
+    this.id = id;
+    this.queue = queue;
+  }
+
+  boolean isClaimed() {
+    return claim.isPresent();
+  }
+
+  void claimed(Position stored) {
+    claim = Optional.of(new Claim(new Worker(id, stored.progress()), stored));
+    reach = stored.progress().reach();
+  }
+
+  void committed(Position stored) {
+    claim = Optional.of(new Claim(worker(), stored));
+    reach = stored.progress().reach();
+    strikes = 0;
+    trouble = "";
+  }
+
+  /** The worker has run ahead of what was committed, so only the replica knows where it stands. */
+  void failed() {
+    claim = Optional.empty();
+    strikes++;
+  }
+
+  Worker worker() {
+    return claim.orElseThrow().worker();
+  }
+
+  Position position() {
+    return claim.orElseThrow().position();
+  }
+
+  boolean hasWork() {
+    return claim.isEmpty() || worker().hasWork(grant.clearance());
+  }
+
+  /** Roughly what a turn would take on. A staged transaction is of any size. */
+  long backlogBytes() {
+    if (claim.isEmpty()) {
+      return 0;
+    }
+    Progress progress = position().progress();
+    return progress.ordinal() > 0
+        ? Integer.MAX_VALUE
+        : grant.end().tail().bytes() - progress.cursor().frame().bytes();
+  }
+}

@@ -1,0 +1,161 @@
+package tidemark.node.apply;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import tidemark.core.gate.Clearance;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.node.cluster.Message;
+import tidemark.node.queue.QueueEnd;
+import tidemark.node.task.Signal;
+
+/** Decides which channels a free lane takes next. It goes round them, so that none starves. */
+final class Dispatcher {
+  /** A turn stops gathering channels at this much work, and the rest goes to the next lane. */
+  private static final long TURN_BYTES = Long.getLong("turn", 12 << 10);
+
+  private static final int TURN_CHANNELS = 256;
+  private static final long READ_AHEAD_BYTES = 48 << 20;
+  private static final long SMALLEST_BATCH_BYTES = 32 << 10;
+  private static final long LARGEST_BATCH_BYTES = 512 << 10;
+
+  /**
+   * The channels of one transaction.
+   *
+   * @param patient the channel has failed even alone, and may now wait long for a lock
+   */
+  record Turn(List<Channel> channels, boolean patient, long batchBytes) {}
+
+  private final Message.Placement placement;
+  private final List<Channel> channels;
+  private final Signal progressed;
+  private final long batchBytes;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition work = lock.newCondition();
+  private int next;
+  private int patientTurns;
+  private volatile long turns;
+  private Moment lowestReach = Moment.ZERO;
+
+  Dispatcher(Message.Placement placement, List<Channel> channels, Signal progressed) {
+    this.placement = placement;
+    this.channels = channels;
+    this.progressed = progressed;
+    batchBytes =
+        Math.max(
+            SMALLEST_BATCH_BYTES,
+            Math.min(LARGEST_BATCH_BYTES, READ_AHEAD_BYTES / channels.size()));
+  }
+
+  void clear(Message.Cleared cleared) {
+    lock.lock();
+    try {
+      for (int i = 0; i < channels.size(); i++) {
+        QueueEnd end = cleared.ends().get(i);
+        channels.get(i).grant =
+            new Channel.Grant(new Clearance(cleared.gate(), cleared.limit(), end.tail()), end);
+      }
+      work.signal();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  Turn take() throws InterruptedException {
+    lock.lock();
+    try {
+      while (true) {
+        long now = System.nanoTime();
+        List<Channel> group = gather(now);
+        if (!group.isEmpty()) {
+          boolean patient = group.get(0).strikes > 1;
+          patientTurns += patient ? 1 : 0;
+          if (channels.stream().anyMatch(channel -> isReady(channel, now))) {
+            work.signal();
+          }
+          return new Turn(group, patient, batchBytes);
+        }
+        work.await(untilRested(now), TimeUnit.NANOSECONDS);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void finish(Turn turn) {
+    lock.lock();
+    try {
+      turn.channels().forEach(channel -> channel.inLane = false);
+      patientTurns -= turn.patient() ? 1 : 0;
+      turns++;
+      long lsn = Long.MAX_VALUE;
+      long micros = Long.MAX_VALUE;
+      for (Channel channel : channels) {
+        lsn = Math.min(lsn, channel.reach.lsn().bits());
+        micros = Math.min(micros, channel.reach.micros());
+      }
+      Moment lowest = new Moment(new Lsn(lsn), micros);
+      if (!lowest.equals(lowestReach)) {
+        lowestReach = lowest;
+        progressed.raise();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  Message.Reached reached() {
+    long sofar = turns; // Read first: a later reach then comes with a later count, too.
+    List<Moment> reaches = new ArrayList<>();
+    List<Message.Trouble> troubles = new ArrayList<>();
+    for (Channel channel : channels) {
+      reaches.add(channel.reach);
+      if (!channel.trouble.isEmpty()) {
+        troubles.add(new Message.Trouble(channel.id, channel.trouble));
+      }
+    }
+    return new Message.Reached(placement.epoch(), sofar, reaches, troubles);
+  }
+
+  private List<Channel> gather(long now) {
+    List<Channel> group = new ArrayList<>();
+    long bytes = 0;
+    for (int seen = 0;
+        seen < channels.size() && bytes < TURN_BYTES && group.size() < TURN_CHANNELS;
+        seen++) {
+      Channel channel = channels.get(next);
+      if (isReady(channel, now)) {
+        long size = channel.strikes > 0 ? TURN_BYTES : channel.backlogBytes();
+        if (size >= TURN_BYTES && !group.isEmpty()) {
+          break;
+        }
+        channel.inLane = true;
+        group.add(channel);
+        bytes += size;
+      }
+      next = (next + 1) % channels.size();
+    }
+    return group;
+  }
+
+  /** Channels that wait for locks get half of the lanes at most. */
+  private boolean isReady(Channel channel, long now) {
+    return !channel.inLane
+        && now - channel.restUntilNanos >= 0
+        && (channel.strikes <= 1 || patientTurns < Math.max(1, placement.connections() / 2))
+        && channel.hasWork();
+  }
+
+  private long untilRested(long now) {
+    long shortest = Long.MAX_VALUE;
+    for (Channel channel : channels) {
+      if (!channel.inLane && channel.restUntilNanos - now > 0) {
+        shortest = Math.min(shortest, channel.restUntilNanos - now);
+      }
+    }
+    return shortest;
+  }
+}

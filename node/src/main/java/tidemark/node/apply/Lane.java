@@ -1,0 +1,172 @@
+package tidemark.node.apply;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import tidemark.core.apply.Batch;
+import tidemark.core.apply.Progress;
+import tidemark.core.log.Frame;
+import tidemark.core.log.Offset;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Database;
+import tidemark.node.replica.ApplySession;
+import tidemark.node.replica.Backends;
+import tidemark.node.replica.Position;
+import tidemark.node.task.Complaint;
+import tidemark.node.task.Retry;
+
+/** A thread and a connection: takes some channels, reads their frames, and commits one batch. */
+final class Lane {
+  private static final long HANDOVER_REST_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long FAILURE_REST_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long SLOW_NANOS = Duration.ofMillis(300).toNanos();
+
+  private record Activity(List<Channel> channels, long sinceNanos, boolean reading) {}
+
+  private final ApplySession session;
+  private final Map<Integer, Table> tables;
+  private final Complaint complaint;
+  private volatile Optional<Activity> activity = Optional.empty();
+
+  Lane(ApplySession session, Catalog catalog, Complaint complaint) {
+    this.session = session;
+    this.complaint = complaint;
+    tables = catalog.tables().stream().collect(Collectors.toMap(Table::id, table -> table));
+  }
+
+  void run(Dispatcher dispatcher) throws Exception {
+    while (true) {
+      Dispatcher.Turn turn = dispatcher.take();
+      try {
+        work(turn);
+      } catch (InterruptedException e) {
+        throw e;
+      } catch (Exception e) {
+        failed(turn, e);
+      }
+      synchronized (this) {
+        activity = Optional.empty();
+      }
+      dispatcher.finish(turn);
+    }
+  }
+
+  private void work(Dispatcher.Turn turn) throws Exception {
+    List<Channel> channels = turn.channels();
+    activity = Optional.of(new Activity(channels, System.nanoTime(), false));
+    if (claim(channels) && channels.size() > 1) {
+      return; // Only now is it known how much each has to do.
+    }
+    // The gate may move meanwhile; what is read and what is applied must go by one clearance.
+    List<Channel.Grant> grants = channels.stream().map(channel -> channel.grant).toList();
+    activity = Optional.of(new Activity(channels, System.nanoTime(), true));
+    boolean hasRead = read(turn, grants);
+    activity = Optional.of(new Activity(channels, System.nanoTime(), false));
+
+    Batch batch = new Batch(tables);
+    Map<Channel, Position> moved = new LinkedHashMap<>();
+    for (int i = 0; i < channels.size(); i++) {
+      Channel channel = channels.get(i);
+      Progress progress =
+          channel.worker().fill(batch, grants.get(i).clearance(), session, turn.batchBytes());
+      if (!progress.equals(channel.position().progress())) {
+        moved.put(channel, channel.position().next(progress));
+      } else if (!hasRead) {
+        channel.restUntilNanos = System.nanoTime() + HANDOVER_REST_NANOS;
+      }
+    }
+    if (!moved.isEmpty()) {
+      session.commit(batch, List.copyOf(moved.values()), turn.patient());
+      synchronized (this) {
+        activity = Optional.empty();
+        moved.forEach(Channel::committed);
+      }
+    }
+  }
+
+  /** Returns whether any needed claiming. */
+  private boolean claim(List<Channel> channels) throws SQLException {
+    Map<Integer, Channel> unclaimed = new HashMap<>();
+    for (Channel channel : channels) {
+      if (!channel.isClaimed()) {
+        unclaimed.put(channel.id, channel);
+      }
+    }
+    if (!unclaimed.isEmpty()) {
+      for (Position stored :
+          session.claim(List.copyOf(unclaimed.keySet()), channels.get(0).strikes > 1)) {
+        unclaimed.get(stored.channel()).claimed(stored);
+      }
+    }
+    return !unclaimed.isEmpty();
+  }
+
+  /** Asks all the queues first, and then waits for them. Returns whether any had frames. */
+  private boolean read(Dispatcher.Turn turn, List<Channel.Grant> grants) throws Exception {
+    Map<Channel, CompletableFuture<List<Frame>>> reads = new LinkedHashMap<>();
+    for (int i = 0; i < grants.size(); i++) {
+      Channel channel = turn.channels().get(i);
+      Offset received = channel.worker().received();
+      long buffered = received.bytes() - channel.position().progress().cursor().frame().bytes();
+      if (received.frames() < grants.get(i).end().tail().frames()
+          && (buffered < turn.batchBytes() / 2 || channel.worker().needsFrames())) {
+        reads.put(
+            channel, channel.queue.read(received.frames(), grants.get(i).end(), turn.batchBytes()));
+      }
+    }
+    for (Map.Entry<Channel, CompletableFuture<List<Frame>>> read : reads.entrySet()) {
+      read.getValue().get().forEach(read.getKey().worker()::receive);
+    }
+    return !reads.isEmpty();
+  }
+
+  private void failed(Dispatcher.Turn turn, Exception failure) throws SQLException {
+    Throwable cause = Retry.unwrap(failure);
+    if (cause instanceof SQLException sql && Database.isAway(sql)) {
+      throw sql;
+    }
+    turn.channels().forEach(Channel::failed);
+    // Together, it is not known whose fault it was; and a lock is named by explainDelay.
+    if (turn.channels().size() == 1
+        && !(cause instanceof SQLException sql && Database.isLockWait(sql))) {
+      Channel channel = turn.channels().get(0);
+      channel.trouble = Retry.reason(cause);
+      channel.restUntilNanos = System.nanoTime() + (channel.strikes > 1 ? FAILURE_REST_NANOS : 0);
+      complaint.warn(
+          channel.trouble, "channel " + channel.id + " cannot go on: " + channel.trouble);
+    }
+  }
+
+  /** Tells the channels of a slow turn what it is waiting for. Called from another thread. */
+  void explainDelay(Backends backends) throws SQLException {
+    Optional<Activity> slow =
+        activity.filter(now -> System.nanoTime() - now.sinceNanos() > SLOW_NANOS);
+    if (slow.isEmpty()) {
+      return;
+    }
+    List<String> blockers =
+        slow.get().reading() ? List.of() : backends.blockers(session.backendPid());
+    String reason =
+        slow.get().reading()
+            ? "its queue is slow to read"
+            : "the replica is slow to apply its batch";
+    if (!blockers.isEmpty()) {
+      reason = "blocked by a lock held by pid " + String.join(", ", blockers);
+      complaint.warn(reason, "channel " + slow.get().channels().get(0).id + " is " + reason);
+    }
+    synchronized (this) {
+      if (activity.equals(slow)) {
+        for (Channel channel : slow.get().channels()) {
+          channel.trouble = reason;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package tidemark.node.capture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.IntStream;
+import tidemark.core.capture.Capture;
+import tidemark.core.capture.Marks;
+import tidemark.core.log.Frame;
+import tidemark.core.log.Moment;
+import tidemark.core.log.Offset;
+import tidemark.core.log.Tail;
+import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.Link;
+import tidemark.node.cluster.Message;
+import tidemark.node.config.Config;
+import tidemark.node.config.Member;
+import tidemark.node.queue.Ledgers;
+import tidemark.node.queue.QueueEnd;
+import tidemark.node.queue.QueueReader;
+import tidemark.node.queue.QueueWriter;
+import tidemark.node.setup.Setup;
+import tidemark.node.task.Retry;
+import tidemark.node.task.Scope;
+import tidemark.node.task.Task;
+
+/** One capture attempt's hold on the queues. */
+final class Attempt {
+  private static final int PARALLELISM = 16;
+  private static final long TRIM_MILLIS = 500;
+  private static final long HELD_BYTES = 8 << 20;
+  private static final long CUT_BYTES = 1 << 20;
+
+  /** Enough for one channel of the forty to be cut off for minutes before the others must wait. */
+  private static final long UNACKNOWLEDGED_BYTES = 96 << 20;
+
+  /** The manifests that have not been trimmed are read at each start, so keep them few. */
+  private static final long MANIFEST_ROLLOVER_BYTES = 512 << 10;
+
+  private static final long SMALLEST_ROLLOVER_BYTES = 256 << 10;
+
+  private final Setup setup;
+  private final long number;
+  private final Inflow inflow = new Inflow();
+  private final List<QueueWriter> writers;
+  private final Pacer pacer;
+
+  Attempt(Scope scope, Config config, Setup setup, Ledgers ledgers, long number) throws Exception {
+    this.setup = setup;
+    this.number = number;
+    ScheduledExecutorService background = Executors.newScheduledThreadPool(PARALLELISM);
+    scope.own(background::shutdownNow);
+    writers =
+        takeOver(
+            scope,
+            config.queue(),
+            new QueueWriter.Shared(ledgers, number, background, inflow::add, scope::fail));
+    List<Offset> ends = writers.stream().map(QueueWriter::end).toList();
+    Capture capture =
+        new Capture(
+            new Capture.Settings(
+                HELD_BYTES,
+                CUT_BYTES,
+                UNACKNOWLEDGED_BYTES,
+                config.queue().capBytes(),
+                config.queue().manifests()),
+            new Capture.Subject(setup.catalog(), setup.plan(), setup.slot().name()),
+            new Capture.Recovered(number, ends, recoverMarks(ledgers, ends)),
+            frame -> writers.get(frame.queue()).append(frame));
+    // Until the gate says more: what has been trimmed was applied.
+    capture.applied(channels().mapToLong(channel -> writers.get(channel).start().bytes()).sum());
+    pacer = new Pacer(capture, inflow, config.tick());
+    scope.spawn("pacer", pacer::run);
+    scope.keep(new Retry("trimming the queues"), unused -> keepTrimming());
+  }
+
+  Pacer pacer() {
+    return pacer;
+  }
+
+  /** Exchanges marks for durable positions with the gate, until the link fails. */
+  void report(Scope scope, Coordinator coordinator, Member self) throws Exception {
+    Link link =
+        Link.toGate(
+            scope, coordinator, new Message.CaptureHello(self.name(), setup.queues(), number));
+    scope.spawn("marks", () -> link.keepSending(pacer.marksChanged(), this::marks));
+    while (true) {
+      pacer.durable(link.receive(Message.Durable.class));
+    }
+  }
+
+  private Message marks() {
+    Pacer.State state = pacer.state(setup.channels());
+    List<QueueEnd> ends = new ArrayList<>();
+    List<Message.Trouble> troubles = new ArrayList<>();
+    for (int channel = 0; channel < setup.channels(); channel++) {
+      // The segment is read after the tail, so it is never older.
+      ends.add(new QueueEnd(state.tails().get(channel), writers.get(channel).segment()));
+      Optional<String> trouble = writers.get(channel).trouble();
+      if (trouble.isPresent()) {
+        troubles.add(new Message.Trouble(channel, trouble.get()));
+      }
+    }
+    return new Message.Marks(state.read(), ends, troubles, state.throttle());
+  }
+
+  private List<QueueWriter> takeOver(Scope scope, Config.Queue queue, QueueWriter.Shared shared)
+      throws Exception {
+    // Disk is freed a ledger at a time, so a low cap needs small ledgers.
+    long rollover =
+        Math.min(
+            queue.rolloverBytes(),
+            Math.max(SMALLEST_ROLLOVER_BYTES, queue.capBytes() / setup.channels()));
+    QueueWriter[] taken = new QueueWriter[setup.channels() + 1];
+    Moment start = new Moment(setup.start(), 0);
+    List<Task> tasks = new ArrayList<>();
+    for (int i = 0; i < taken.length; i++) {
+      int index = i;
+      long size = index < setup.channels() ? rollover : MANIFEST_ROLLOVER_BYTES;
+      tasks.add(() -> taken[index] = new QueueWriter(shared, index, start, size));
+    }
+    scope.runAll("recover", PARALLELISM, tasks);
+    return List.of(taken);
+  }
+
+  private Marks recoverMarks(Ledgers ledgers, List<Offset> ends) throws Exception {
+    int queue = setup.channels();
+    Offset end = ends.get(queue);
+    Offset next = writers.get(queue).start();
+    Marks marks =
+        new Marks(channels().mapToObj(channel -> ends.get(channel).mark()).toList(), next.mark());
+    QueueEnd known =
+        new QueueEnd(new Tail(end.frames(), end.bytes(), end.mark()), writers.get(queue).segment());
+    try (QueueReader reader = new QueueReader(ledgers, queue)) {
+      while (next.frames() < end.frames()) {
+        for (Frame manifest : reader.read(next.frames(), known, Frame.MAX_BODY_BYTES).get()) {
+          manifest.checkFollows(queue, next);
+          marks.durable(manifest);
+          next = manifest.end();
+        }
+      }
+    }
+    return marks;
+  }
+
+  private void keepTrimming() throws Exception {
+    while (true) {
+      Thread.sleep(TRIM_MILLIS);
+      Moment gate = pacer.lowestMark();
+      writers.get(setup.channels()).trim(end -> gate.covers(end.mark()));
+      List<Long> finished = pacer.durable().frames();
+      for (int channel = 0; channel < finished.size(); channel++) {
+        long frames = finished.get(channel);
+        writers.get(channel).trim(end -> end.frames() <= frames);
+      }
+    }
+  }
+
+  private IntStream channels() {
+    return IntStream.range(0, setup.channels());
+  }
+}

@@ -1,0 +1,53 @@
+package tidemark.node.capture;
+
+import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.Leadership;
+import tidemark.node.cluster.Notes;
+import tidemark.node.config.Config;
+import tidemark.node.config.Member;
+import tidemark.node.queue.Ledgers;
+import tidemark.node.setup.Preparation;
+import tidemark.node.setup.Setup;
+import tidemark.node.source.Source;
+import tidemark.node.task.Retry;
+import tidemark.node.task.Scope;
+
+/** Waits to lead capture, and then makes one attempt after another. */
+public final class CaptureRole {
+  private final Config config;
+  private final Member self;
+  private final Coordinator coordinator;
+  private final Ledgers ledgers;
+
+  public CaptureRole(Config config, Member self, Coordinator coordinator, Ledgers ledgers) {
+    this.config = config;
+    this.self = self;
+    this.coordinator = coordinator;
+    this.ledgers = ledgers;
+  }
+
+  public void run() throws InterruptedException {
+    new Retry("capture").run(this::lead);
+  }
+
+  private void lead(Scope term) throws Exception {
+    Leadership leadership = coordinator.lead(term, Member.Role.CAPTURE, self);
+    Notes notes = new Notes();
+    term.keep(new Retry("capture's notes"), scope -> notes.keepWriting(coordinator));
+    Source source = Source.of(config);
+    term.keep(
+        new Retry("capture", notes::obstacle),
+        scope -> {
+          Setup setup =
+              new Preparation(config, source, notes).prepare(scope, coordinator, leadership);
+          Attempt attempt = new Attempt(scope, config, setup, ledgers, leadership.nextEpoch());
+          scope.keep(
+              new Retry("capture's link to the gate"),
+              link -> attempt.report(link, coordinator, self));
+          new Reader(source, setup, attempt.pacer(), notes)
+              .start(scope, config.queue().copies() > 1);
+          scope.join();
+        });
+    term.join();
+  }
+}

@@ -1,0 +1,142 @@
+package tidemark.node.capture;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import tidemark.core.Problem;
+import tidemark.core.capture.Capture;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.log.Tail;
+import tidemark.core.source.Event;
+import tidemark.node.cluster.Message;
+import tidemark.node.task.Signal;
+
+/**
+ * Owns the core's {@link Capture}, lets one thread at a time at it, and decides when to cut.
+ *
+ * <p>A change after a quiet spell is cut at once. Under load, cuts are a tick apart, and further
+ * while the last is unanswered, so that a slow disk gets fewer and larger frames.
+ */
+final class Pacer {
+  private static final long PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long HEARTBEAT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * Cuts without changes slow down to this. The log also moves for other databases, and for the
+   * replica itself if it shares the source's server, and each cut costs a round of commits.
+   */
+  private static final long IDLE_NANOS = Duration.ofMillis(100).toNanos();
+
+  record State(Moment read, List<Tail> tails, String throttle) {}
+
+  private final Capture capture;
+  private final Inflow inflow;
+  private final long tickNanos;
+  private final Signal marksChanged = new Signal();
+  private volatile Moment lowestMark;
+  private volatile Message.Durable durable = new Message.Durable(Lsn.ZERO, List.of(), 0);
+
+  private Moment lastCut = Moment.ZERO;
+  private long lastCutNanos = System.nanoTime();
+  private long lastHeartbeatNanos = lastCutNanos;
+  private long lastReportNanos = lastCutNanos;
+  private long idleNanos = IDLE_NANOS;
+
+  Pacer(Capture capture, Inflow inflow, Duration tick) {
+    this.capture = capture;
+    this.inflow = inflow;
+    tickNanos = Math.max(1, tick.toNanos());
+    lowestMark = capture.lowestMark();
+  }
+
+  void run() throws InterruptedException {
+    while (true) {
+      inflow.signal().await(step(System.nanoTime()));
+    }
+  }
+
+  /** Returns whether reading may go on: neither throttled nor at an obstacle. */
+  synchronized boolean accept(Event event) {
+    boolean hadItems = capture.hasItems();
+    capture.accept(event);
+    if (!hadItems && capture.hasItems()) {
+      inflow.signal().raise();
+    }
+    return capture.throttle().isEmpty() && capture.obstacle().isEmpty();
+  }
+
+  /** Returns how long there will be nothing to do, unless something happens. */
+  private synchronized long step(long now) {
+    if (inflow.drain(capture::acknowledged)) {
+      Moment lowest = capture.lowestMark();
+      // Chunks move no mark, yet the workers should stage them while the transaction is open.
+      if (!lowestMark.covers(lowest) || now - lastReportNanos > PATIENCE_NANOS) {
+        lowestMark = lowest;
+        lastReportNanos = now;
+        marksChanged.raise();
+      }
+    }
+    if (now - lastCutNanos >= gapNanos()) {
+      idleNanos = capture.hasItems() ? tickNanos : Math.min(IDLE_NANOS, idleNanos * 2);
+      boolean heartbeat = now - lastHeartbeatNanos >= HEARTBEAT_NANOS;
+      lastHeartbeatNanos = heartbeat ? now : lastHeartbeatNanos;
+      lastCut = capture.read();
+      capture.cut(heartbeat);
+      lastCutNanos = now;
+    }
+    return lastCutNanos + gapNanos() - now;
+  }
+
+  private long gapNanos() {
+    if (!capture.hasItems()) {
+      return idleNanos;
+    }
+    return lowestMark.covers(lastCut) ? tickNanos : Math.max(tickNanos, PATIENCE_NANOS);
+  }
+
+  synchronized void durable(Message.Durable news) {
+    if (!news.frames().isEmpty()) {
+      durable = news;
+      capture.applied(news.bytes());
+    }
+  }
+
+  Message.Durable durable() {
+    return durable;
+  }
+
+  synchronized State state(int channels) {
+    List<Tail> tails = IntStream.range(0, channels).mapToObj(capture::tail).toList();
+    return new State(capture.read(), tails, throttle().orElse(""));
+  }
+
+  synchronized Optional<String> throttle() {
+    return capture
+        .throttle()
+        .map(
+            reason ->
+                switch (reason) {
+                  case QUEUES_FULL -> "the queues have reached their cap";
+                  case QUEUES_NOT_ANSWERING ->
+                      "the queues are not taking frames, or not fast enough";
+                });
+  }
+
+  synchronized Optional<Problem> obstacle() {
+    return capture.obstacle();
+  }
+
+  synchronized Lsn read() {
+    return capture.read().lsn();
+  }
+
+  Moment lowestMark() {
+    return lowestMark;
+  }
+
+  Signal marksChanged() {
+    return marksChanged;
+  }
+}

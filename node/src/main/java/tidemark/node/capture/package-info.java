@@ -1,0 +1,8 @@
+/**
+ * The capture role: threads and connections around {@link tidemark.core.capture.Capture}.
+ *
+ * <p>An {@code Attempt} takes the queues over and then runs a {@code Reader} that feeds the core
+ * from the source, a {@code Pacer} that decides when to cut, a link to the gate, and trimming. When
+ * the source's stream breaks, the attempt ends, and the next begins again at the gate.
+ */
+package tidemark.node.capture;

@@ -1,0 +1,122 @@
+package tidemark.node.cli;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import tidemark.node.Json;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigException;
+import tidemark.node.config.ConfigFile;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Member;
+import tidemark.node.config.SourceUri;
+
+/** A node's folder, held by one process at a time. */
+final class DataDir implements AutoCloseable {
+  static final String DEFAULT = "tidemark-data";
+  private static final String LOCK = "lock";
+  private static final String RUN = "run.json";
+  private static final List<String> OURS =
+      List.of("coordination", "queue", RUN, RUN + ".new", LOCK);
+
+  /** What {@code run} leaves for the other commands, so that they can find it and its databases. */
+  private record Run(
+      DatabaseUri sourceDatabase,
+      SourceUri.Generator sourceGenerator,
+      DatabaseUri replica,
+      int port) {}
+
+  private final Path path;
+  private final FileChannel lock;
+
+  /** Creates the folder if need be, for its owner's eyes only, and locks it. */
+  DataDir(Path path) {
+    this.path = path;
+    try {
+      if (!Files.isDirectory(path)) {
+        Files.setPosixFilePermissions(
+            Files.createDirectories(path), PosixFilePermissions.fromString("rwx------"));
+      }
+      lock =
+          FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      if (lock.tryLock() == null) {
+        throw new ConfigException(
+            "the data directory %s is in use".formatted(path),
+            "Another Tidemark process is running there.",
+            "Stop that one first, or choose another --data-dir.");
+      }
+    } catch (IOException e) {
+      throw new ConfigException(
+          "cannot use the data directory " + path,
+          e.toString(),
+          "Choose a folder that this user may write to.");
+    }
+  }
+
+  /** Whether a {@code run} has got past its checks there before. */
+  static boolean wasUsed(Path path) {
+    return Files.exists(path.resolve(RUN));
+  }
+
+  /** The lone member that {@code run} is. */
+  static Member member(Path path, int port) {
+    return new Member(
+        "tidemark", Ports.LOOPBACK, port, Optional.empty(), EnumSet.allOf(Member.Role.class), path);
+  }
+
+  void remember(Config config) throws IOException {
+    Run run =
+        new Run(
+            config.source() instanceof DatabaseUri database ? database : null,
+            config.source() instanceof SourceUri.Generator generator ? generator : null,
+            config.replica(),
+            config.members().get(0).port());
+    Path draft = path.resolve(RUN + ".new");
+    Files.deleteIfExists(draft);
+    // It may hold passwords.
+    Files.createFile(
+        draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(draft, Json.write(run), StandardOpenOption.SYNC);
+    Files.move(draft, path.resolve(RUN), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** The addresses of the last {@code run} there, with default settings. */
+  static Config recall(Path path) {
+    try {
+      Run run = Json.read(Files.readString(path.resolve(RUN)), Run.class);
+      SourceUri source =
+          run.sourceDatabase() == null ? run.sourceGenerator() : run.sourceDatabase();
+      return ConfigFile.defaults(source, run.replica())
+          .withMembers(List.of(member(path, run.port())));
+    } catch (IOException e) {
+      throw new ConfigException(
+          "found no replicator in " + path,
+          e instanceof NoSuchFileException
+              ? "\"tidemark run\" has not been started there."
+              : e.toString(),
+          "Give the --data-dir of \"tidemark run\", or the --config of a cluster.");
+    }
+  }
+
+  /** Removes what Tidemark put there, and nothing else. */
+  void clear() throws IOException {
+    for (String name : OURS) {
+      if (Files.exists(path.resolve(name))) {
+        org.apache.commons.io.file.PathUtils.delete(path.resolve(name));
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

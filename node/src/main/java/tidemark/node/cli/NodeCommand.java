@@ -1,0 +1,40 @@
+package tidemark.node.cli;
+
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigFile;
+import tidemark.node.config.Member;
+
+@Command(name = "node", description = "Run one member of a cluster.")
+final class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      required = true,
+      description = "The cluster file.")
+  private Path file;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      required = true,
+      description = "Which of its nodes this is.")
+  private String name;
+
+  @Mixin private Listen listen;
+
+  @Override
+  public Integer call() throws Exception {
+    Config config = ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
+    Member self = config.member(name);
+    try (DataDir folder = new DataDir(self.dataDir())) {
+      Node.run(config, self, listen.address());
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,2 @@
+/** The commands, and the wiring of a node from its roles. */
+package tidemark.node.cli;

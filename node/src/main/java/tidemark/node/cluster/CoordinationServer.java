@@ -1,0 +1,76 @@
+package tidemark.node.cluster;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.apache.zookeeper.server.embedded.ExitHandler;
+import org.apache.zookeeper.server.embedded.ZooKeeperServerEmbedded;
+import tidemark.node.config.Config;
+import tidemark.node.config.Member;
+import tidemark.node.task.Scope;
+
+/** The coordination role: a ZooKeeper server in this process. */
+public final class CoordinationServer {
+  private CoordinationServer() {}
+
+  public static void start(Scope scope, Config config, Member self) throws Exception {
+    Path folder = Files.createDirectories(self.dataDir().resolve("coordination"));
+    Path files = Files.createDirectories(folder.resolve("data").resolve("version-2"));
+    Properties settings = new Properties();
+    settings.put("dataDir", files.getParent().toString());
+    settings.put("clientPortAddress", self.host());
+    settings.put("clientPort", Integer.toString(self.coordinationPort()));
+    settings.putAll(
+        Map.of(
+            "tickTime", "250",
+            "initLimit", "60",
+            "syncLimit", "8",
+            "maxSessionTimeout", "60000",
+            "maxClientCnxns", "0",
+            "admin.enableServer", "false",
+            "preAllocSize", "4096",
+            "autopurge.purgeInterval", "1"));
+    List<Member> quorum = config.membersWith(Member.Role.COORDINATION);
+    if (quorum.size() > 1) {
+      for (Member peer : quorum) {
+        settings.put(
+            "server." + (quorum.indexOf(peer) + 1),
+            peer.host() + ":" + peer.quorumPort() + ":" + peer.electionPort());
+      }
+      Files.writeString(files.resolveSibling("myid"), quorum.indexOf(self) + 1 + "\n");
+    }
+    scope
+        .own(
+            ZooKeeperServerEmbedded.builder()
+                .baseDir(folder)
+                .configuration(settings)
+                .exitHandler(ExitHandler.LOG_ONLY)
+                .build())
+        .start(Duration.ofMinutes(1).toMillis());
+    syncSnapshots(files);
+  }
+
+  /** ZooKeeper does not sync its first snapshot, and after a power loss cannot start without it. */
+  private static void syncSnapshots(Path folder) throws IOException {
+    try (var snapshots = Files.newDirectoryStream(folder, "snapshot.*")) {
+      for (Path snapshot : snapshots) {
+        sync(snapshot);
+      }
+    }
+    sync(folder);
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    } catch (NoSuchFileException e) {
+      // An old snapshot, purged meanwhile.
+    }
+  }
+}

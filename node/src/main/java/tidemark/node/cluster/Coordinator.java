@@ -1,0 +1,157 @@
+package tidemark.node.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.framework.recipes.leader.LeaderLatch;
+import org.apache.curator.framework.state.SessionConnectionStateErrorPolicy;
+import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.data.Stat;
+import tidemark.node.Json;
+import tidemark.node.config.Config;
+import tidemark.node.config.Member;
+import tidemark.node.task.Scope;
+
+/** A node's ZooKeeper client. Values are compressed JSON under {@code /tidemark}. */
+public final class Coordinator implements AutoCloseable {
+  /** The session timeout where nothing waits to take over. */
+  public static final int PATIENT_MILLIS = 20_000;
+
+  private static final int FAILOVER_MILLIS = 2_500;
+  private static final long POLL_MILLIS = 50;
+  static final String ROOT = "/tidemark";
+
+  /** A value, and what {@link #replace} needs to be sure that it has not changed. */
+  public record Versioned<T>(T value, int version) {}
+
+  private final Config config;
+  private final CuratorFramework client;
+
+  public Coordinator(Config config) {
+    this.config = config;
+    client =
+        CuratorFrameworkFactory.builder()
+            .connectString(servers(config))
+            .ensembleTracker(false)
+            .sessionTimeoutMs(config.isAlone() ? PATIENT_MILLIS : FAILOVER_MILLIS)
+            .connectionTimeoutMs(FAILOVER_MILLIS)
+            .retryPolicy(new RetryNTimes(3, 100))
+            // A leader carries on while ZooKeeper elects its own; fencing makes that safe.
+            .connectionStateErrorPolicy(new SessionConnectionStateErrorPolicy())
+            .build();
+    client.start();
+  }
+
+  public static String servers(Config config) {
+    return config.membersWith(Member.Role.COORDINATION).stream()
+        .map(member -> member.host() + ":" + member.coordinationPort())
+        .collect(Collectors.joining(","));
+  }
+
+  public void awaitConnection() throws InterruptedException {
+    client.blockUntilConnected();
+  }
+
+  /** Waits until this node leads the role. The scope fails when it no longer does. */
+  public Leadership lead(Scope scope, Member.Role role, Member self) throws Exception {
+    return new Leadership(scope, this, role, self);
+  }
+
+  public Optional<Member> leader(Member.Role role) throws Exception {
+    var leader = new LeaderLatch(client, Leadership.latchPath(role)).getLeader();
+    return leader.isLeader() ? Optional.of(config.member(leader.getId())) : Optional.empty();
+  }
+
+  /** The value as of now, not as some server that has fallen behind last knew it. */
+  public <T> Optional<T> read(String path, Class<T> type) throws Exception {
+    return versioned(path, type).map(Versioned::value);
+  }
+
+  public <T> T await(String path, Class<T> type) throws Exception {
+    awaitPath(ROOT + path);
+    return read(path, type).orElseThrow();
+  }
+
+  public <T> Versioned<T> readOrCreate(String path, T initial, Class<T> type) throws Exception {
+    Optional<Versioned<T>> found = versioned(path, type);
+    if (found.isPresent()) {
+      return found.get();
+    }
+    try {
+      client.create().compressed().creatingParentsIfNeeded().forPath(ROOT + path, encode(initial));
+    } catch (KeeperException.NodeExistsException e) {
+      // Someone else was quicker.
+    }
+    return versioned(path, type).orElseThrow();
+  }
+
+  /** Returns the new version, or nothing if the value has changed since it was read. */
+  public OptionalInt replace(String path, int version, Object value) throws Exception {
+    try {
+      Stat stat =
+          client
+              .setData()
+              .idempotent()
+              .compressed()
+              .withVersion(version)
+              .forPath(ROOT + path, encode(value));
+      return OptionalInt.of(stat.getVersion());
+    } catch (KeeperException.BadVersionException e) {
+      return OptionalInt.empty();
+    }
+  }
+
+  public void write(String path, Object value) throws Exception {
+    client
+        .create()
+        .orSetData()
+        .compressed()
+        .creatingParentsIfNeeded()
+        .forPath(ROOT + path, encode(value));
+  }
+
+  /** For BookKeeper's own nodes, which lie outside our root. */
+  public boolean hasPath(String absolute) throws Exception {
+    return client.checkExists().forPath(absolute) != null;
+  }
+
+  public void awaitPath(String absolute) throws Exception {
+    while (!hasPath(absolute)) {
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+
+  public void deletePath(String absolute) throws Exception {
+    client.delete().quietly().forPath(absolute);
+  }
+
+  <T> Optional<Versioned<T>> versioned(String path, Class<T> type) throws Exception {
+    client.sync().forPath(ROOT + path); // A session's requests are served in order.
+    try {
+      Stat stat = new Stat();
+      byte[] json = client.getData().decompressed().storingStatIn(stat).forPath(ROOT + path);
+      return Optional.of(
+          new Versioned<>(Json.read(new String(json, UTF_8), type), stat.getVersion()));
+    } catch (KeeperException.NoNodeException e) {
+      return Optional.empty();
+    }
+  }
+
+  static byte[] encode(Object value) {
+    return Json.write(value).getBytes(UTF_8);
+  }
+
+  CuratorFramework client() {
+    return client;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

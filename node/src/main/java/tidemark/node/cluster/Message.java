@@ -1,0 +1,70 @@
+package tidemark.node.cluster;
+
+import java.util.List;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.node.queue.QueueEnd;
+
+/** What travels on a {@link Link}. */
+public sealed interface Message {
+  int VERSION = 1;
+
+  /** Why a channel is not moving. */
+  record Trouble(int channel, String reason) {}
+
+  /** From capture, first: the id of its queues and its attempt. */
+  record CaptureHello(String node, long queues, long attempt) implements Message {}
+
+  /** From an apply node, first. */
+  record ApplyHello(String node, long queues) implements Message {}
+
+  /** From {@code tidemark status}; the gate answers with {@link StatusAnswer}. */
+  record StatusRequest() implements Message {}
+
+  record StatusAnswer(String json) implements Message {}
+
+  /**
+   * From capture to the gate.
+   *
+   * @param read how far the source's log has been read
+   * @param throttle why reading has stopped; empty if it has not
+   */
+  record Marks(Moment read, List<QueueEnd> ends, List<Trouble> troubles, String throttle)
+      implements Message {}
+
+  /**
+   * From the gate to capture: what the replica has durably finished.
+   *
+   * @param frames for each channel; none until the gate has heard from the replica
+   */
+  record Durable(Lsn consistent, List<Long> frames, long bytes) implements Message {}
+
+  /** The channels of one apply node, from {@code first} on. A higher epoch replaces a lower one. */
+  record Placement(long epoch, int first, int channels, int connections) {
+    public static final Placement NONE = new Placement(0, 0, 0, 0);
+
+    public boolean holds(int channel) {
+      return channel >= first && channel < first + channels;
+    }
+  }
+
+  /** From the gate to an apply node, with the end of each of its channels' queues. */
+  record Cleared(Placement placement, Moment gate, Moment limit, List<QueueEnd> ends)
+      implements Message {}
+
+  /**
+   * From an apply node to the gate, with the reach of each of its channels.
+   *
+   * @param commits changes whenever any cursor has moved
+   */
+  record Reached(long epoch, long commits, List<Moment> reaches, List<Trouble> troubles)
+      implements Message {}
+
+  default byte[] encode() {
+    return MessageCodec.encode(this);
+  }
+
+  static Message decode(byte[] bytes) {
+    return MessageCodec.decode(bytes);
+  }
+}

@@ -1,0 +1,83 @@
+package tidemark.node.cluster;
+
+import java.util.List;
+import tidemark.core.log.ByteReader;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.node.queue.QueueEnd;
+
+/** A message's bytes: the protocol's version, a tag, the fields, and a checksum. */
+final class MessageCodec {
+  private MessageCodec() {}
+
+  static byte[] encode(Message message) {
+    ByteWriter out = new ByteWriter(2048).int8(Message.VERSION);
+    if (message instanceof Message.CaptureHello hello) {
+      out.int8('c').text(hello.node()).int64(hello.queues()).varint(hello.attempt());
+    } else if (message instanceof Message.ApplyHello hello) {
+      out.int8('a').text(hello.node()).int64(hello.queues());
+    } else if (message instanceof Message.StatusRequest) {
+      out.int8('s');
+    } else if (message instanceof Message.StatusAnswer answer) {
+      out.int8('S').text(answer.json());
+    } else if (message instanceof Message.Marks marks) {
+      marks.read().writeTo(out.int8('M'));
+      out.list(marks.ends(), QueueEnd::writeTo).list(marks.troubles(), MessageCodec::write);
+      out.text(marks.throttle());
+    } else if (message instanceof Message.Durable durable) {
+      out.int8('D').int64(durable.consistent().bits());
+      out.list(durable.frames(), (frames, to) -> to.varint(frames)).varint(durable.bytes());
+    } else if (message instanceof Message.Cleared cleared) {
+      Message.Placement placed = cleared.placement();
+      out.int8('C').varint(placed.epoch());
+      out.int16(placed.first()).int16(placed.channels()).int16(placed.connections());
+      cleared.gate().writeTo(out);
+      cleared.limit().writeTo(out);
+      out.list(cleared.ends(), QueueEnd::writeTo);
+    } else if (message instanceof Message.Reached reached) {
+      out.int8('R').varint(reached.epoch()).varint(reached.commits());
+      out.list(reached.reaches(), Moment::writeTo).list(reached.troubles(), MessageCodec::write);
+    }
+    return out.sealed();
+  }
+
+  static Message decode(byte[] bytes) {
+    ByteReader in = new ByteReader("a message from another node", bytes);
+    int version = in.int8();
+    if (version != Message.VERSION) {
+      throw in.corrupt("its protocol is version " + version + ", not " + Message.VERSION);
+    }
+    int tag = in.int8();
+    Message message =
+        switch (tag) {
+          case 'c' -> new Message.CaptureHello(in.text(), in.int64(), in.varint());
+          case 'a' -> new Message.ApplyHello(in.text(), in.int64());
+          case 's' -> new Message.StatusRequest();
+          case 'S' -> new Message.StatusAnswer(in.text());
+          case 'M' ->
+              new Message.Marks(Moment.read(in), in.list(QueueEnd::read), troubles(in), in.text());
+          case 'D' ->
+              new Message.Durable(new Lsn(in.int64()), in.list(ByteReader::varint), in.varint());
+          case 'C' ->
+              new Message.Cleared(
+                  new Message.Placement(in.varint(), in.int16(), in.int16(), in.int16()),
+                  Moment.read(in),
+                  Moment.read(in),
+                  in.list(QueueEnd::read));
+          case 'R' ->
+              new Message.Reached(in.varint(), in.varint(), in.list(Moment::read), troubles(in));
+          default -> throw in.corrupt("its tag is unknown: " + tag);
+        };
+    in.expectSeal();
+    return message;
+  }
+
+  private static void write(Message.Trouble trouble, ByteWriter out) {
+    out.int16(trouble.channel()).text(trouble.reason());
+  }
+
+  private static List<Message.Trouble> troubles(ByteReader in) {
+    return in.list(from -> new Message.Trouble(from.int16(), from.text()));
+  }
+}

@@ -1,0 +1,50 @@
+package tidemark.node.cluster;
+
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import tidemark.node.task.Signal;
+
+/**
+ * What capture wants an operator to know, also when it has no link to the gate. Setting a note
+ * never blocks: a thread of its own carries the latest to ZooKeeper.
+ */
+public final class Notes {
+  private static final String PATH = "/notes";
+
+  /**
+   * Either is empty if there is nothing to say.
+   *
+   * @param obstacle why capture is not following the log
+   */
+  public record Page(String obstacle, String warning) {
+    public static final Page BLANK = new Page("", "");
+  }
+
+  private final AtomicReference<Page> page = new AtomicReference<>(Page.BLANK);
+  private final Signal changed = new Signal();
+
+  public static Page read(Coordinator coordinator) throws Exception {
+    return coordinator.read(PATH, Page.class).orElse(Page.BLANK);
+  }
+
+  public void obstacle(String text) {
+    page.updateAndGet(now -> new Page(text, now.warning()));
+    changed.raise();
+  }
+
+  public void warning(String text) {
+    page.updateAndGet(now -> new Page(now.obstacle(), text));
+    changed.raise();
+  }
+
+  public void keepWriting(Coordinator coordinator) throws Exception {
+    for (Optional<Page> written = Optional.empty(); ; changed.await(Long.MAX_VALUE / 2)) {
+      Page now = page.get();
+      if (!written.equals(Optional.of(now))) {
+        coordinator.write(PATH, now);
+        written = Optional.of(now);
+        Thread.sleep(200);
+      }
+    }
+  }
+}

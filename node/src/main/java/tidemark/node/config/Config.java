@@ -1,0 +1,70 @@
+package tidemark.node.config;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import tidemark.core.gate.Skew;
+
+/**
+ * A whole replicator's settings. {@code docs/reference.md} explains each.
+ *
+ * @param channels empty unless the operator chose; the first start then takes 40
+ * @param plan the channels of some tables, by qualified name
+ * @param exclude tables that are not replicated, by qualified name
+ * @param tick the shortest time between two cuts
+ */
+public record Config(
+    SourceUri source,
+    DatabaseUri replica,
+    OptionalInt channels,
+    Map<String, List<Integer>> plan,
+    List<String> exclude,
+    Duration tick,
+    Queue queue,
+    Apply apply,
+    List<Member> members) {
+  public static final int DEFAULT_CHANNELS = 40;
+
+  /**
+   * The {@code [queue]} section.
+   *
+   * @param capBytes what may wait in all queues, unapplied, before capture is throttled
+   * @param rolloverBytes the size at which a channel moves on to a new ledger
+   * @param reserveBytes the free space that a queue node leaves on its disk
+   */
+  public record Queue(
+      int copies, long capBytes, long rolloverBytes, long reserveBytes, boolean manifests) {}
+
+  /**
+   * The {@code [apply]} section.
+   *
+   * @param connections how many to the replica, shared among all apply nodes
+   */
+  public record Apply(int connections, Skew skew) {}
+
+  public List<Member> membersWith(Member.Role role) {
+    return members.stream().filter(member -> member.roles().contains(role)).toList();
+  }
+
+  /** Whether one process is the whole cluster. Then nothing can fail over, so nothing hurries. */
+  public boolean isAlone() {
+    return members.size() == 1;
+  }
+
+  public Member member(String name) {
+    return members.stream()
+        .filter(member -> member.name().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new ConfigException(
+                    "the cluster has no node named \"%s\"".formatted(name),
+                    "Its nodes are: " + members.stream().map(Member::name).toList() + ".",
+                    "Give --name one of those, and every node the same file."));
+  }
+
+  public Config withMembers(List<Member> others) {
+    return new Config(source, replica, channels, plan, exclude, tick, queue, apply, others);
+  }
+}

@@ -1,0 +1,212 @@
+package tidemark.node.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.tomlj.Toml;
+import org.tomlj.TomlParseResult;
+import tidemark.core.Problem;
+import tidemark.core.gate.Skew;
+import tidemark.core.routing.Plan;
+
+/** Reads a {@link Config} from TOML and flags, and reports all its mistakes at once. */
+public final class ConfigFile {
+  /** Options from the command line. They beat the file. */
+  public record Flags(
+      Optional<String> source, Optional<String> replica, Optional<Integer> channels) {
+    public static final Flags NONE =
+        new Flags(Optional.empty(), Optional.empty(), Optional.empty());
+  }
+
+  private final List<Problem> problems = new ArrayList<>();
+  private final Section root;
+  private final Path folder;
+
+  private ConfigFile(Optional<Path> file) {
+    String name = file.map(Path::toString).orElse("the command line");
+    TomlParseResult toml = Toml.parse(file.map(ConfigFile::text).orElse(""));
+    if (toml.hasErrors()) {
+      // Only the line: the parser's own words may quote a password.
+      throw new ConfigException(
+          "%s, line %d: this is not valid TOML"
+              .formatted(name, toml.errors().get(0).position().line()),
+          "",
+          "Text needs double quotes, and a key may be given only once.");
+    }
+    root = new Section(name, toml, problems);
+    folder = file.map(path -> path.toAbsolutePath().getParent()).orElse(Path.of(""));
+  }
+
+  public static Config read(Optional<Path> file, Flags flags) {
+    ConfigFile reader = new ConfigFile(file);
+    return reader.config(
+        reader.uri("source", flags.source(), SourceUri::parse),
+        reader.uri("replica", flags.replica(), DatabaseUri::parse),
+        flags.channels());
+  }
+
+  /** Two databases, and nothing else chosen. */
+  public static Config defaults(SourceUri source, DatabaseUri replica) {
+    return new ConfigFile(Optional.empty())
+        .config(Optional.of(source), Optional.of(replica), Optional.empty());
+  }
+
+  private static String text(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw new ConfigException("cannot read " + file, e.toString(), "Check the path.");
+    }
+  }
+
+  private Config config(
+      Optional<SourceUri> source, Optional<DatabaseUri> replica, Optional<Integer> flag) {
+    Optional<Integer> inFile = root.get("channels", Section.number(1, Plan.MAX_CHANNELS));
+    Optional<Integer> channels = flag.or(() -> inFile);
+    if (channels.filter(count -> count < 1 || count > Plan.MAX_CHANNELS).isPresent()) {
+      problems.add(new Problem("--channels is out of range", "", "Give a number from 1 to 1000."));
+    }
+    List<Member> members = members(root.section("nodes"));
+    Map<String, List<Integer>> plan = plan(channels.orElse(Config.DEFAULT_CHANNELS));
+    List<String> exclude =
+        root.get("exclude", value -> Section.list(value).stream().map(Section::text).toList())
+            .orElse(List.of());
+    Duration tick =
+        root.get("tick", value -> Quantity.duration(Section.text(value)))
+            .orElse(Duration.ofMillis(3));
+    Config.Queue queue = queue(root.section("queue"), members);
+    Config.Apply apply = apply(root.section("apply"));
+    root.refuseUnknownKeys();
+    if (!problems.isEmpty()) {
+      throw new ConfigException(problems);
+    }
+    OptionalInt chosen = channels.map(OptionalInt::of).orElse(OptionalInt.empty());
+    return new Config(
+        source.orElseThrow(),
+        replica.orElseThrow(),
+        chosen,
+        plan,
+        exclude,
+        tick,
+        queue,
+        apply,
+        members);
+  }
+
+  private <T> Optional<T> uri(String key, Optional<String> flag, Function<String, T> parser) {
+    Optional<T> inFile = root.get(key, value -> parser.apply(Section.text(value)));
+    String hint = "Give --%s postgresql://user@host:5432/database.".formatted(key);
+    if (flag.isEmpty() && !root.has(key)) {
+      problems.add(new Problem("no " + key + " is given", "", hint));
+    }
+    try {
+      return flag.map(parser).or(() -> inFile);
+    } catch (IllegalArgumentException e) {
+      problems.add(new Problem("the " + key + " URI is not valid", e.getMessage(), hint));
+      return Optional.empty();
+    }
+  }
+
+  private Map<String, List<Integer>> plan(int channels) {
+    Section section = root.section("plan");
+    Map<String, List<Integer>> plan = new TreeMap<>();
+    for (String table : section.keys()) {
+      section.get(table, value -> channelList(value, channels)).ifPresent(c -> plan.put(table, c));
+    }
+    return plan;
+  }
+
+  private static List<Integer> channelList(Object value, int channels) {
+    Function<Object, Integer> channel = Section.number(0, channels - 1);
+    List<Integer> list = List.of();
+    if (value instanceof Long) {
+      list = List.of(channel.apply(value));
+    } else if (value instanceof org.tomlj.TomlArray array) {
+      list = array.toList().stream().map(channel).toList();
+    } else if (value instanceof String range && range.matches("\\d{1,4}(-\\d{1,4})?")) {
+      String[] ends = range.split("-");
+      int first = channel.apply(Long.valueOf(ends[0]));
+      int last = channel.apply(Long.valueOf(ends[ends.length - 1]));
+      list = IntStream.rangeClosed(first, last).boxed().toList();
+    }
+    if (list.isEmpty()) {
+      throw new IllegalArgumentException(
+          "Write \"schema.table\" = \"0-11\", or a list of channels such as [0, 1, 2].");
+    }
+    return list;
+  }
+
+  private static Config.Queue queue(Section section, List<Member> members) {
+    int nodes = (int) members.stream().filter(m -> m.roles().contains(Member.Role.QUEUE)).count();
+    Function<Object, Long> size = value -> Quantity.bytes(Section.text(value));
+    Config.Queue queue =
+        new Config.Queue(
+            section.get("copies", Section.number(1, Math.max(1, nodes))).orElse(nodes >= 3 ? 3 : 1),
+            section.get("cap", size).orElse(16L << 30),
+            section.get("rollover", size).orElse(32L << 20),
+            section.get("reserve", size).orElse(256L << 20),
+            section.get("manifests", Section::flag).orElse(true));
+    section.refuseUnknownKeys();
+    return queue;
+  }
+
+  private static Config.Apply apply(Section section) {
+    Config.Apply apply =
+        new Config.Apply(
+            section.get("connections", Section.number(1, 1000)).orElse(16),
+            section
+                .get("skew", value -> Quantity.skew(Section.text(value)))
+                .orElse(Skew.UNLIMITED));
+    section.refuseUnknownKeys();
+    return apply;
+  }
+
+  private List<Member> members(Section nodes) {
+    List<Member> members = new ArrayList<>();
+    for (String name : nodes.keys()) {
+      Section node = nodes.section(name);
+      if (!node.has("port") || !node.has("roles")) {
+        nodes.complain(name, "node " + name + " is incomplete", "It needs a port and roles.");
+      }
+      members.add(
+          new Member(
+              name,
+              node.get("host", Section::text).orElse("127.0.0.1"),
+              node.get("port", Section.number(1, 65536 - Member.PORTS)).orElse(0),
+              node.get("queue-address", Section::text),
+              node.get("roles", ConfigFile::roles).orElse(Set.of()),
+              folder.resolve(node.get("data-dir", Section::text).orElse(name))));
+      node.refuseUnknownKeys();
+    }
+    for (Member.Role role : Member.Role.values()) {
+      if (!members.isEmpty() && members.stream().noneMatch(m -> m.roles().contains(role))) {
+        root.complain("nodes", "no node has the role " + role, "A cluster needs all five roles.");
+      }
+    }
+    return members;
+  }
+
+  private static Set<Member.Role> roles(Object value) {
+    List<Member.Role> all = List.of(Member.Role.values());
+    Set<Member.Role> roles = EnumSet.noneOf(Member.Role.class);
+    for (Object name : Section.list(value)) {
+      roles.add(
+          all.stream()
+              .filter(role -> role.toString().equals(name))
+              .findAny()
+              .orElseThrow(() -> new IllegalArgumentException("The roles are " + all + ".")));
+    }
+    return roles;
+  }
+}

@@ -1,0 +1,60 @@
+package tidemark.node.config;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * One node of the cluster. It listens on up to five ports, from {@code port} on.
+ *
+ * @param forwardedQueue where other nodes reach its queue, if not at the address it listens on
+ */
+public record Member(
+    String name,
+    String host,
+    int port,
+    Optional<String> forwardedQueue,
+    Set<Role> roles,
+    Path dataDir) {
+  public static final int PORTS = 5;
+
+  /** What a node can do. Capture and gate have one leader each; the others share their work. */
+  public enum Role {
+    COORDINATION,
+    QUEUE,
+    CAPTURE,
+    GATE,
+    APPLY;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public InetSocketAddress gateAddress() {
+    return new InetSocketAddress(host, port);
+  }
+
+  public int queuePort() {
+    return port + 1;
+  }
+
+  public String queueAddress() {
+    return forwardedQueue.orElse(host + ":" + queuePort());
+  }
+
+  public int coordinationPort() {
+    return port + 2;
+  }
+
+  public int quorumPort() {
+    return port + 3;
+  }
+
+  public int electionPort() {
+    return port + 4;
+  }
+}

@@ -1,0 +1,54 @@
+package tidemark.node.config;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tidemark.core.gate.Skew;
+
+/** Sizes and times with PostgreSQL's units: {@code 16MB}, {@code 250ms}. */
+public final class Quantity {
+  private static final Pattern FORM = Pattern.compile("(\\d{1,12})\\s*([a-zA-Z]+)");
+  private static final Map<String, Long> BYTES =
+      Map.of("B", 1L, "kB", 1L << 10, "MB", 1L << 20, "GB", 1L << 30, "TB", 1L << 40);
+  private static final Map<String, Long> MICROS =
+      Map.of("us", 1L, "ms", 1_000L, "s", 1_000_000L, "min", 60_000_000L, "h", 3_600_000_000L);
+
+  private Quantity() {}
+
+  public static long bytes(String text) {
+    return parse(text, BYTES)
+        .filter(bytes -> bytes > 0)
+        .orElseThrow(() -> new IllegalArgumentException("It must be a size such as \"64MB\"."));
+  }
+
+  static Duration duration(String text) {
+    return parse(text, MICROS)
+        .map(micros -> Duration.of(micros, java.time.temporal.ChronoUnit.MICROS))
+        .orElseThrow(() -> new IllegalArgumentException("It must be a time such as \"5ms\"."));
+  }
+
+  static Skew skew(String text) {
+    return parse(text, MICROS)
+        .map(Skew::ofMicros)
+        .or(() -> parse(text, BYTES).filter(bytes -> bytes > 0).map(Skew::ofBytes))
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "It must be a time such as \"1s\", or a distance in the log from \"1B\" up."));
+  }
+
+  public static String showBytes(long bytes) {
+    return bytes < 10 << 20 ? (bytes >> 10) + " kB" : (bytes >> 20) + " MB";
+  }
+
+  private static Optional<Long> parse(String text, Map<String, Long> units) {
+    Matcher form = FORM.matcher(text);
+    if (!form.matches() || !units.containsKey(form.group(2))) {
+      return Optional.empty();
+    }
+    long unit = units.get(form.group(2));
+    return Optional.of(Math.min(Long.parseLong(form.group(1)), Long.MAX_VALUE / 2 / unit) * unit);
+  }
+}

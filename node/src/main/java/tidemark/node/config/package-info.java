@@ -1,0 +1,2 @@
+/** What the operator asks for: the configuration file, and the addresses of the databases. */
+package tidemark.node.config;

@@ -1,0 +1,46 @@
+package tidemark.node.monitor;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import tidemark.node.Json;
+import tidemark.node.cluster.Link;
+import tidemark.node.cluster.Message;
+import tidemark.node.config.Config;
+import tidemark.node.config.Member;
+import tidemark.node.task.Scope;
+
+/**
+ * Asks for the status. Only the gate's leader listens, so it tries all that could be it at once.
+ */
+public final class StatusClient {
+  private StatusClient() {}
+
+  public static Optional<Status> ask(Config config) throws InterruptedException {
+    List<Callable<Status>> questions = new ArrayList<>();
+    for (Member gate : config.membersWith(Member.Role.GATE)) {
+      questions.add(() -> ask(gate));
+    }
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try {
+      return Optional.of(threads.invokeAny(questions));
+    } catch (ExecutionException e) {
+      return Optional.empty();
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private static Status ask(Member gate) throws IOException {
+    try (Scope scope = new Scope()) {
+      Link link = Link.connect(scope, gate.gateAddress());
+      link.send(new Message.StatusRequest());
+      return Json.read(link.receive(Message.StatusAnswer.class).json(), Status.class);
+    }
+  }
+}

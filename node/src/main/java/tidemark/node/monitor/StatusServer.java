@@ -1,0 +1,50 @@
+package tidemark.node.monitor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import tidemark.node.Json;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigException;
+import tidemark.node.task.Scope;
+
+/** Serves the status at {@code --listen}: as text at {@code /}, and as JSON at {@code /status}. */
+public final class StatusServer {
+  private StatusServer() {}
+
+  public static void start(Scope scope, Config config, InetSocketAddress address) {
+    try {
+      HttpServer server = HttpServer.create(address, 0);
+      scope.own(() -> server.stop(0));
+      server.createContext("/", exchange -> answer(exchange, config));
+      server.start();
+    } catch (IOException e) {
+      throw new ConfigException(
+          "cannot listen on " + address, e.getMessage(), "Give --listen a free port.");
+    }
+  }
+
+  private static void answer(HttpExchange exchange, Config config) throws IOException {
+    try (exchange) {
+      boolean json = exchange.getRequestURI().getPath().equals("/status");
+      if (!json && !exchange.getRequestURI().getPath().equals("/")) {
+        exchange.sendResponseHeaders(404, -1);
+        return;
+      }
+      Optional<Status> answer = StatusClient.ask(config);
+      Status status = answer.orElse(Status.idle(Optional.empty(), "no gate is answering"));
+      byte[] body = (json ? Json.write(status) : StatusText.of(status)).getBytes(UTF_8);
+      exchange
+          .getResponseHeaders()
+          .set("Content-Type", json ? "application/json" : "text/plain; charset=utf-8");
+      exchange.sendResponseHeaders(answer.isPresent() ? 200 : 503, body.length);
+      exchange.getResponseBody().write(body);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** What an operator is told: the status, as a record, as text, and over HTTP. */
+package tidemark.node.monitor;

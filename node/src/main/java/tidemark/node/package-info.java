@@ -1,0 +1,8 @@
+/**
+ * The core on real systems. A transaction passes through {@code source}, {@code capture}, {@code
+ * queue}, {@code gate}, {@code apply} and {@code replica}; {@code setup} comes before them all.
+ *
+ * <p>Every role recovers in one way: whatever fails ends its {@link tidemark.node.task.Scope}, and
+ * it starts again from what is durable. A restart of the process is only a slower case of that.
+ */
+package tidemark.node;

@@ -1,0 +1,96 @@
+package tidemark.node.postgres;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+import tidemark.core.Problem;
+
+/** A connection, with the few ways in which Tidemark uses one. */
+public record Session(Connection connection) {
+  /** Reads the current row of a result. */
+  @FunctionalInterface
+  public interface RowReader<T> {
+    T read(ResultSet row) throws SQLException;
+  }
+
+  /** Runs a script as it is: nothing in it is a parameter or an escape. */
+  public void execute(String script) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute(script);
+    }
+  }
+
+  /** Runs one or more statements in a single round trip. */
+  public void call(String sql, Object... parameters) throws SQLException {
+    try (PreparedStatement statement = prepare(sql, parameters)) {
+      statement.execute();
+    }
+  }
+
+  public <T> List<T> list(String sql, RowReader<T> reader, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = prepare(sql, parameters);
+        ResultSet rows = statement.executeQuery()) {
+      List<T> values = new ArrayList<>();
+      while (rows.next()) {
+        values.add(reader.read(rows));
+      }
+      return values;
+    }
+  }
+
+  public <T> Optional<T> first(String sql, RowReader<T> reader, Object... parameters)
+      throws SQLException {
+    return list(sql, reader, parameters).stream().filter(Objects::nonNull).findFirst();
+  }
+
+  public List<String> texts(String sql, Object... parameters) throws SQLException {
+    return list(sql, row -> row.getString(1), parameters);
+  }
+
+  public String text(String sql, Object... parameters) throws SQLException {
+    return texts(sql, parameters).get(0);
+  }
+
+  public boolean holds(String sql, Object... parameters) throws SQLException {
+    return first(sql, row -> row.getBoolean(1), parameters).orElse(false);
+  }
+
+  /** The rows of a query that gives a message, a detail and a hint. */
+  public List<Problem> problems(String sql, Object... parameters) throws SQLException {
+    return list(
+        sql, row -> new Problem(row.getString(1), row.getString(2), row.getString(3)), parameters);
+  }
+
+  /** From now on, a server that is silent for this long counts as gone. */
+  public Session impatient(Duration limit) throws SQLException {
+    connection.setNetworkTimeout(Runnable::run, (int) limit.toMillis());
+    return this;
+  }
+
+  public CopyManager copy() throws SQLException {
+    return connection.unwrap(PGConnection.class).getCopyAPI();
+  }
+
+  public int backendPid() throws SQLException {
+    return connection.unwrap(PGConnection.class).getBackendPID();
+  }
+
+  private PreparedStatement prepare(String sql, Object[] parameters) throws SQLException {
+    PreparedStatement statement = connection.prepareStatement(sql);
+    for (int i = 0; i < parameters.length; i++) {
+      statement.setObject(i + 1, parameters[i]);
+    }
+    return statement;
+  }
+}

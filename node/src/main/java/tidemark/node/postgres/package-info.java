@@ -1,0 +1,2 @@
+/** What the source's and the replica's code share: connecting, quoting, and running SQL. */
+package tidemark.node.postgres;

@@ -1,0 +1,106 @@
+package tidemark.node.queue;
+
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.LedgerHandle;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+import tidemark.node.cluster.Coordinator;
+import tidemark.node.config.Config;
+
+/** A node's BookKeeper client. It connects when it is first needed. */
+public final class Ledgers implements AutoCloseable {
+  private static final BookKeeper.DigestType DIGEST = BookKeeper.DigestType.CRC32C;
+  private static final byte[] NO_PASSWORD = {};
+  private static final int TIMEOUT_SECONDS = 5;
+
+  private final Config config;
+  private final Coordinator coordinator;
+  private final AtomicReference<BookKeeper> client = new AtomicReference<>();
+
+  public Ledgers(Config config, Coordinator coordinator) {
+    this.config = config;
+    this.coordinator = coordinator;
+  }
+
+  static String metadataUri(Config config) {
+    return "zk+hierarchical://" + Coordinator.servers(config).replace(',', ';') + "/ledgers";
+  }
+
+  Coordinator coordinator() {
+    return coordinator;
+  }
+
+  /**
+   * A ledger with all its copies if there are the nodes for it, else with the acknowledged ones.
+   */
+  LedgerHandle create() throws Exception {
+    int copies = config.queue().copies();
+    int acknowledged = copies / 2 + 1;
+    try {
+      return client().createLedger(copies, copies, acknowledged, DIGEST, NO_PASSWORD);
+    } catch (BKException.BKNotEnoughBookiesException e) {
+      if (acknowledged == copies) {
+        throw e;
+      }
+      return client().createLedger(acknowledged, acknowledged, acknowledged, DIGEST, NO_PASSWORD);
+    }
+  }
+
+  /** Stops the ledger's writer for good, and settles which entry is its last. */
+  LedgerHandle fence(long ledger) throws Exception {
+    return client().openLedger(ledger, DIGEST, NO_PASSWORD);
+  }
+
+  LedgerHandle open(long ledger) throws Exception {
+    return client().openLedgerNoRecovery(ledger, DIGEST, NO_PASSWORD);
+  }
+
+  void delete(long ledger) throws Exception {
+    try {
+      client().deleteLedger(ledger);
+    } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException e) {
+      // An earlier try got this far.
+    }
+  }
+
+  static void release(LedgerHandle handle) {
+    handle.asyncClose((code, closed, context) -> {}, null);
+  }
+
+  private synchronized BookKeeper client() throws Exception {
+    if (client.get() == null) {
+      coordinator.awaitPath("/ledgers/INSTANCEID");
+      client.set(new BookKeeper(settings()));
+    }
+    return client.get();
+  }
+
+  private ClientConfiguration settings() {
+    int threads = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+    ClientConfiguration settings = new ClientConfiguration();
+    settings.setMetadataServiceUri(metadataUri(config)).setZkTimeout(Coordinator.PATIENT_MILLIS);
+    settings.setUseV2WireProtocol(true).setNumWorkerThreads(threads).setNumIOThreads(threads);
+    settings.setThrottleValue(0);
+    settings.setAddEntryTimeout(TIMEOUT_SECONDS).setReadEntryTimeout(TIMEOUT_SECONDS);
+    settings.setClientConnectTimeoutMillis(2000);
+    // With no spare node to change to, two acknowledgements of three must simply do.
+    settings.setDelayEnsembleChange(true);
+    // Only a lone node changes its port. For others, a look-up would be made for each failed entry.
+    settings.setBookieAddressResolverEnabled(config.isAlone());
+    settings.setFirstSpeculativeReadTimeout(50).setMaxSpeculativeReadTimeout(400);
+    settings.setReorderReadSequenceEnabled(true).setReorderThresholdPendingRequests(20);
+    return settings;
+  }
+
+  @Override
+  public void close() throws BKException {
+    try {
+      if (client.get() != null) {
+        client.get().close();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package tidemark.node.queue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.client.LedgerHandle;
+import org.apache.bookkeeper.client.api.LedgerEntries;
+import org.apache.bookkeeper.client.api.LedgerEntry;
+import tidemark.core.Invariant;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Frame;
+
+/**
+ * Reads one queue, for one thread at a time. It asks only for frames that the writer has reported
+ * as acknowledged, so it need not wait for BookKeeper to pass that news along with the next entry.
+ */
+public final class QueueReader implements AutoCloseable {
+  private static final int MAX_FRAMES = 2000;
+
+  private final Ledgers ledgers;
+  private final int queue;
+  private Chain chain = Chain.EMPTY;
+  private volatile Optional<LedgerHandle> ledger = Optional.empty();
+
+  public QueueReader(Ledgers ledgers, int queue) {
+    this.ledgers = ledgers;
+    this.queue = queue;
+  }
+
+  /** At least one frame from index {@code from} on, and more within about {@code maxBytes}. */
+  public CompletableFuture<List<Frame>> read(long from, QueueEnd end, long maxBytes)
+      throws Exception {
+    if (chain.lastNumber() < end.segment()) {
+      chain = ledgers.coordinator().read(OwnedChain.path(queue), Chain.class).orElseThrow();
+      Invariant.check(chain.lastNumber() >= end.segment(), "a chain is stored before it is used");
+    }
+    Chain.Segment segment = chain.holding(from).orElseThrow(() -> trimmed(from));
+    if (ledger.filter(handle -> handle.getId() == segment.ledger()).isEmpty()) {
+      close();
+      ledger = Optional.of(ledgers.open(segment.ledger()));
+    }
+    long available = Math.min(end.tail().frames(), chain.endOf(segment)) - from;
+    return ledger
+        .orElseThrow()
+        .batchReadUnconfirmedAsync(
+            from - segment.start().frames(), (int) Math.min(available, MAX_FRAMES), maxBytes)
+        .thenApply(QueueReader::frames);
+  }
+
+  private static List<Frame> frames(LedgerEntries entries) {
+    try (entries) {
+      List<Frame> frames = new ArrayList<>();
+      for (LedgerEntry entry : entries) {
+        frames.add(Frame.decode(entry.getEntryBytes()));
+      }
+      return frames;
+    }
+  }
+
+  private ProblemException trimmed(long frame) {
+    return new ProblemException(
+        "the replica needs frames of channel %d that have been trimmed".formatted(queue),
+        "It stands at frame %d, yet it had confirmed later ones: it has been restored from an old copy."
+            .formatted(frame),
+        "Run \"tidemark destroy\" and start again with an empty replica.");
+  }
+
+  @Override
+  public void close() {
+    ledger.ifPresent(Ledgers::release);
+    ledger = Optional.empty();
+  }
+}

@@ -1,0 +1,113 @@
+package tidemark.node.queue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
+import org.apache.bookkeeper.client.BookKeeperAdmin;
+import org.apache.bookkeeper.common.component.LifecycleComponentStack;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.server.EmbeddedServer;
+import org.apache.bookkeeper.server.conf.BookieConfiguration;
+import tidemark.node.cluster.Coordinator;
+import tidemark.node.config.Config;
+import tidemark.node.config.Member;
+import tidemark.node.task.Retry;
+import tidemark.node.task.Scope;
+
+/** The queue role: a BookKeeper storage node (a bookie) in this process. */
+public final class QueueServer {
+  private static final int FILE_MEGABYTES = 64;
+
+  private final Config config;
+  private final Member self;
+  private final Coordinator coordinator;
+
+  public QueueServer(Config config, Member self, Coordinator coordinator) {
+    this.config = config;
+    this.self = self;
+    this.coordinator = coordinator;
+  }
+
+  public void run() throws InterruptedException {
+    new Retry("queue").run(this::serve);
+  }
+
+  private void serve(Scope scope) throws Exception {
+    ServerConfiguration settings = settings();
+    // The registration of our last run would linger until its session expires.
+    coordinator.deletePath("/ledgers/available/" + settings.getBookieId());
+    coordinator.deletePath("/ledgers/available/readonly/" + settings.getBookieId());
+    if (!coordinator.hasPath("/ledgers/INSTANCEID")) {
+      BookKeeperAdmin.initNewCluster(settings);
+    }
+    EmbeddedServer server = EmbeddedServer.builder(new BookieConfiguration(settings)).build();
+    LifecycleComponentStack components = scope.own(server.getLifecycleComponentStack());
+    components.setExceptionHandler((thread, cause) -> scope.fail(new IOException(cause)));
+    components.start();
+    while (server.getBookieService().getServer().isBookieRunning()) {
+      Thread.sleep(500);
+    }
+    throw new IOException("the storage server has stopped");
+  }
+
+  private ServerConfiguration settings() throws IOException {
+    Path folder = Files.createDirectories(self.dataDir().resolve("queue"));
+    ServerConfiguration settings = new ServerConfiguration();
+    settings.setMetadataServiceUri(Ledgers.metadataUri(config));
+    settings.setZkTimeout(Coordinator.PATIENT_MILLIS);
+    settings.setBookieId(config.isAlone() ? self.name() : self.queueAddress());
+    settings
+        .setAdvertisedAddress(self.host())
+        .setBookiePort(self.queuePort())
+        .setAllowLoopback(true);
+    var device = java.net.NetworkInterface.getByInetAddress(InetAddress.getByName(self.host()));
+    if (device != null) {
+      settings.setListeningInterface(device.getName()); // Otherwise it listens on all of them.
+    }
+    settings.setServerNumIOThreads(2).setNumAddWorkerThreads(0).setNumReadWorkerThreads(2);
+    settings.setNumHighPriorityWorkerThreads(2);
+
+    settings.setJournalDirName(folder.resolve("journal").toString());
+    settings
+        .setJournalSyncData(true)
+        .setJournalFlushWhenQueueEmpty(true)
+        .setJournalMaxGroupWaitMSec(1);
+    settings.setMaxJournalSizeMB(FILE_MEGABYTES).setMaxBackupJournals(0);
+
+    settings.setLedgerDirNames(new String[] {folder.resolve("ledgers").toString()});
+    settings.setLedgerStorageClass(DbLedgerStorage.class.getName()).setFlushInterval(1000);
+    settings.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 64);
+    settings.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 16);
+    settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
+    settings.setProperty("dbStorage_rocksDB_blockCacheSize", 16 << 20);
+    settings.setProperty("dbStorage_rocksDB_writeBufferSizeMB", 8);
+    freeDisk(settings, folder);
+    return settings;
+  }
+
+  private void freeDisk(ServerConfiguration settings, Path folder) throws IOException {
+    // Ledgers share files, and one frame of a quiet channel would keep a whole file: hence
+    // compaction.
+    settings.setEntryLogSizeLimit((long) FILE_MEGABYTES << 20);
+    settings.setGcWaitTime(5000).setMinorCompactionInterval(10).setMinorCompactionThreshold(0.1);
+    settings.setMajorCompactionInterval(300).setMajorCompactionThreshold(0.5);
+    settings.setIsThrottleByBytes(true).setCompactionRateByBytes(32 << 20);
+    settings.setIsForceGCAllowWhenNoSpace(true);
+
+    // Short of space, it refuses frames, which throttles capture, and takes them again later.
+    double reserve =
+        (double) config.queue().reserveBytes() / Files.getFileStore(folder).getTotalSpace();
+    float full = (float) Math.max(0.001, 1 - Math.max(reserve, 1e-6));
+    settings
+        .setDiskUsageThreshold(full)
+        .setDiskUsageWarnThreshold(full)
+        .setDiskLowWaterMarkUsageThreshold(full);
+    settings.setDiskCheckInterval(500).setReadOnlyModeEnabled(true);
+    settings
+        .setMinUsableSizeForEntryLogCreation(1 << 20)
+        .setMinUsableSizeForIndexFileCreation(1 << 20);
+    settings.setMinUsableSizeForHighPriorityWrites(1 << 20);
+  }
+}

@@ -1,0 +1,12 @@
+/**
+ * The durable queues: for each channel, and for the manifests, a {@link tidemark.node.queue.Chain}
+ * of BookKeeper ledgers whose entries are frames.
+ *
+ * <p>A ledger has one writer and cannot be reopened, so a writer moves on to a new one whenever the
+ * old one is large or has failed. The chain, kept in ZooKeeper, says at which frame each begins.
+ * Whatever an old ledger holds beyond the start of the next is ignored.
+ *
+ * <p>A new capture attempt first writes its number into the chain and then fences the last ledger.
+ * From then on its predecessor can neither append to that ledger nor add another.
+ */
+package tidemark.node.queue;

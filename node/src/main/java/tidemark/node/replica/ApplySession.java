@@ -1,0 +1,114 @@
+package tidemark.node.replica;
+
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import tidemark.core.apply.Batch;
+import tidemark.core.apply.Stage;
+import tidemark.core.log.Tuple;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.task.Scope;
+
+/**
+ * A connection on which workers commit. Commits do not wait for the disk: the publisher's next
+ * commit does that for all of them, before anything can be seen.
+ */
+public final class ApplySession implements Stage {
+  /** A lock that is held longer than this sends its channel off to wait by itself. */
+  private static final String SHORT_WAIT = "100ms";
+
+  private static final String LONG_WAIT = "5s";
+
+  private final Replica replica;
+  private final Session session;
+  private final long epoch;
+  private final Map<Integer, String> applyCalls = new HashMap<>();
+
+  /** {@code epoch} numbers the placement under which this node has its channels. */
+  public ApplySession(Scope scope, Replica replica, Catalog catalog, long epoch)
+      throws SQLException {
+    this.replica = replica;
+    this.epoch = epoch;
+    session = replica.openForKeys(scope, "apply " + epoch);
+    session.execute("SET synchronous_commit = off; SET lock_timeout = '" + SHORT_WAIT + "'");
+    for (Table table : catalog.tables()) {
+      applyCalls.put(table.id(), "SELECT " + new Layout(table).apply() + "(?, ?, ?, ?)");
+    }
+  }
+
+  /** Takes the channels from any earlier worker, whose next commit will fail (rule 5). */
+  public List<Position> claim(List<Integer> channels, boolean patient) throws SQLException {
+    List<Position> claimed =
+        session.list(
+            "UPDATE tidemark_data.channel SET epoch = ?, commits = commits + 1"
+                + " WHERE channel = ANY (?) AND epoch <= ?"
+                + " AND (SELECT queues FROM tidemark_data.setup) = ?"
+                + " AND (SELECT set_config('lock_timeout', ?, true)) IS NOT NULL RETURNING *",
+            Position::read,
+            epoch,
+            channels.stream().mapToInt(Integer::intValue).toArray(),
+            epoch,
+            replica.queues(),
+            patient ? LONG_WAIT : SHORT_WAIT);
+    if (claimed.size() < channels.size()) {
+      throw new SQLException("another node has taken over these channels", "57P01");
+    }
+    return claimed;
+  }
+
+  /** Commits the batch and the positions together, if each follows the one that is stored. */
+  public void commit(Batch batch, List<Position> positions, boolean patient) throws SQLException {
+    RowArray rows = new RowArray(positions.size());
+    positions.forEach(position -> position.addTo(rows, epoch));
+    try {
+      new Script(rows, patient ? LONG_WAIT : SHORT_WAIT, batch, applyCalls::get).run(session);
+    } catch (SQLException e) {
+      if (!Database.isAway(e)) {
+        session.execute("ROLLBACK");
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public Optional<Staged> nextChunk(int channel, long stream, long after) {
+    return lookUp(
+        "SELECT number, rolled_back, changes FROM tidemark_data.stage"
+            + " WHERE channel = ? AND stream = ? AND number > ? ORDER BY number LIMIT 1",
+        row -> new Staged(row.getLong(1), row.getInt(2), row.getBytes(3)),
+        channel,
+        stream,
+        after);
+  }
+
+  @Override
+  public Optional<Tuple> handedOver(long handover) {
+    return lookUp(
+        "SELECT columns FROM tidemark_data.handover WHERE handover = ?",
+        row ->
+            Tuple.of(
+                Arrays.stream((String[]) row.getArray(1).getArray())
+                    .map(Optional::ofNullable)
+                    .toList()),
+        handover);
+  }
+
+  public int backendPid() throws SQLException {
+    return session.backendPid();
+  }
+
+  private <T> Optional<T> lookUp(String sql, Session.RowReader<T> reader, Object... parameters) {
+    try {
+      return session.first(sql, reader, parameters);
+    } catch (SQLException e) {
+      throw new CompletionException(e); // The core knows nothing of SQL; the caller unwraps it.
+    }
+  }
+}

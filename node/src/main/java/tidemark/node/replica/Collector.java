@@ -1,0 +1,132 @@
+package tidemark.node.replica;
+
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import tidemark.core.schema.Catalog;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.task.Scope;
+
+/**
+ * Removes what lies at or below the consistent LSN, and keeps the planner's statistics fresh.
+ *
+ * <p>It needs no grace period: a snapshot that sees its delete also sees that LSN.
+ */
+public final class Collector {
+  private static final long PAUSE_MILLIS = 1000;
+
+  /**
+   * Readers scan an undo table's empty pages too, so one that a burst has stretched is cut back.
+   */
+  private static final long SHRINK_ABOVE_BYTES = 64 << 20;
+
+  private static final long ANALYZE_AFTER_WRITES = 1000;
+
+  private record Statistics(long inserts, long writes, long rows, long bytes) {}
+
+  private final Session session;
+  private final List<Layout> layouts;
+
+  /** For each table that is known to be empty, its count of inserts at that time. */
+  private final Map<String, Long> emptyAt = new HashMap<>();
+
+  private final Map<String, Statistics> analyzedAt = new HashMap<>();
+  private Map<String, Statistics> statistics = Map.of();
+
+  public Collector(Scope scope, Replica replica, Catalog catalog) throws SQLException {
+    session = replica.open(scope, "collect");
+    session.execute(
+        "SET synchronous_commit = off; SET lock_timeout = '1s'; SET client_min_messages = error");
+    layouts = catalog.tables().stream().map(Layout::new).toList();
+  }
+
+  public void run() throws SQLException, InterruptedException {
+    for (String collected = ""; ; ) {
+      long started = System.nanoTime();
+      String consistent = session.text("SELECT lsn FROM tidemark.consistent");
+      statistics = readStatistics();
+      if (!consistent.equals(collected)) {
+        emptyAt.values().removeIf(inserts -> inserts < 0);
+        session.execute("VACUUM (SKIP_LOCKED) tidemark.consistent, tidemark_data.channel");
+        collected = consistent;
+      }
+      collect("inserted");
+      collect("handover");
+      for (Layout layout : layouts) {
+        collect(layout.name("undo"));
+        analyze(layout);
+      }
+      // While an old snapshot pins dead rows, each round takes longer and frees nothing.
+      Thread.sleep(
+          Math.max(PAUSE_MILLIS, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started)));
+    }
+  }
+
+  private void collect(String name) throws SQLException {
+    Statistics now = statistics.get(name);
+    long known = emptyAt.getOrDefault(name, Long.MAX_VALUE);
+    if (known == now.inserts() || known < 0) {
+      return;
+    }
+    String table = "tidemark_data." + name;
+    tolerateLock("DELETE FROM " + table + " WHERE _tm_to <= (SELECT lsn FROM tidemark.consistent)");
+    boolean shrink = now.bytes() > SHRINK_ABOVE_BYTES;
+    tolerateLock("VACUUM (SKIP_LOCKED, INDEX_CLEANUP ON, TRUNCATE %s) %s".formatted(shrink, table));
+    // What is left lies above the consistent LSN: -1 has it wait until that moves.
+    emptyAt.put(name, isEmpty(table) ? now.inserts() : -1);
+  }
+
+  private boolean isEmpty(String table) throws SQLException {
+    try {
+      return !session.holds("SELECT EXISTS (SELECT FROM " + table + ")");
+    } catch (SQLException e) {
+      return rethrowUnlessLocked(e);
+    }
+  }
+
+  /** Autovacuum never analyzes an inheritance parent, and that is what readers' plans rest on. */
+  private void analyze(Layout layout) throws SQLException {
+    Statistics now = statistics.get(layout.name("current"));
+    Statistics then = analyzedAt.computeIfAbsent(layout.name("current"), name -> now);
+    if (Math.abs(now.writes() - then.writes()) > ANALYZE_AFTER_WRITES + 2 * then.rows()) {
+      tolerateLock("ANALYZE (SKIP_LOCKED) " + layout.versions());
+      analyzedAt.put(layout.name("current"), now);
+    }
+  }
+
+  private Map<String, Statistics> readStatistics() throws SQLException {
+    Map<String, Statistics> all = new HashMap<>();
+    session.list(
+        "SELECT relname, pg_stat_get_tuples_inserted(oid), pg_stat_get_tuples_updated(oid)"
+            + " + pg_stat_get_tuples_deleted(oid), pg_stat_get_live_tuples(oid), relpages * 8192::int8"
+            + " FROM pg_class WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r'",
+        row ->
+            all.put(
+                row.getString(1),
+                new Statistics(
+                    row.getLong(2),
+                    row.getLong(2) + row.getLong(3),
+                    row.getLong(4),
+                    row.getLong(5))));
+    return all;
+  }
+
+  /** One locked table must not keep the others from being collected. */
+  private void tolerateLock(String statement) throws SQLException {
+    try {
+      session.execute(statement);
+    } catch (SQLException e) {
+      rethrowUnlessLocked(e);
+    }
+  }
+
+  private static boolean rethrowUnlessLocked(SQLException failure) throws SQLException {
+    if (!Database.isLockWait(failure)) {
+      throw failure;
+    }
+    return false;
+  }
+}

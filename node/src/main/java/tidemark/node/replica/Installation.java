@@ -1,0 +1,162 @@
+package tidemark.node.replica;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.Problem;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+
+/** Tidemark's own schemas on the replica, and the record there of who set them up. */
+public final class Installation {
+  /** The connections beside those of apply: publishing, collecting, watching, and some slack. */
+  private static final int OTHER_CONNECTIONS = 6;
+
+  private static final int NAMES_SHOWN = 5;
+
+  /**
+   * The replica's record.
+   *
+   * @param attempt counts those who have begun to prepare it; only the latest may go on
+   * @param setup present once the first copy is whole
+   */
+  public record Stored(String id, int attempt, Optional<String> setup) {}
+
+  private final Session session;
+
+  public Installation(Session session) {
+    this.session = session;
+  }
+
+  static boolean exists(Session session) throws SQLException {
+    return session.holds("SELECT to_regclass('tidemark_data.setup') IS NOT NULL");
+  }
+
+  public Optional<Stored> stored() throws SQLException {
+    return !exists(session)
+        ? Optional.empty()
+        : session.first(
+            "SELECT id, attempt, setup FROM tidemark_data.setup",
+            row ->
+                new Stored(row.getString(1), row.getInt(2), Optional.ofNullable(row.getString(3))));
+  }
+
+  public List<Problem> problems(int applyConnections) throws SQLException {
+    List<Problem> problems =
+        new ArrayList<>(session.problems(sql("check.sql"), applyConnections + OTHER_CONNECTIONS));
+    List<String> contents = exists(session) ? List.of() : session.texts(sql("contents.sql"));
+    if (!contents.isEmpty()) {
+      problems.add(
+          new Problem(
+              "the replica is not empty",
+              "It holds %s%s."
+                  .formatted(
+                      String.join(
+                          ", ", contents.subList(0, Math.min(contents.size(), NAMES_SHOWN))),
+                      contents.size() > NAMES_SHOWN ? " and more" : ""),
+              "Tidemark creates the tables itself. Give it a new database: CREATE DATABASE replica;"));
+    }
+    return problems;
+  }
+
+  /** Tries the columns' types in a transaction that is rolled back. */
+  public List<Problem> typeProblems(Catalog catalog) throws SQLException {
+    Map<String, String> trials = new LinkedHashMap<>();
+    catalog.types().forEach(statement -> trials.put(statement, "a type of the source"));
+    for (Table table : catalog.tables()) {
+      for (Table.Column column : table.columns()) {
+        trials.putIfAbsent(
+            "CREATE TYPE pg_temp.trial AS (c %s); DROP TYPE pg_temp.trial".formatted(column.type()),
+            "column " + column.name() + " of " + table.qualifiedName());
+      }
+    }
+    List<Problem> problems = new ArrayList<>();
+    session.execute("BEGIN");
+    for (Map.Entry<String, String> trial : trials.entrySet()) {
+      try {
+        session.execute("SAVEPOINT trial; " + trial.getKey() + "; RELEASE trial");
+      } catch (SQLException e) {
+        session.execute("ROLLBACK TO trial");
+        problems.add(
+            new Problem(
+                "the replica cannot hold " + trial.getValue(),
+                e.getMessage().lines().findFirst().orElse(""),
+                "Install what is missing on the replica's server, or exclude the table."));
+      }
+    }
+    session.execute("ROLLBACK");
+    return problems;
+  }
+
+  public boolean isBeingFed() throws SQLException {
+    return session.holds(
+        "SELECT count(*) > 0 FROM pg_stat_activity"
+            + " WHERE datname = current_database() AND application_name = 'tidemark publish'");
+  }
+
+  /** Installs the schemas if need be, and starts a new attempt, which fences all earlier ones. */
+  public Stored beginCopy(String newId) throws SQLException {
+    if (!exists(session)) {
+      session.execute(
+          "BEGIN; %s INSERT INTO tidemark_data.setup VALUES (%s, 0); COMMIT"
+              .formatted(sql("install.sql"), Sql.literal(newId)));
+    }
+    session.execute(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
+            + " WHERE datname = current_database() AND application_name = 'tidemark load'");
+    return session
+        .first(
+            "UPDATE tidemark_data.setup SET attempt = attempt + 1 WHERE setup IS NULL"
+                + " RETURNING id, attempt",
+            row -> new Stored(row.getString(1), row.getInt(2), Optional.empty()))
+        .orElseThrow(Installation::overtaken);
+  }
+
+  /**
+   * Records the set-up, and points every channel at the start of its queues. After a first copy
+   * that makes the first consistent state; later, the channels keep their positions.
+   */
+  public void attach(Stored expected, String setup, long queues, int channels, Lsn start)
+      throws SQLException {
+    session.execute("BEGIN");
+    if (!session.holds(
+        "UPDATE tidemark_data.setup SET attempt = attempt + 1, queues = ?, setup = ?"
+            + " WHERE attempt = ? RETURNING true",
+        queues,
+        setup,
+        expected.attempt())) {
+      throw overtaken();
+    }
+    session.execute(
+        """
+        INSERT INTO tidemark.consistent SELECT %1$d, 0 WHERE NOT EXISTS (SELECT FROM tidemark.consistent);
+        INSERT INTO tidemark_data.channel (channel, commits, applied_lsn, applied_micros, ordinal, reach_lsn, reach_micros)
+          SELECT generate_series(0, %2$d - 1), 0, %1$d, 0, 0, %1$d, 0 ON CONFLICT DO NOTHING;
+        UPDATE tidemark_data.channel SET epoch = 0, commits = commits + 1,
+          frames = 0, bytes = 0, mark_lsn = %1$d, mark_micros = 0, item = 0, passed = 0, attempt = 0;
+        COMMIT
+        """
+            .formatted(start.bits(), channels));
+  }
+
+  /** The published LSN, whether or not the server may answer readers. */
+  public Optional<Lsn> consistent() throws SQLException {
+    return !exists(session)
+        ? Optional.empty()
+        : session.first("SELECT lsn FROM tidemark.consistent", row -> new Lsn(row.getLong(1)));
+  }
+
+  static SQLException overtaken() {
+    return new SQLException("another node has taken over preparing the replica", "40001");
+  }
+
+  private static String sql(String resource) {
+    return Sql.template(Installation.class, resource, Map.of());
+  }
+}

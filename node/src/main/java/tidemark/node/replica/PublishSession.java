@@ -1,0 +1,61 @@
+package tidemark.node.replica;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.task.Scope;
+
+/** The connection that moves the consistent LSN. Each of its commits waits for the disk. */
+public final class PublishSession {
+  private static final String PUBLISH = statement("NULL::int8[] AS frames, NULL::int8[] AS bytes");
+  private static final String CHECKPOINT =
+      statement(
+          "array_agg(frames ORDER BY channel) AS frames, array_agg(bytes ORDER BY channel) AS bytes");
+
+  /** The consistent LSN, and how many frames and bytes each channel has durably finished. */
+  public record Checkpoint(Moment consistent, List<Long> frames, List<Long> bytes) {}
+
+  private final Session session;
+
+  public PublishSession(Scope scope, Replica replica) throws SQLException {
+    session = replica.openForKeys(scope, "publish");
+  }
+
+  public Moment publish() throws SQLException {
+    return session.first(PUBLISH, PublishSession::consistent).orElseThrow();
+  }
+
+  /** Publishes, and also returns the cursors, which costs more with many channels. */
+  public Checkpoint checkpoint() throws SQLException {
+    return session
+        .first(CHECKPOINT, row -> new Checkpoint(consistent(row), numbers(row, 3), numbers(row, 4)))
+        .orElseThrow();
+  }
+
+  /** Lets readers in, until the server next starts. */
+  public void serve() throws SQLException {
+    session.execute(
+        "DELETE FROM tidemark.serving; INSERT INTO tidemark.serving SELECT pg_postmaster_start_time()");
+  }
+
+  public void ping() throws SQLException {
+    session.call("SELECT");
+  }
+
+  private static String statement(String cursors) {
+    return Sql.template(PublishSession.class, "publish.sql", Map.of("cursors", cursors));
+  }
+
+  private static Moment consistent(ResultSet row) throws SQLException {
+    return new Moment(new Lsn(row.getLong(1)), row.getLong(2));
+  }
+
+  private static List<Long> numbers(ResultSet row, int column) throws SQLException {
+    return List.of((Long[]) row.getArray(column).getArray());
+  }
+}

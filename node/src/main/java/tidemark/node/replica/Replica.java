@@ -1,0 +1,54 @@
+package tidemark.node.replica;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import tidemark.node.config.ConfigException;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.task.Scope;
+
+/** The replica database of one set-up. */
+public final class Replica {
+  private static final Duration SILENCE = Duration.ofSeconds(120);
+
+  /** Our statements find rows by key. Other plans only look good on tables that seem empty. */
+  private static final String PLANS =
+      """
+      SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET enable_bitmapscan = off;
+      SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_material = off;
+      SET enable_memoize = off; SET enable_tidscan = on; SET enable_indexscan = on;
+      SET enable_nestloop = on; SET max_parallel_workers_per_gather = 0; SET work_mem = '32MB'
+      """;
+
+  private final Database database;
+  private final long queues;
+
+  /** {@code queues} is the id of the queues that the replica's cursors must refer to. */
+  public Replica(DatabaseUri uri, long queues) {
+    database = new Database("replica", uri);
+    this.queues = queues;
+  }
+
+  Session openForKeys(Scope scope, String purpose) throws SQLException {
+    Session session = open(scope, purpose).impatient(SILENCE);
+    session.execute(PLANS);
+    return session;
+  }
+
+  Session open(Scope scope, String purpose) throws SQLException {
+    Session session = database.open(scope, purpose);
+    if (!Installation.exists(session)
+        || !session.holds("SELECT queues = ? FROM tidemark_data.setup", queues)) {
+      throw new ConfigException(
+          "the replica is not the one that these queues were feeding",
+          database.uri() + " is empty, or has been set up or taken over by another Tidemark.",
+          "Check the replica's URI. To start over, run \"tidemark destroy\" first.");
+    }
+    return session;
+  }
+
+  long queues() {
+    return queues;
+  }
+}

@@ -1,0 +1,93 @@
+package tidemark.node.replica;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import tidemark.core.apply.Batch;
+import tidemark.core.apply.Stage;
+import tidemark.core.apply.Writes;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Key;
+import tidemark.core.log.Lsn;
+import tidemark.node.postgres.Session;
+
+/** A batch as SQL: one transaction, sent in one round trip. */
+final class Script {
+  private final StringBuilder sql = new StringBuilder("BEGIN; ");
+  private final List<Object> parameters = new ArrayList<>();
+
+  /** The positions go first, so that a deposed worker fails before it has locked any row. */
+  Script(RowArray positions, String patience, Batch batch, IntFunction<String> applyCalls) {
+    add("SELECT tidemark_data.advance(?, ?)", positions, patience);
+    ByteWriter insertedKeys = new ByteWriter(0);
+    for (Writes writes : batch.writes()) {
+      add(
+          applyCalls.apply(writes.table().id()),
+          RowArray.of(writes.passing()),
+          RowArray.of(writes.deleted()),
+          RowArray.of(writes.updated()),
+          RowArray.of(writes.inserted()));
+      if (!writes.inserted().isEmpty()) {
+        insertedKeys.int32(writes.table().id()).varint(writes.inserted().size());
+        writes.inserted().forEach(row -> new Key(writes.table(), row.row()).writeTo(insertedKeys));
+      }
+    }
+    if (insertedKeys.size() > 0) {
+      add(
+          "INSERT INTO tidemark_data.inserted VALUES (?, ?)",
+          batch.newestCommit().bits(),
+          insertedKeys.toArray());
+    }
+    batch.steps().forEach(this::addStep);
+  }
+
+  void run(Session session) throws SQLException {
+    session.call(sql + "COMMIT", parameters.toArray());
+  }
+
+  private void addStep(Stage.Step step) {
+    if (step instanceof Stage.Put put) {
+      add(
+          "INSERT INTO tidemark_data.stage VALUES (?, ?, ?, ?, DEFAULT, ?)",
+          put.channel(),
+          put.chunk().stream(),
+          put.number(),
+          put.chunk().newestSavepoint(),
+          put.chunk().encoded());
+    } else if (step instanceof Stage.RollBack back && back.savepoint() == 0) {
+      add(
+          "DELETE FROM tidemark_data.stage WHERE channel = ? AND stream = ?",
+          back.channel(),
+          back.stream());
+    } else if (step instanceof Stage.RollBack back) {
+      add(
+          "UPDATE tidemark_data.stage SET rolled_back = ? WHERE channel = ? AND stream = ?"
+              + " AND newest_savepoint >= ? AND rolled_back > ?",
+          back.savepoint(),
+          back.channel(),
+          back.stream(),
+          back.savepoint(),
+          back.savepoint());
+    } else if (step instanceof Stage.Remove remove) {
+      add(
+          "DELETE FROM tidemark_data.stage WHERE channel = ? AND stream = ? AND number = ?",
+          remove.channel(),
+          remove.stream(),
+          remove.number());
+    } else if (step instanceof Stage.Clear clear) {
+      add("DELETE FROM tidemark_data.stage WHERE channel = ?", clear.channel());
+    } else if (step instanceof Stage.HandOver hand) {
+      add(
+          new Layout(hand.table()).handOver(),
+          hand.handover(),
+          hand.commit().bits(),
+          RowArray.of(List.of(new Writes.Version(hand.key(), Lsn.ZERO, Lsn.MAX))));
+    }
+  }
+
+  private void add(String statement, Object... values) {
+    sql.append(statement).append("; ");
+    parameters.addAll(List.of(values));
+  }
+}

@@ -1,0 +1,104 @@
+package tidemark.node.setup;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.schema.Catalog;
+import tidemark.node.Json;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigException;
+import tidemark.node.postgres.Database;
+import tidemark.node.replica.Installation;
+import tidemark.node.source.Source;
+import tidemark.node.task.Scope;
+
+/** Checks both databases, changes nothing, and reports every problem at once. */
+public final class Preflight {
+  private final Config config;
+  private final Source source;
+  private final Database replica;
+  private final List<Problem> problems = new ArrayList<>();
+  private final List<Problem> outages = new ArrayList<>();
+
+  private Preflight(Config config) {
+    this.config = config;
+    source = Source.of(config);
+    replica = new Database("replica", config.replica());
+  }
+
+  /**
+   * Throws a {@link ConfigException} if anything is wrong.
+   *
+   * @param patient a server that is away is not wrong, but is returned as an outage to wait out
+   */
+  public static List<Problem> check(Config config, boolean patient) {
+    Preflight preflight = new Preflight(config);
+    try (Scope scope = new Scope()) {
+      preflight.checkAll(scope);
+    }
+    if (!preflight.problems.isEmpty() || (!patient && !preflight.outages.isEmpty())) {
+      preflight.outages.addAll(preflight.problems);
+      throw new ConfigException(preflight.outages);
+    }
+    return preflight.outages;
+  }
+
+  private void checkAll(Scope scope) {
+    try {
+      Installation installation = new Installation(replica.open(scope, "check"));
+      Optional<Installation.Stored> stored = installation.stored();
+      Optional<String> setup = stored.flatMap(Installation.Stored::setup);
+      if (setup.isPresent()) {
+        checkResumption(scope, Json.read(setup.get(), Setup.class));
+        return;
+      }
+      List<Problem> onReplica = installation.problems(config.apply().connections());
+      Optional<Catalog> catalog = checkSource(scope, stored.isPresent());
+      problems.addAll(onReplica);
+      if (catalog.isPresent() && onReplica.isEmpty() && stored.isEmpty()) {
+        problems.addAll(installation.typeProblems(catalog.get()));
+      }
+    } catch (SQLException e) {
+      checkSource(scope, true);
+      failed(e, replica.cannotUse(e));
+    }
+  }
+
+  /**
+   * {@code mayHaveSlot}: we may have been here before, and be using the last free slot ourselves.
+   */
+  private Optional<Catalog> checkSource(Scope scope, boolean mayHaveSlot) {
+    try {
+      Source.Inspection found = source.inspect(scope, mayHaveSlot);
+      problems.addAll(found.problems());
+      problems.addAll(Preparation.planner(config).problems(found.catalog().tables()));
+      return Optional.of(found.catalog());
+    } catch (IOException | SQLException e) {
+      failed(e, source.cannotUse(e));
+      return Optional.empty();
+    }
+  }
+
+  private void checkResumption(Scope scope, Setup setup) {
+    problems.addAll(setup.conflictsWith(config));
+    try {
+      source.released(scope, setup.slot());
+    } catch (ConfigException e) {
+      problems.addAll(e.problems());
+    } catch (ProblemException e) {
+      // The slot is lost. What the queues hold can still be applied, and the replica served.
+      outages.addAll(e.problems());
+    } catch (IOException | SQLException e) {
+      failed(e, source.cannotUse(e));
+    }
+  }
+
+  private void failed(Exception failure, Problem explained) {
+    boolean away = !(failure instanceof SQLException sql) || Database.isAway(sql);
+    (away ? outages : problems).add(explained);
+  }
+}

@@ -1,0 +1,79 @@
+package tidemark.node.setup;
+
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import tidemark.core.Problem;
+import tidemark.core.log.Lsn;
+import tidemark.core.routing.Plan;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.cluster.Coordinator;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigException;
+import tidemark.node.source.Source;
+
+/**
+ * What every node must agree on. ZooKeeper holds it, and so does the replica, so that queues that
+ * were lost can be rebuilt from the source.
+ *
+ * @param plans each applies from its LSN on; so far there is only ever one
+ * @param queues tells these queues from any earlier ones, whose frames were cut differently
+ * @param start the LSN from which these queues follow the log
+ */
+public record Setup(
+    int format, Source.Slot slot, Catalog catalog, List<Plan> plans, long queues, Lsn start) {
+  static final int FORMAT = 1;
+  static final String PATH = "/setup";
+
+  public Setup {
+    if (format != FORMAT) {
+      throw new ConfigException(
+          "the replicator's state is in format " + format,
+          "This version of Tidemark reads format " + FORMAT + ".",
+          "Run the version that made it.");
+    }
+  }
+
+  public static Setup await(Coordinator coordinator) throws Exception {
+    return coordinator.await(PATH, Setup.class);
+  }
+
+  public Plan plan() {
+    return plans.get(plans.size() - 1);
+  }
+
+  public int channels() {
+    return plan().channels();
+  }
+
+  Setup withNewQueues(Lsn from) {
+    return new Setup(format, slot, catalog, plans, new SecureRandom().nextLong(), from);
+  }
+
+  /** The plan decides what each queue holds, so the configuration cannot change it afterwards. */
+  List<Problem> conflictsWith(Config config) {
+    String hint =
+        "Change it back, or run \"tidemark destroy\" and start again with an empty replica.";
+    List<Problem> problems = new ArrayList<>();
+    if (config.channels().orElse(channels()) != channels()) {
+      problems.add(
+          new Problem(
+              "the number of channels cannot change",
+              "The replica was set up with " + channels() + ".",
+              hint));
+    }
+    for (Table table : catalog.tables()) {
+      List<Integer> stored = plan().slices().get(table.id());
+      if (!config.plan().getOrDefault(table.qualifiedName(), stored).equals(stored)
+          || config.exclude().contains(table.qualifiedName())) {
+        problems.add(
+            new Problem(
+                "the plan for " + table.qualifiedName() + " cannot change",
+                "It was set up on channels " + stored + ".",
+                hint));
+      }
+    }
+    return problems;
+  }
+}

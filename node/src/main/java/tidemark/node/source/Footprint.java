@@ -1,0 +1,106 @@
+package tidemark.node.source;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+
+/**
+ * All that Tidemark puts on a source: a slot, a publication, and a schema with the function of
+ * three event triggers. They share one name, which holds the number of the attempt at copying, so
+ * that a deposed attempt can never remove what its successor made.
+ */
+public final class Footprint {
+  private static final Pattern NAME = Pattern.compile("tidemark_([0-9a-f]{12})_(\\d+)");
+
+  private Footprint() {}
+
+  static String name(String replicator, int attempt) {
+    return "tidemark_" + replicator + "_" + attempt;
+  }
+
+  /** Installs all but the slot, which must come last so that its snapshot sees the rest. */
+  static void install(Session session, String name, SourceCatalog catalog, DatabaseUri replica)
+      throws SQLException {
+    Map<String, String> named = Map.of("name", name);
+    session.execute(
+        catalog.query(
+            "install.sql",
+            Map.of(
+                "name", name,
+                "purpose", Sql.literal(purpose(replica)),
+                "fingerprint", Sql.literal(catalog.query("fingerprint.sql", named)),
+                "watch", Sql.literal(catalog.query("watch.sql", named)),
+                "publish", Sql.literal(catalog.query("publish.sql", named)))));
+  }
+
+  static boolean isWatching(Session session, String name) throws SQLException {
+    return session.holds(
+        "SELECT count(*) = 3 FROM pg_event_trigger"
+            + " WHERE evtenabled = 'A' AND evtfoid = to_regproc(? || '.watch')",
+        name);
+  }
+
+  /** The footprints of the replicator with this id, if known, or that were made for the replica. */
+  public static List<String> find(Session session, Optional<String> replicator, DatabaseUri replica)
+      throws SQLException {
+    List<String> described =
+        session.texts(
+            "SELECT nspname FROM pg_namespace WHERE obj_description(oid, 'pg_namespace') = ?",
+            purpose(replica));
+    return all(session).stream()
+        .filter(
+            name -> replicator.map(name.group(1)::equals).orElse(described.contains(name.group())))
+        .map(Matcher::group)
+        .toList();
+  }
+
+  static void removeEarlier(Session session, String replicator, int attempt) throws SQLException {
+    for (Matcher name : all(session)) {
+      if (name.group(1).equals(replicator) && Integer.parseInt(name.group(2)) < attempt) {
+        evict(session, name.group());
+        remove(session, name.group());
+      }
+    }
+  }
+
+  /** Fails, having changed nothing, if the slot is in use. */
+  public static void remove(Session session, String name) throws SQLException {
+    session.call(
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
+        name);
+    session.execute(
+        "DROP SCHEMA IF EXISTS %1$s CASCADE; DROP PUBLICATION IF EXISTS %1$s".formatted(name));
+  }
+
+  /** Ends the walsender that holds the slot: a dead or paused reader's would linger. */
+  static void evict(Session session, String name) throws SQLException {
+    session.call(
+        "SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots"
+            + " WHERE slot_name = ? AND active",
+        name);
+  }
+
+  private static List<Matcher> all(Session session) throws SQLException {
+    return session
+        .texts(
+            "SELECT nspname FROM pg_namespace UNION SELECT pubname FROM pg_publication UNION"
+                + " SELECT slot_name FROM pg_replication_slots WHERE database = current_database()")
+        .stream()
+        .map(NAME::matcher)
+        .filter(Matcher::matches)
+        .toList();
+  }
+
+  private static String purpose(DatabaseUri replica) {
+    return "Tidemark's watch on schema changes, for "
+        + replica.address()
+        + "/"
+        + replica.database();
+  }
+}

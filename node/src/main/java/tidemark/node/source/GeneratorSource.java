@@ -1,0 +1,159 @@
+package tidemark.node.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.CorruptException;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.Json;
+import tidemark.node.config.SourceUri;
+import tidemark.node.task.Retry;
+import tidemark.node.task.Scope;
+
+/** The client's side of {@code docs/generator-protocol.md}. */
+final class GeneratorSource implements Source {
+  private static final int SILENCE_MILLIS = 10_000;
+  private static final int MAX_BLOCK_BYTES = 1 << 28;
+  private static final int PIECES = 4;
+
+  private record Description(String system, Lsn released, Catalog catalog) {}
+
+  private final SourceUri.Generator uri;
+
+  GeneratorSource(SourceUri.Generator uri) {
+    this.uri = uri;
+  }
+
+  @Override
+  public Inspection inspect(Scope scope, boolean mayHaveSlot) throws IOException {
+    return new Inspection(describe(scope).catalog(), List.of());
+  }
+
+  @Override
+  public Snapshot snapshot(Scope scope, String replicator, int attempt) throws IOException {
+    Description start = describe(scope);
+    return new Snapshot() {
+      @Override
+      public Slot slot() {
+        return new Slot(start.system(), "generator");
+      }
+
+      @Override
+      public Lsn lsn() {
+        return start.released();
+      }
+
+      @Override
+      public Catalog catalog() {
+        return start.catalog();
+      }
+
+      @Override
+      public int pieces(Table table) {
+        return PIECES;
+      }
+
+      @Override
+      public void copy(Table table, int piece, OutputStream out) throws IOException {
+        ByteWriter request = new ByteWriter(24).int8('C').int64(lsn().bits()).int32(table.id());
+        try (Scope copying = new Scope()) {
+          Exchange exchange = new Exchange(copying, request.int32(piece).int32(PIECES));
+          for (byte[] rows = exchange.next(); rows.length > 0; rows = exchange.next()) {
+            out.write(rows);
+          }
+        }
+      }
+
+      @Override
+      public void verify() {
+        // A generator's schema never changes.
+      }
+    };
+  }
+
+  @Override
+  public Lsn released(Scope scope, Slot slot) throws IOException {
+    Description now = describe(scope);
+    SlotProblems.checkSystem(slot, now.system());
+    return now.released();
+  }
+
+  @Override
+  public Stream stream(Scope scope, Slot slot, Lsn from) throws IOException {
+    SlotProblems.checkNotAhead(released(scope, slot), from);
+    return new Exchange(scope, new ByteWriter(9).int8('S').int64(from.bits()));
+  }
+
+  @Override
+  public Optional<Problem> retentionRisk(Scope scope, Slot slot) {
+    return Optional.empty();
+  }
+
+  @Override
+  public Problem cannotUse(Exception failure) {
+    return new Problem(
+        "cannot use the source at " + uri, Retry.reason(failure), "Start \"tidemark generator\".");
+  }
+
+  private Description describe(Scope scope) throws IOException {
+    Exchange exchange = new Exchange(scope, new ByteWriter(1).int8('D'));
+    try (exchange.socket) {
+      return new Description(
+          exchange.text(),
+          new Lsn(exchange.in.readLong()),
+          Json.read(exchange.text(), Catalog.class));
+    }
+  }
+
+  /** One request and its answer. */
+  private final class Exchange implements Stream {
+    final Socket socket;
+    final DataInputStream in;
+
+    Exchange(Scope scope, ByteWriter request) throws IOException {
+      socket = scope.own(new Socket());
+      socket.connect(new InetSocketAddress(uri.host(), uri.port()), SILENCE_MILLIS);
+      socket.setSoTimeout(SILENCE_MILLIS);
+      socket.setTcpNoDelay(true);
+      socket.getOutputStream().write(request.toArray());
+      in = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 1 << 18));
+      if (in.readByte() != 'K') {
+        throw new ProblemException("the generator refused a request", text(), "");
+      }
+    }
+
+    @Override
+    public byte[] next() throws IOException {
+      int length = in.readInt();
+      if (length < 0 || length > MAX_BLOCK_BYTES) {
+        throw new CorruptException(
+            "the generator's answer", "A block claims " + length + " bytes.");
+      }
+      byte[] block = new byte[length];
+      in.readFully(block);
+      return block;
+    }
+
+    @Override
+    public void release(Lsn lsn) throws IOException {
+      socket.getOutputStream().write(new ByteWriter(8).int64(lsn.bits()).toArray());
+    }
+
+    String text() throws IOException {
+      return new String(next(), UTF_8);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package tidemark.node.source;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tidemark.core.Problem;
+import tidemark.core.log.Lsn;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.task.Scope;
+
+/** A PostgreSQL database, read through one logical slot. */
+final class PostgresSource implements Source {
+  private static final Duration SILENCE = Duration.ofSeconds(30);
+
+  /** What the driver needs to speak the replication protocol. */
+  static final Map<String, String> REPLICATION =
+      Map.of("replication", "database", "preferQueryMode", "simple");
+
+  private final Database database;
+  private final SourceCatalog catalog;
+  private final DatabaseUri replica;
+
+  PostgresSource(DatabaseUri uri, List<String> exclude, DatabaseUri replica) {
+    database = new Database("source", uri);
+    catalog = new SourceCatalog(exclude);
+    this.replica = replica;
+  }
+
+  @Override
+  public Inspection inspect(Scope scope, boolean mayHaveSlot) throws SQLException {
+    Session session = database.open(scope, "check");
+    List<Problem> problems =
+        new ArrayList<>(
+            session.problems(Sql.template(getClass(), "check-server.sql", Map.of()), mayHaveSlot));
+    if (problems.isEmpty()) {
+      database.open(scope, "check", REPLICATION);
+    }
+    problems.addAll(catalog.problems(session));
+    return new Inspection(catalog.read(session), problems);
+  }
+
+  @Override
+  public Snapshot snapshot(Scope scope, String replicator, int attempt) throws SQLException {
+    Session session = database.open(scope, "setup");
+    Footprint.removeEarlier(session, replicator, attempt);
+    String name = Footprint.name(replicator, attempt);
+    Footprint.install(session, name, catalog, replica);
+    return new PostgresSnapshot(scope, database, catalog, new Slot(system(session), name));
+  }
+
+  @Override
+  public Lsn released(Scope scope, Slot slot) throws SQLException {
+    try (Scope checking = scope.own(new Scope())) {
+      return released(database.open(checking, "check").impatient(SILENCE), slot);
+    }
+  }
+
+  private static Lsn released(Session session, Slot slot) throws SQLException {
+    SlotProblems.checkSystem(slot, system(session));
+    if (!Footprint.isWatching(session, slot.name())) {
+      throw SlotProblems.lost("Tidemark's event trigger " + slot.name());
+    }
+    return session
+        .first(
+            "SELECT confirmed_flush_lsn::text FROM pg_replication_slots"
+                + " WHERE slot_name = ? AND wal_status IS DISTINCT FROM 'lost'",
+            row -> Lsn.parse(row.getString(1)),
+            slot.name())
+        .orElseThrow(() -> SlotProblems.lost("the log of replication slot " + slot.name()));
+  }
+
+  @Override
+  public Stream stream(Scope scope, Slot slot, Lsn from) throws SQLException {
+    try (Scope checking = scope.own(new Scope())) {
+      Session session = database.open(checking, "check").impatient(SILENCE);
+      SlotProblems.checkSystem(slot, system(session));
+      Footprint.evict(session, slot.name());
+      Stream stream = Walsender.start(scope, database, slot.name(), from);
+      // Checked while we hold the slot: PostgreSQL would silently start later than asked.
+      SlotProblems.checkNotAhead(released(session, slot), from);
+      return stream;
+    } catch (SQLException e) {
+      if (!Database.isAway(e)) {
+        released(scope, slot); // It may explain the failure better.
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public Optional<Problem> retentionRisk(Scope scope, Slot slot) throws SQLException {
+    String query = Sql.template(getClass(), "check-retention.sql", Map.of());
+    Session session = database.open(scope, "check").impatient(SILENCE);
+    return session.problems(query, slot.name()).stream().findFirst();
+  }
+
+  @Override
+  public Problem cannotUse(Exception failure) {
+    return database.cannotUse(
+        failure instanceof SQLException known ? known : new SQLException(failure));
+  }
+
+  private static String system(Session session) throws SQLException {
+    return session.text(
+        "SELECT system_identifier || '/' || oid FROM pg_control_system(), pg_database"
+            + " WHERE datname = current_database()");
+  }
+}

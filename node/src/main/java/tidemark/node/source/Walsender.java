@@ -1,0 +1,65 @@
+package tidemark.node.source;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.postgresql.copy.CopyDual;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Lsn;
+import tidemark.core.source.PgOutput;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.task.Scope;
+
+/** A replication connection. The driver's own stream class hides keepalives, which we need. */
+final class Walsender implements Source.Stream {
+  /**
+   * The timeout makes an idle source ask for our position every five seconds. Little decoding
+   * memory makes it stream a large transaction in short bursts, which other commits queue behind.
+   */
+  private static final String SETTINGS =
+      "SET wal_sender_timeout = '10s'; SET logical_decoding_work_mem = '4MB'";
+
+  private static final Duration SILENCE = Duration.ofSeconds(30);
+
+  private final CopyDual copy;
+
+  private Walsender(CopyDual copy) {
+    this.copy = copy;
+  }
+
+  static Walsender start(Scope scope, Database database, String slot, Lsn from)
+      throws SQLException {
+    Map<String, String> settings = new HashMap<>(PostgresSource.REPLICATION);
+    settings.put("socketFactory", PacedSockets.class.getName());
+    Session session = database.open(scope, "capture", settings).impatient(SILENCE);
+    session.execute(SETTINGS);
+    return new Walsender(
+        session
+            .copy()
+            .copyDual(
+                ("START_REPLICATION SLOT %1$s LOGICAL %2$s (proto_version '2', streaming 'on',"
+                        + " messages 'true', publication_names '%1$s')")
+                    .formatted(slot, from)));
+  }
+
+  @Override
+  public byte[] next() throws SQLException {
+    byte[] message = copy.readFromCopy();
+    if (message == null) {
+      throw new SQLException("the source ended the stream", "08006");
+    }
+    return message;
+  }
+
+  @Override
+  public void release(Lsn lsn) throws SQLException {
+    long now = System.currentTimeMillis() * 1000 - PgOutput.EPOCH_MICROS;
+    // Written, flushed and applied alike: the source sends keepalives only while these trail it.
+    ByteWriter status = new ByteWriter(34).int8('r');
+    status.int64(lsn.bits()).int64(lsn.bits()).int64(lsn.bits()).int64(now).flag(false);
+    copy.writeToCopy(status.toArray(), 0, status.size());
+    copy.flushCopy();
+  }
+}

@@ -1,0 +1,2 @@
+/** Threads that end together, and loops that try again without flooding the log. */
+package tidemark.node.task;

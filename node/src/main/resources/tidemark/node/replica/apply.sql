@@ -1,0 +1,40 @@
+-- The arguments are the four lists of a Writes record, as text; null where there is nothing to do.
+-- LATERAL with LIMIT leaves the planner one plan, a probe of the key's index for each row,
+-- whatever it believes about a table that was empty a second ago.
+DECLARE
+  _tm_done int8;
+BEGIN
+  IF $1 IS NOT NULL THEN
+    INSERT INTO {undo} SELECT {passing_values}, n._tm_from, n._tm_to FROM unnest($1::{write}[]) n;
+  END IF;
+
+  IF $2 IS NOT NULL THEN
+    WITH gone AS (
+      DELETE FROM {current} t
+      USING unnest($2::{write}[]) n, LATERAL (SELECT s.ctid AS _tm_tid FROM {current} s WHERE {same_key} LIMIT 1) b
+      WHERE t.ctid = b._tm_tid
+      RETURNING {t_columns}, t._tm_from, n._tm_to)
+    INSERT INTO {undo} SELECT * FROM gone;
+    GET DIAGNOSTICS _tm_done = ROW_COUNT;
+    IF _tm_done <> cardinality($2) THEN
+      PERFORM tidemark_data.missing({name}, cardinality($2) - _tm_done);
+    END IF;
+  END IF;
+
+  IF $3 IS NOT NULL THEN
+    WITH replaced AS (
+      UPDATE {current} t SET {assignments}_tm_from = n._tm_from
+      FROM unnest($3::{write}[]) n, LATERAL (SELECT s.ctid AS _tm_tid, s.* FROM {current} s WHERE {same_key} LIMIT 1) b
+      WHERE t.ctid = b._tm_tid
+      RETURNING {b_columns}, b._tm_from, n._tm_to)
+    INSERT INTO {undo} SELECT * FROM replaced;
+    GET DIAGNOSTICS _tm_done = ROW_COUNT;
+    IF _tm_done <> cardinality($3) THEN
+      PERFORM tidemark_data.missing({name}, cardinality($3) - _tm_done);
+    END IF;
+  END IF;
+
+  IF $4 IS NOT NULL THEN
+    INSERT INTO {current} SELECT {n_columns}, n._tm_from FROM unnest($4::{write}[]) n;
+  END IF;
+END

@@ -1,0 +1,90 @@
+CREATE SCHEMA tidemark;
+CREATE SCHEMA tidemark_data;
+COMMENT ON SCHEMA tidemark_data IS 'Tidemark''s storage. Its tables hold unpublished rows: read the views instead.';
+
+-- One row. "setup" stays null until the first copy is whole; "attempt" fences those who prepare it.
+CREATE TABLE tidemark_data.setup (id text NOT NULL, attempt int NOT NULL, queues int8, setup text);
+
+-- One row, from the first whole state on. Updating it reveals whole transactions on all channels at once.
+CREATE TABLE tidemark.consistent (lsn int8 NOT NULL, micros int8 NOT NULL) WITH (vacuum_truncate = off);
+
+-- Holds the server's start time once it has proved that it has all that was ever published.
+-- A crash empties an unlogged table, and any other restart changes the start time.
+CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL);
+
+-- Each channel's Progress. "epoch" and "commits" are what a worker compares before it sets.
+CREATE TABLE tidemark_data.channel (
+  channel int PRIMARY KEY, epoch int8, commits int8,
+  applied_lsn int8, applied_micros int8, ordinal int8, reach_lsn int8, reach_micros int8,
+  frames int8, bytes int8, mark_lsn int8, mark_micros int8, item int, passed int8, attempt int8
+) WITH (fillfactor = 10, vacuum_truncate = off);
+
+-- Chunks of transactions that are still open on the source.
+CREATE TABLE tidemark_data.stage (
+  channel int, stream int8, number int8, newest_savepoint int NOT NULL,
+  rolled_back int NOT NULL DEFAULT 2147483647, changes bytea NOT NULL,
+  PRIMARY KEY (channel, stream, number)
+) WITH (vacuum_truncate = off);
+ALTER TABLE tidemark_data.stage ALTER changes SET STORAGE EXTERNAL;
+
+-- Rows whose key changed, on their way to the new key's channel.
+CREATE TABLE tidemark_data.handover (handover int8 PRIMARY KEY, _tm_to int8 NOT NULL, columns text[] NOT NULL);
+
+-- The keys that a batch inserted, until it is published. With the undo tables, they name every row
+-- above the consistent LSN, so that going back to it needs no scan.
+CREATE TABLE tidemark_data.inserted (_tm_to int8 NOT NULL, keys bytea NOT NULL) WITH (vacuum_truncate = off);
+ALTER TABLE tidemark_data.inserted ALTER keys SET STORAGE EXTERNAL;
+
+CREATE FUNCTION tidemark.guard() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  IF EXISTS (SELECT FROM tidemark.serving WHERE since OPERATOR(pg_catalog.=) pg_catalog.pg_postmaster_start_time()) THEN
+    RETURN true;
+  ELSIF EXISTS (SELECT FROM tidemark.consistent) THEN
+    RAISE 'the replica is catching up' USING ERRCODE = '40001',
+      DETAIL = 'It has started anew, and has not yet proved that it holds all that was published.',
+      HINT = 'Try again shortly. If this lasts, see "tidemark status".';
+  END IF;
+  RAISE 'the replica has no consistent state yet' USING ERRCODE = '40001',
+    DETAIL = 'Tidemark is still copying the existing rows.',
+    HINT = 'Try again later. "tidemark status" shows how far it is.';
+END $$;
+
+CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN CASE WHEN tidemark.guard() THEN '0/0'::pg_lsn + (SELECT lsn FROM tidemark.consistent) END;
+
+-- A channel with no part above the consistent LSN stands at that LSN, however old its last part is.
+CREATE VIEW tidemark.progress AS
+SELECT channel,
+       '0/0'::pg_lsn + greatest(applied_lsn, lsn) AS applied_lsn,
+       'epoch'::timestamptz + greatest(applied_micros, micros) * interval '1 microsecond' AS applied_at,
+       ordinal,
+       '0/0'::pg_lsn + reach_lsn AS reach_lsn
+FROM tidemark_data.channel, tidemark.consistent;
+
+CREATE FUNCTION tidemark_data.advance(progress text[], patience text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  done int8;
+BEGIN
+  patience := set_config('lock_timeout', patience, true);
+  UPDATE tidemark_data.channel c
+  SET (commits, applied_lsn, applied_micros, ordinal, reach_lsn, reach_micros,
+       frames, bytes, mark_lsn, mark_micros, item, passed, attempt)
+    = (n.commits, n.applied_lsn, n.applied_micros, n.ordinal, n.reach_lsn, n.reach_micros,
+       n.frames, n.bytes, n.mark_lsn, n.mark_micros, n.item, n.passed, n.attempt)
+  FROM unnest(progress::tidemark_data.channel[]) n,
+       LATERAL (SELECT ctid AS tid FROM tidemark_data.channel WHERE channel = n.channel LIMIT 1) stored
+  WHERE c.ctid = stored.tid AND c.epoch = n.epoch AND c.commits = n.commits - 1;
+  GET DIAGNOSTICS done = ROW_COUNT;
+  IF done <> cardinality(progress) THEN
+    RAISE 'another worker has moved this channel' USING ERRCODE = 'TM001';
+  END IF;
+END $$;
+
+CREATE FUNCTION tidemark_data.missing(name text, missing int8) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE '% of the rows that the source changed are missing from table %', missing, name USING ERRCODE = 'TM002';
+END $$;
+
+GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
+GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.progress TO PUBLIC;
+GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.consistent_lsn TO PUBLIC;

@@ -1,0 +1,24 @@
+BEGIN;
+-- Waiting longer would queue the source's own DDL behind us. It is tried again.
+SET LOCAL lock_timeout = '5s';
+
+CREATE SCHEMA {name};
+COMMENT ON SCHEMA {name} IS {purpose};
+
+CREATE FUNCTION {name}.fingerprint() RETURNS text LANGUAGE sql STABLE
+  SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET jit = off SET standard_conforming_strings = on
+  AS {fingerprint};
+
+CREATE FUNCTION {name}.watch() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on
+  AS {watch};
+
+DO {publish};
+
+CREATE EVENT TRIGGER {name}_end ON ddl_command_end EXECUTE FUNCTION {name}.watch();
+CREATE EVENT TRIGGER {name}_drop ON sql_drop EXECUTE FUNCTION {name}.watch();
+CREATE EVENT TRIGGER {name}_rewrite ON table_rewrite EXECUTE FUNCTION {name}.watch();
+ALTER EVENT TRIGGER {name}_end ENABLE ALWAYS;
+ALTER EVENT TRIGGER {name}_drop ENABLE ALWAYS;
+ALTER EVENT TRIGGER {name}_rewrite ENABLE ALWAYS;
+COMMIT;
