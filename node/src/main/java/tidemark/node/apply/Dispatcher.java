@@ -3,6 +3,7 @@ package tidemark.node.apply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import tidemark.core.gate.Clearance;
@@ -37,7 +38,7 @@ final class Dispatcher {
   private final Condition work = lock.newCondition();
   private int next;
   private int patientTurns;
-  private volatile long turns;
+  private final AtomicLong turns = new AtomicLong();
   private Moment lowestReach = Moment.ZERO;
 
   Dispatcher(Message.Placement placement, List<Channel> channels, Signal progressed) {
@@ -90,7 +91,7 @@ final class Dispatcher {
     try {
       turn.channels().forEach(channel -> channel.inLane = false);
       patientTurns -= turn.patient() ? 1 : 0;
-      turns++;
+      turns.incrementAndGet();
       long lsn = Long.MAX_VALUE;
       long micros = Long.MAX_VALUE;
       for (Channel channel : channels) {
@@ -108,7 +109,7 @@ final class Dispatcher {
   }
 
   Message.Reached reached() {
-    long sofar = turns; // Read first: a later reach then comes with a later count, too.
+    long sofar = turns.get(); // Read first: a later reach then comes with a later count, too.
     List<Moment> reaches = new ArrayList<>();
     List<Message.Trouble> troubles = new ArrayList<>();
     for (Channel channel : channels) {
