@@ -24,7 +24,7 @@ public final class QueueWriter {
   private static final long OVERDUE_NANOS = Duration.ofMillis(500).toNanos();
 
   /** A ledger that is no longer tiny is left after this time, so that it can be trimmed. */
-  private static final long AGE_NANOS = Duration.ofSeconds(60).toNanos();
+  private static final long AGE_NANOS = Duration.ofMinutes(1).toNanos();
 
   private static final long TINY_BYTES = 64 << 10;
 

@@ -10,7 +10,7 @@ import tidemark.node.task.Scope;
 
 /** The replica database of one set-up. */
 public final class Replica {
-  private static final Duration SILENCE = Duration.ofSeconds(120);
+  private static final Duration SILENCE = Duration.ofMinutes(2);
 
   /** Our statements find rows by key. Other plans only look good on tables that seem empty. */
   private static final String PLANS =
