@@ -92,7 +92,7 @@ public final class PgOutput {
   private Event change(int tag, Lsn at, ByteReader in) {
     Event.Scope scope = scope(in);
     return switch (tag) {
-      case 'I' -> new Event.Insert(scope, in.int32(), tuple(in.int8(), "N", in));
+      case 'I' -> insert(scope, in);
       case 'U' -> update(scope, at, in);
       case 'D' -> new Event.Delete(scope, in.int32(), tuple(in.int8(), "KO", in));
       case 'T' -> truncate(scope, in);
@@ -104,6 +104,14 @@ public final class PgOutput {
   private static Event commit(int xid, ByteReader in) {
     in.skip(9); // Flags and the commit record's start. Its end is what a restart must name.
     return new Event.Commit(xid, new Moment(lsn(in), in.int64() + EPOCH_MICROS));
+  }
+
+  private static Event insert(Event.Scope scope, ByteReader in) {
+    Event.Insert insert = new Event.Insert(scope, in.int32(), tuple(in.int8(), "N", in));
+    if (insert.row().hasKept()) {
+      throw in.corrupt("a new row has an unchanged column");
+    }
+    return insert;
   }
 
   private static Event update(Event.Scope scope, Lsn at, ByteReader in) {

@@ -82,6 +82,15 @@ class PgOutputFuzzTest {
   }
 
   @Test
+  void anInsertWithAKeptColumnIsRefused() {
+    PgOutput decoder = new PgOutput();
+    decoder.decode(Wire.begin(700, 150));
+    byte[] insert = Wire.insert(7, row("1", "one", KEPT)).at(110, WHOLE);
+
+    assertThatThrownBy(() -> decoder.decode(insert)).isInstanceOf(CorruptException.class);
+  }
+
+  @Test
   void aDamagedSessionGivesAClearErrorOrRowsThatItHolds() {
     int refused = 0;
     for (int seed = 0; seed < Fuzzer.ROUNDS; seed++) {
