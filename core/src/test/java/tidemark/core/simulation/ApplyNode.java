@@ -135,7 +135,9 @@ final class ApplyNode extends Node {
 
   private void read(Lane lane) {
     int channel = lane.claim.channel();
-    if (!lane.worker.needsFrames() || !cluster.network().answers(host, Network.queue(channel))) {
+    boolean readsAhead = world.percent(30);
+    if (!(lane.worker.needsFrames() || readsAhead)
+        || !cluster.network().answers(host, Network.queue(channel))) {
       return;
     }
     long from = lane.worker.received().frames();

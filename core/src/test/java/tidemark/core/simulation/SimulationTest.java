@@ -18,7 +18,7 @@ class SimulationTest {
   @DisabledIfSystemProperty(named = SEED, matches = ".+")
   void everyPromiseHoldsUnderFaultsAndEveryRareBranchIsReached() {
     long first = Long.getLong("simulation.first", 0);
-    long seeds = Long.getLong("simulation.seeds", 5000);
+    long seeds = Long.getLong("simulation.seeds", 8000);
     Map<Rare, Integer> reached = new ConcurrentSkipListMap<>();
     LongAdder events = new LongAdder();
 
