@@ -1,0 +1,108 @@
+package tidemark.node.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.CorruptException;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.log.Tail;
+import tidemark.node.queue.QueueEnd;
+
+class MessageFuzzTest {
+  private static final int SEEDS = 2000;
+
+  static List<Message> messages() {
+    Moment moment = new Moment(Lsn.parse("16/B374D848"), 1_800_000_000_000_000L);
+    List<QueueEnd> ends =
+        List.of(new QueueEnd(new Tail(300, 1L << 40, moment), 2), new QueueEnd(Tail.UNKNOWN, 0));
+    List<Message.Trouble> troubles = List.of(new Message.Trouble(999, "its queue is slow"));
+    return List.of(
+        new Message.CaptureHello("zürich", -5, 7),
+        new Message.ApplyHello("a1", 5),
+        new Message.StatusRequest(),
+        new Message.StatusAnswer("{}"),
+        new Message.Marks(moment, ends, troubles, "the queues are full"),
+        new Message.Durable(moment.lsn(), List.of(0L, 1L << 33), 1L << 41),
+        new Message.Cleared(new Message.Placement(3, 998, 2, 16), moment, Moment.MAX, ends),
+        new Message.Reached(3, 200, List.of(moment, Moment.ZERO), troubles));
+  }
+
+  @Test
+  void everyKindOfMessageIsTried() {
+    assertThat(messages())
+        .<Class<?>>map(Message::getClass)
+        .containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
+  }
+
+  @ParameterizedTest
+  @MethodSource("messages")
+  void comesBackAsItWas(Message message) {
+    assertThat(Message.decode(message.encode())).isEqualTo(message);
+  }
+
+  @ParameterizedTest
+  @MethodSource("messages")
+  void isRefusedOnceDamaged(Message message) {
+    for (byte[] damaged : damaged(message.encode())) {
+      assertThat(decoded(damaged)).as(() -> HexFormat.of().formatHex(damaged)).isEmpty();
+    }
+  }
+
+  /** As a peer with a bug might send it. */
+  @ParameterizedTest
+  @MethodSource("messages")
+  void damageUnderAGoodChecksumGivesAClearErrorOrAMessageThatEncodesToItself(Message message) {
+    byte[] whole = message.encode();
+    for (byte[] body : damaged(Arrays.copyOf(whole, whole.length - Integer.BYTES))) {
+      byte[] sealed = new ByteWriter(body.length).bytes(body, 0, body.length).sealed();
+
+      decoded(sealed).ifPresent(read -> assertThat(Message.decode(read.encode())).isEqualTo(read));
+    }
+  }
+
+  private static Optional<Message> decoded(byte[] bytes) {
+    try {
+      return Optional.of(Message.decode(bytes));
+    } catch (CorruptException refused) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Every truncation and flipped bit, a count of two billion at every place, and seeded garbage.
+   */
+  private static List<byte[]> damaged(byte[] whole) {
+    List<byte[]> all = new ArrayList<>();
+    for (int at = 0; at < whole.length; at++) {
+      all.add(Arrays.copyOf(whole, at));
+      all.add(overwritten(whole, at, new ByteWriter(5).varint(Integer.MAX_VALUE).toArray()));
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        all.add(overwritten(whole, at, new byte[] {(byte) (whole[at] ^ (1 << bit))}));
+      }
+    }
+    for (int seed = 0; seed < SEEDS; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      byte[] garbage = new byte[random.nextInt(1, 20)];
+      random.nextBytes(garbage);
+      all.add(overwritten(whole, random.nextInt(whole.length + 1), garbage));
+    }
+    all.removeIf(bytes -> Arrays.equals(bytes, whole));
+    return all;
+  }
+
+  private static byte[] overwritten(byte[] whole, int at, byte[] with) {
+    byte[] bytes = Arrays.copyOf(whole, Math.max(whole.length, at + with.length));
+    System.arraycopy(with, 0, bytes, at, with.length);
+    return bytes;
+  }
+}
