@@ -74,9 +74,11 @@ final class Lane {
     Map<Channel, Position> moved = new LinkedHashMap<>();
     for (int i = 0; i < channels.size(); i++) {
       Channel channel = channels.get(i);
+      int steps = batch.steps().size();
       Progress progress =
           channel.worker().fill(batch, grants.get(i).clearance(), session, turn.batchBytes());
-      if (!progress.equals(channel.position().progress())) {
+      // Removing chunks that were wholly rolled back is work that the progress does not show.
+      if (!progress.equals(channel.position().progress()) || batch.steps().size() > steps) {
         moved.put(channel, channel.position().next(progress));
       } else if (!hasRead) {
         channel.restUntilNanos = System.nanoTime() + HANDOVER_REST_NANOS;
