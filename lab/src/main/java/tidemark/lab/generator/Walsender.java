@@ -13,6 +13,7 @@ import tidemark.lab.checker.LoadedSource;
 final class Walsender {
   private static final int FLUSH_BYTES = 128 << 10;
   private static final long PAUSE_NANOS = 500_000;
+  private static final long IDLE_NANOS = 2_000_000;
   private static final long KEEPALIVE_MICROS = 500_000;
   private static final int FIRST_BATCH_XID = 100;
   private static final int FIRST_ORDINARY_XID = 1000;
@@ -45,7 +46,8 @@ final class Walsender {
         flushIfFull();
       }
       messages.flush(socket);
-      LockSupport.parkNanos(PAUSE_NANOS);
+      long untilDue = timeline.running() ? cursor.next().time() - horizon : IDLE_NANOS;
+      LockSupport.parkNanos(Math.max(PAUSE_NANOS, Math.min(untilDue, IDLE_NANOS)));
     }
   }
 
