@@ -51,3 +51,7 @@ So at 600,000 rows a second the generator needs a quarter of a core, and the two
   began below it. Keepalives now name only the ends of records.
 - Held reads were ordered by LSN alone. On a replica that stood still, a young read could stay at the head of the queue, and a
   verdict took 6 s instead of 1.
+
+## What it found
+Its first run of `batch-trials` against Tidemark never caught up. A savepoint's rolled-back chunks filled a worker's whole batch, which
+then moved no position, was not committed, and was built again without end. `ReplicatedTest` keeps the case.
