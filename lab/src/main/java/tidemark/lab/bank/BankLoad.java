@@ -26,9 +26,9 @@ public record BankLoad(long seed, int accounts, Keys keys, double rate, int tell
     }
   }
 
-  /** With enough tellers for the rate as long as a commit takes under 2.5 ms. */
+  /** With tellers enough for commits of 20 ms, up to 64: more only contend for the log. */
   public static BankLoad of(long seed, int accounts, Keys keys, double rate) {
-    return new BankLoad(seed, accounts, keys, rate, (int) Math.max(8, Math.min(128, rate / 400)));
+    return new BankLoad(seed, accounts, keys, rate, (int) Math.max(4, Math.min(64, rate / 50)));
   }
 
   Transfer transfer(int number) {

@@ -76,6 +76,8 @@ final class Demo {
         LocalCluster.between(bank.uri(), replica)
             .shape(cores >= 8 ? Shape.FULL : Shape.SMALL)
             .channels(CHANNELS)
+            // Seven JVMs optimizing at once would take more of a laptop than the bank does.
+            .jvmOption("-XX:TieredStopAtLevel=1")
             .start();
     List<String> names = cluster.nodes().stream().map(Child::name).toList();
     screen.say("Starting %d nodes: %s ...", names.size(), String.join(" ", names));
@@ -98,7 +100,7 @@ final class Demo {
     screen.say(
         "Running %,.0f transfers a second over %d channels for %d s, after %d s to warm up.",
         load.rate(), CHANNELS, length.toSeconds(), WARM_UP.toSeconds());
-    screen.say("Ctrl-C stops and cleans up.%n");
+    screen.say("Ctrl-C stops and cleans up.\n");
     bank.startLoad();
     Wait.sleep(WARM_UP);
     try (LagProbe probe = checker.probeLag(bank)) {

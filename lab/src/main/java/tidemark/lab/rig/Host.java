@@ -68,7 +68,19 @@ final class Host {
 
   /** Waits through interrupts, since clean-up must finish on an interrupted thread too. */
   static int awaitExit(Process process) {
-    return process.onExit().join().exitValue();
+    // Not onExit().join(): that needs the common pool, whose only thread may be waiting for us.
+    boolean interrupted = false;
+    while (process.isAlive()) {
+      try {
+        process.waitFor();
+      } catch (InterruptedException e) {
+        interrupted = true;
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+    return process.exitValue();
   }
 
   private static boolean onPath(String program) {
