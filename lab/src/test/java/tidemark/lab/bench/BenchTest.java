@@ -1,0 +1,98 @@
+package tidemark.lab.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tidemark.lab.LabRun;
+import tidemark.lab.checker.LagReport;
+import tidemark.node.cli.Tidemark;
+
+/** The names asserted here are the bench's stable output: add to them, but change none. */
+class BenchTest {
+  private static final String TINY =
+      "bench --json --seed 5 --rate 200 --seconds 2 --warm-up 0 --backlog 1000 --channels 8 --size 0.001";
+
+  @Test
+  void runsTidemarkAndANativeSubscriptionOnTheSameBacklog() throws IOException {
+    try (LabRun bench = LabRun.of(TINY + " --source postgres --postgres 15 --cluster run")) {
+      JsonNode report = bench.json();
+
+      assertThat(report.at("/setup/seed").asInt()).isEqualTo(5);
+      assertComplete(report.at("/results/tidemark"), "source", "run", "replica", "bench");
+      assertComplete(report.at("/results/native"), "source", "replica", "bench");
+      assertThat(report.at("/results/native/drain/rows"))
+          .isEqualTo(report.at("/results/tidemark/drain/rows"));
+    }
+  }
+
+  @Test
+  void runsAWorkloadFromTheGenerator() throws IOException {
+    try (LabRun bench = LabRun.of(TINY + " --set apply.connections=2")) {
+      JsonNode report = bench.json();
+
+      assertThat(report.get("results").fieldNames()).toIterable().containsExactly("tidemark");
+      assertComplete(
+          report.at("/results/tidemark"),
+          "source",
+          "coordination+queue",
+          "capture",
+          "gate",
+          "apply",
+          "replica",
+          "bench");
+    }
+  }
+
+  @Test
+  void refusesBadOptionsBeforeStartingAnything() {
+    for (String options :
+        List.of("--cluster queue,apply", "--peers native", "--postgres 9", "--workload nothing")) {
+      assertThat(Tidemark.execute(("bench " + options).split(" "), new BenchCommand()))
+          .as(options)
+          .isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aTrendIsGrowthButASpikeIsNot() {
+    assertThat(Trial.grows(timeline(second -> 500 + 20 * second))).isTrue();
+    assertThat(Trial.grows(timeline(second -> second >= 27 ? 5000 : 20))).isFalse();
+    assertThat(Trial.grows(timeline(second -> 5 + second))).isFalse();
+  }
+
+  private static List<LagReport.Second> timeline(IntToDoubleFunction lagMs) {
+    return IntStream.range(0, 30)
+        .mapToObj(second -> new LagReport.Second(second, 1, lagMs.applyAsDouble(second), 0, 0))
+        .toList();
+  }
+
+  private static void assertComplete(JsonNode result, String... roles) {
+    assertThat(result.get("violations").asLong()).as("%s", result).isZero();
+    assertThat(result.at("/lag/never_seen").asInt(-1)).isZero();
+    assertThat(result.at("/lag/seconds_above_1s").isNumber()).isTrue();
+    assertThat(result.at("/lag/grows").isBoolean()).isTrue();
+    assertThat(result.at("/drain/transactions").asLong()).isEqualTo(1000);
+    for (String figure :
+        List.of(
+            "/reads_checked",
+            "/lag/offered_tx_per_second",
+            "/lag/achieved_tx_per_second",
+            "/lag/p50_ms",
+            "/lag/p99_ms",
+            "/lag/p999_ms",
+            "/lag/max_ms",
+            "/drain/rows_per_second",
+            "/drain/start_seconds")) {
+      assertThat(result.at(figure).asDouble()).as(figure).isPositive();
+    }
+    assertThat(result.at("/lag/roles").fieldNames()).toIterable().containsExactly(roles);
+    assertThat(result.at("/drain/roles/replica").fieldNames())
+        .toIterable()
+        .containsExactly("cores", "peak_mb");
+  }
+}

@@ -1,0 +1,49 @@
+package tidemark.lab.demo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidemark.lab.LabRun;
+
+class DemoTest {
+  @Test
+  void replicatesTheBankAndEndsWithJson() throws IOException {
+    try (LabRun demo = LabRun.of("demo --seconds 3 --json")) {
+      JsonNode outcome = demo.json();
+
+      assertThat(outcome.get("channels").asInt()).isEqualTo(40);
+      assertThat(outcome.get("violations").asLong()).isZero();
+      for (String figure :
+          List.of("transactions", "reads_checked", "lag_p50_ms", "lag_p99_ms", "lag_max_ms")) {
+        assertThat(outcome.get(figure).asDouble()).as(figure).isPositive();
+      }
+      assertThat(demo.process().log())
+          .contains("psql postgresql://", "books balance")
+          .doesNotContain("\033");
+    }
+  }
+
+  @Test
+  void ctrlCLeavesNothingBehind() throws IOException {
+    try (LabRun demo = LabRun.of("demo --seconds 600")) {
+      await()
+          .atMost(LabRun.PATIENCE)
+          .failFast(() -> demo.process().requireAlive())
+          .until(() -> demo.process().log().contains("books balance"));
+      List<ProcessHandle> started =
+          ProcessHandle.of(demo.process().pid()).orElseThrow().descendants().toList();
+      assertThat(demo.temporary()).isNotEmptyDirectory();
+
+      demo.process().signal("INT");
+
+      assertThat(demo.process().awaitExit(LabRun.PATIENCE)).isEqualTo(130);
+      assertThat(started).isNotEmpty().noneMatch(ProcessHandle::isAlive);
+      assertThat(demo.temporary()).isEmptyDirectory();
+      assertThat(demo.process().log()).doesNotContain("ERROR", "Exception");
+    }
+  }
+}
