@@ -16,7 +16,7 @@ import tidemark.node.task.Signal;
 /** Decides which channels a free lane takes next. It goes round them, so that none starves. */
 final class Dispatcher {
   /** A turn stops gathering channels at this much work, and the rest goes to the next lane. */
-  private static final long TURN_BYTES = Long.getLong("turn", 12 << 10);
+  private static final long TURN_BYTES = 12 << 10;
 
   private static final int TURN_CHANNELS = 256;
   private static final long READ_AHEAD_BYTES = 48 << 20;
@@ -38,7 +38,10 @@ final class Dispatcher {
   private final Condition work = lock.newCondition();
   private int next;
   private int patientTurns;
-  private final AtomicLong turns = new AtomicLong();
+
+  /** Starts anywhere, so that the gate sees a change when a new dispatcher follows an old one. */
+  private final AtomicLong turns = new AtomicLong(System.nanoTime());
+
   private Moment lowestReach = Moment.ZERO;
 
   Dispatcher(Message.Placement placement, List<Channel> channels, Signal progressed) {

@@ -1,40 +1,62 @@
 package tidemark.node.source;
 
-import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.SocketFactory;
 
 /**
- * Sockets that read in bulk. A walsender sends each message by itself, and spends most of its time
- * waking a reader that is waiting for it; one that comes by twice a millisecond spares it that.
- * Public because the driver makes it by name.
+ * Sockets that read a busy walsender on the same machine in bulk.
+ *
+ * <p>A walsender sends each message by itself. While the TCP window is open each becomes a packet,
+ * and on loopback the walsender pays for receiving it too: two thirds of its time. Behind a shut
+ * window its messages are merely appended to a buffer. So the window is small, and a busy stream is
+ * emptied only every few milliseconds. Across a network a small window would cap the rate instead.
+ *
+ * <p>Public because the driver makes it by name.
  */
 public final class PacedSockets extends SocketFactory {
-  private static final long PACE_NANOS = 500_000;
-  private static final int BUFFER_BYTES = 1 << 18;
+  private static final int WINDOW_BYTES = 8 << 10;
+  private static final long PAUSE_NANOS = Duration.ofMillis(4).toNanos();
+
+  /** A stream is busy above this much in one pause's time: 4 MB/s, or about 25,000 rows. */
+  private static final int BUSY_BYTES = 16 << 10;
 
   @Override
   public Socket createSocket() {
     return new Socket() {
-      private InputStream paced;
+      @Override
+      public void connect(java.net.SocketAddress address, int timeout) throws IOException {
+        if (address instanceof InetSocketAddress inet
+            && !inet.isUnresolved()
+            && isLocal(inet.getAddress())) {
+          setReceiveBufferSize(WINDOW_BYTES); // Only before connecting does it bound the window.
+        }
+        super.connect(address, timeout);
+      }
 
       @Override
-      public synchronized InputStream getInputStream() throws IOException {
-        if (paced == null) {
-          paced = new BufferedInputStream(new Paced(super.getInputStream()), BUFFER_BYTES);
-        }
-        return paced;
+      public InputStream getInputStream() throws IOException {
+        return isLocal(getInetAddress())
+            ? new Paced(super.getInputStream())
+            : super.getInputStream();
       }
     };
   }
 
+  private static boolean isLocal(InetAddress address) throws IOException {
+    return address.isLoopbackAddress()
+        || java.net.NetworkInterface.getByInetAddress(address) != null;
+  }
+
   private static final class Paced extends FilterInputStream {
-    private long nextReadNanos = System.nanoTime();
+    private long periodNanos = System.nanoTime();
+    private long periodBytes;
 
     Paced(InputStream in) {
       super(in);
@@ -42,16 +64,17 @@ public final class PacedSockets extends SocketFactory {
 
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
-      LockSupport.parkNanos(nextReadNanos - System.nanoTime());
+      if (in.available() == 0) {
+        long now = System.nanoTime();
+        if (periodBytes > BUSY_BYTES || now - periodNanos > PAUSE_NANOS) {
+          LockSupport.parkNanos(periodBytes > BUSY_BYTES ? PAUSE_NANOS : 0);
+          periodNanos = now;
+          periodBytes = 0;
+        }
+      }
       int read = in.read(buffer, offset, length);
-      nextReadNanos = System.nanoTime() + (read < length ? PACE_NANOS : 0);
+      periodBytes += read;
       return read;
-    }
-
-    /** Otherwise the buffer above would top itself up, and pause, at each call. */
-    @Override
-    public int available() {
-      return 0;
     }
   }
 
