@@ -95,7 +95,12 @@ record Layout(Table table) {
   String handOver() {
     return ("INSERT INTO tidemark_data.handover SELECT ?, ?, ARRAY[%s]"
             + " FROM unnest(?::text[]::%s[]) n JOIN %s s ON %s")
-        .formatted(each(i -> "s." + column(i) + "::text"), object("write"), current(), sameKey());
+        .formatted(each(i -> asText("s." + column(i))), object("write"), current(), sameKey());
+  }
+
+  /** By the type's output function. A cast is not the same: it drops a char value's last blanks. */
+  private static String asText(String value) {
+    return "CASE WHEN num_nulls(%1$s) = 0 THEN concat(%1$s) END".formatted(value);
   }
 
   private String orKept(int position, String stored) {
