@@ -46,8 +46,11 @@ public final class PartitionHash {
         .mapToInt(Table.KeyColumn::position)
         .filter(
             position -> {
-              int type = table.columns().get(position).typeOid();
-              return INTEGERS.contains(type) || TEXTS.contains(type) || type == UUID_OID;
+              Table.Column column = table.columns().get(position);
+              int type = column.typeOid();
+              // A collation of the column's own may hold "a" and "A" to be equal.
+              boolean plainText = TEXTS.contains(type) && !column.type().contains(" COLLATE ");
+              return INTEGERS.contains(type) || plainText || type == UUID_OID;
             })
         .toArray();
   }

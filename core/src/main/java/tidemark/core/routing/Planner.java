@@ -48,7 +48,7 @@ public final class Planner {
             problems.add(
                 new Problem(
                     "cannot slice table " + name,
-                    "No column of its key is an integer, text or UUID.",
+                    "No column of its key is an integer, a UUID, or text in the default collation.",
                     "Give it a single channel in [plan]."));
           }
         });
