@@ -23,11 +23,13 @@ BEGIN
   END IF;
   PERFORM pg_logical_emit_message(true, '{name}', format('%s %s on %s', {name}.fingerprint(), tg_tag, what));
 
-  -- Updates of a published table without a key would fail. The notice has stopped the replica anyway.
+  -- Updates of a published table would fail without a key, or with a generated column in its replica
+  -- identity. The notice has stopped the replica anyway.
   LOOP
     SELECT r.prrelid INTO keyless
     FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid JOIN pg_class c ON c.oid = r.prrelid
-    WHERE p.pubname = '{name}' AND c.oid NOT IN (SELECT t.oid FROM ({tables}) t WHERE t.key_index IS NOT NULL);
+    WHERE p.pubname = '{name}' AND (c.oid NOT IN (SELECT t.oid FROM ({tables}) t WHERE t.key_index IS NOT NULL)
+      OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped));
     EXIT WHEN NOT FOUND;
     EXECUTE format('ALTER PUBLICATION {name} DROP TABLE ONLY %s', keyless);
   END LOOP;
