@@ -1,5 +1,6 @@
 package tidemark.node.source;
 
+import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -24,6 +25,9 @@ final class Walsender implements Source.Stream {
   private static final Duration SILENCE = Duration.ofSeconds(30);
 
   private final CopyDual copy;
+
+  /** The LSN of a keepalive that has not been answered yet; zero if there is none. */
+  private long asked;
 
   private Walsender(CopyDual copy) {
     this.copy = copy;
@@ -50,16 +54,30 @@ final class Walsender implements Source.Stream {
     if (message == null) {
       throw new SQLException("the source ended the stream", "08006");
     }
+    if (PgOutput.wantsReply(message)) {
+      asked = ByteBuffer.wrap(message).getLong(1);
+    }
     return message;
   }
 
   @Override
   public void release(Lsn lsn) throws SQLException {
-    long now = System.currentTimeMillis() * 1000 - PgOutput.EPOCH_MICROS;
-    // Written, flushed and applied alike: the source sends keepalives only while these trail it.
-    ByteWriter status = new ByteWriter(34).int8('r');
-    status.int64(lsn.bits()).int64(lsn.bits()).int64(lsn.bits()).int64(now).flag(false);
-    copy.writeToCopy(status.toArray(), 0, status.size());
+    // Written and flushed alike: the source sends keepalives only while these trail it.
+    report(lsn.bits(), lsn.bits());
+    if (asked > lsn.bits()) {
+      // A source that is shutting down waits until all that it has sent is confirmed, which would
+      // be for ever while the replica is away. With nothing reported as flushed it goes by what was
+      // received, and the slot does not move.
+      report(asked, 0);
+    }
+    asked = 0;
     copy.flushCopy();
+  }
+
+  private void report(long received, long flushed) throws SQLException {
+    long now = System.currentTimeMillis() * 1000 - PgOutput.EPOCH_MICROS;
+    ByteWriter status = new ByteWriter(34).int8('r');
+    status.int64(received).int64(flushed).int64(flushed).int64(now).flag(false);
+    copy.writeToCopy(status.toArray(), 0, status.size());
   }
 }
