@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,13 +16,13 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
 import tidemark.node.task.Scope;
 
 /** Creates and fills the replica's tables, for one attempt. Several threads may use it at once. */
 public final class Loader {
   private static final Logger LOG = LoggerFactory.getLogger(Loader.class);
   private static final int BUFFER_BYTES = 1 << 18;
-  private static final String DUPLICATE = "42710";
 
   /** Writes rows in {@code COPY} text format. */
   @FunctionalInterface
@@ -60,18 +61,25 @@ public final class Loader {
                   + " DROP FUNCTION tidemark_data.apply_%1$s")
               .formatted(table));
     }
+    if (attempt > 1) {
+      dropTypes();
+    }
     for (String type : catalog.types()) {
-      try {
-        execute(type);
-      } catch (SQLException e) {
-        if (!DUPLICATE.equals(e.getSQLState())) {
-          throw e;
-        }
-      }
+      execute(type);
     }
     for (Table table : catalog.tables()) {
       execute(new Layout(table).create());
     }
+  }
+
+  /** The source's types may have changed since an earlier attempt made them. */
+  private void dropTypes() throws IOException, SQLException {
+    fenced(
+        session -> {
+          for (String type : session.texts(Sql.template(Loader.class, "own-types.sql", Map.of()))) {
+            session.execute("DROP TYPE " + type);
+          }
+        });
   }
 
   /** Returns the number of rows. */
@@ -95,8 +103,8 @@ public final class Loader {
       try {
         execute(layout.index(definition));
       } catch (SQLException e) {
-        // Class 42 means that it uses a function or an operator class that only the source has.
-        if (!Objects.toString(e.getSQLState(), "").startsWith("42")) {
+        // These mean that it uses a function, operator class or schema that only the source has.
+        if (!Objects.toString(e.getSQLState(), "").matches("42...|3F000")) {
           throw e;
         }
         LOG.warn(
