@@ -14,6 +14,8 @@ import tidemark.node.config.ConfigException;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.Member;
 import tidemark.node.setup.Preflight;
+import tidemark.node.setup.Reservation;
+import tidemark.node.task.Scope;
 
 @Command(
     name = "run",
@@ -59,6 +61,15 @@ final class RunCommand implements Callable<Integer> {
     if (!resuming) {
       Preflight.check(given, false);
     }
+    try (Scope scope = new Scope()) {
+      Reservation.take(scope, given.replica(), resuming);
+      run(given, resuming, address);
+    }
+    return 0;
+  }
+
+  private void run(Config given, boolean resuming, Optional<InetSocketAddress> address)
+      throws Exception {
     try (DataDir folder = new DataDir(dataDir)) {
       if (resuming) {
         // A database that is down is waited for: there may be a replica to serve meanwhile.
@@ -70,6 +81,5 @@ final class RunCommand implements Callable<Integer> {
       folder.remember(config);
       Node.run(config, self, address);
     }
-    return 0;
   }
 }

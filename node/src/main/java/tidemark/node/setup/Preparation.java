@@ -87,10 +87,7 @@ public final class Preparation {
   private Setup adopt(Scope scope, Installation installation, Installation.Stored stored)
       throws Exception {
     if (installation.isBeingFed()) {
-      throw new ConfigException(
-          "another Tidemark is feeding the replica",
-          "It is connected to " + config.replica() + ", with queues of its own.",
-          "Stop that one first, or use its data directory.");
+      throw Reservation.refusal(config.replica());
     }
     Setup earlier = Json.read(stored.setup().orElseThrow(), Setup.class);
     Lsn released = source.released(scope, earlier.slot());
