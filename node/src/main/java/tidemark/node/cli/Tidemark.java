@@ -2,6 +2,7 @@ package tidemark.node.cli;
 
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import tidemark.core.ProblemException;
 import tidemark.node.config.ConfigException;
@@ -29,7 +30,10 @@ public final class Tidemark {
     for (Object command : more) {
       line.addSubcommand(command);
     }
+    CommandLine.IParameterExceptionHandler usual = line.getParameterExceptionHandler();
     return line.setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(
+            (mistake, given) -> usual.handleParseException(withoutPasswords(mistake), given))
         .setExecutionExceptionHandler(
             (failure, command, parsed) -> {
               if (!(failure instanceof ProblemException known)) {
@@ -39,5 +43,17 @@ public final class Tidemark {
               return failure instanceof ConfigException ? 2 : 1;
             })
         .execute(arguments);
+  }
+
+  /** The parser quotes what it does not understand, which may be a URI. */
+  private static ParameterException withoutPasswords(ParameterException mistake) {
+    String safe =
+        mistake
+            .getMessage()
+            .replaceAll("(://[^:/\\s]*:)\\S*@", "$1***@")
+            .replaceAll("password=[^&\\s]*", "password=***");
+    return safe.equals(mistake.getMessage())
+        ? mistake
+        : new ParameterException(mistake.getCommandLine(), safe);
   }
 }
