@@ -72,6 +72,7 @@ final class RunCommand implements Callable<Integer> {
       throws Exception {
     try (DataDir folder = new DataDir(dataDir)) {
       if (resuming) {
+        Preflight.checkMove(DataDir.recall(dataDir).replica(), given.replica());
         // A database that is down is waited for: there may be a replica to serve meanwhile.
         Preflight.check(given, true)
             .forEach(outage -> LoggerFactory.getLogger(getClass()).warn("{}", outage));

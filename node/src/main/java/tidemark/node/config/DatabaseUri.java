@@ -100,6 +100,11 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
     return keywords.get("host") + ":" + keywords.get("port");
   }
 
+  /** Whether both name one database in the same words, whoever connects and however. */
+  public boolean isSameDatabase(DatabaseUri other) {
+    return address().equals(other.address()) && database().equals(other.database());
+  }
+
   @Override
   public String toString() {
     return "postgresql://" + user() + "@" + address() + "/" + database();

@@ -11,6 +11,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.node.Json;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
+import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.replica.Installation;
 import tidemark.node.source.Source;
@@ -47,7 +48,36 @@ public final class Preflight {
     return preflight.outages;
   }
 
+  /**
+   * A replica may get a new address, but not be exchanged for an empty one: {@code destroy} would
+   * then no longer find the old one's slot, which would keep the source's log for ever.
+   */
+  public static void checkMove(DatabaseUri earlier, DatabaseUri now) {
+    if (earlier.isSameDatabase(now)) {
+      return;
+    }
+    Database replica = new Database("replica", now);
+    try (Scope scope = new Scope()) {
+      if (new Installation(replica.open(scope, "check")).stored().isEmpty()) {
+        throw new ConfigException(
+            "the data directory belongs to another replica",
+            "It was feeding " + earlier + ".",
+            "Check the replica's URI. To start over, run \"tidemark destroy\" first.");
+      }
+    } catch (SQLException e) {
+      throw new ConfigException(List.of(replica.cannotUse(e)));
+    }
+  }
+
   private void checkAll(Scope scope) {
+    if (config.source() instanceof DatabaseUri uri && uri.isSameDatabase(config.replica())) {
+      problems.add(
+          new Problem(
+              "the source and the replica are the same database",
+              "",
+              "Give --replica a new database; it may be in the same server."));
+      return;
+    }
     try {
       Installation installation = new Installation(replica.open(scope, "check"));
       Optional<Installation.Stored> stored = installation.stored();
