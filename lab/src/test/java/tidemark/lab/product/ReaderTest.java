@@ -1,0 +1,140 @@
+package tidemark.lab.product;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static tidemark.lab.product.Replication.PATIENCE;
+import static tidemark.lab.product.Replication.eventually;
+
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tidemark.lab.rig.Child;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Scratch;
+
+/** The replica as its readers meet it. */
+class ReaderTest {
+  private static final String SCHEMA =
+      """
+      CREATE SCHEMA own;
+      CREATE FUNCTION own.twice(int) RETURNS int IMMUTABLE RETURN $1 * 2;
+      CREATE TABLE t (k int PRIMARY KEY, v int, name text, tags jsonb);
+      INSERT INTO t SELECT k, k, 'N' || k, to_jsonb(k) FROM generate_series(1, 20000) k;
+      CREATE UNIQUE INDEX ON t (v) NULLS NOT DISTINCT;
+      CREATE INDEX ON t (lower(name)) WHERE v > 0;
+      CREATE INDEX ON t USING gin (tags);
+      """;
+
+  @SideBySide
+  @Test
+  void viewsUseTheIndexesRefuseWritesAndServePlainRoles() {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      replication.assertSame();
+      Database replica = replication.replica();
+      for (String condition :
+          List.of("k = 5", "v = 5", "lower(name) = 'n5' AND v > 0", "tags @> '5'")) {
+        assertThat(replica.rows("SELECT k FROM t WHERE " + condition)).containsExactly("5");
+        assertThat(String.join("\n", replica.rows("EXPLAIN SELECT k FROM t WHERE " + condition)))
+            .containsPattern("Index Scan (using|on) current_t")
+            .doesNotContain("Seq Scan on current_t");
+      }
+      for (String write :
+          List.of(
+              "INSERT INTO t VALUES (0)", "UPDATE t SET v = 0", "DELETE FROM t", "TRUNCATE t")) {
+        assertThat(Replication.refusal(replica, write)).isIn("55000", "42809");
+      }
+      replica.execute("CREATE ROLE analyst; GRANT SELECT ON t TO analyst");
+      String asAnalyst = "SET ROLE analyst; ";
+      assertThat(
+              Replication.refusal(
+                  replica,
+                  asAnalyst
+                      + "SELECT tidemark.consistent_lsn(), * FROM t, tidemark.progress LIMIT 1"))
+          .isEmpty();
+      assertThat(Replication.refusal(replica, asAnalyst + "UPDATE tidemark.consistent SET lsn = 0"))
+          .isEqualTo("42501");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void anIndexThatNeedsTheSourcesFunctionIsLeftOut() {
+    try (Replication replication = Replication.of(SCHEMA, "CREATE INDEX ON t (own.twice(v))")) {
+      replication.assertSame();
+      assertThat(replication.run().log()).contains("left out the index", "own.twice");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aRepeatableReadKeepsItsStateWhileOldRowsAreCollected() throws SQLException {
+    try (Replication replication = Replication.of(SCHEMA);
+        Connection connection = replication.replica().connect();
+        Statement reader = connection.createStatement()) {
+      replication.catchUp();
+      reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM t LIMIT 1");
+      replication.assertSameAfter("DELETE FROM t");
+      String undo =
+          replication
+              .replica()
+              .value(
+                  "SELECT oid::regclass FROM pg_class WHERE relname ~ '^undo_t_' AND relkind = 'r'");
+      eventually(
+          () ->
+              assertThat(replication.replica().value("SELECT count(*) FROM " + undo))
+                  .isEqualTo("0"));
+      try (ResultSet count = reader.executeQuery("SELECT count(*) FROM t")) {
+        count.next();
+        assertThat(count.getInt(1)).isEqualTo(20_000);
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theReplicaNeedsNoSuperuser() {
+    Database source = Servers.newDatabase();
+    Database replica = Servers.newDatabase();
+    source.execute(SCHEMA);
+    replica.execute(
+        "CREATE ROLE keeper LOGIN; ALTER DATABASE " + replica.name() + " OWNER TO keeper");
+    String uri = replica.uri().replace("postgres@", "keeper@");
+    try (Replication replication =
+        Replication.between(source, replica, cluster -> cluster.set("replica", uri))) {
+      replication.assertSame();
+      replication.run().restart();
+      replication.assertSameAfter("UPDATE t SET name = 'x' WHERE k < 100");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void psqlReadsIt() {
+    Optional<Path> psql =
+        Stream.of(System.getenv("PATH").split(File.pathSeparator))
+            .map(folder -> Path.of(folder, "psql"))
+            .filter(Files::isExecutable)
+            .findFirst();
+    assumeTrue(psql.isPresent(), "psql is not installed");
+    try (Replication replication = Replication.of(SCHEMA);
+        Scratch scratch = Scratch.create("psql")) {
+      replication.catchUp();
+      String query = "SELECT count(*), tidemark.consistent_lsn() > '0/0' FROM t";
+      Child client =
+          Child.start(
+              scratch,
+              "psql",
+              List.of(psql.orElseThrow().toString(), "-XAtc", query, replication.replica().uri()));
+      assertThat(client.awaitExit(PATIENCE)).isZero();
+      assertThat(client.log()).contains("20000|t");
+    }
+  }
+}
