@@ -160,6 +160,7 @@ class CommandLineTest {
       source.execute(TABLE);
       open.execute("BEGIN; SELECT pg_current_xact_id()");
       try (Replication first = Replication.between(source, Servers.newDatabase())) {
+        eventually(() -> assertThat(first.run().log()).contains("has started"));
         eventually(
             () -> assertThat(first.cluster().status().toString()).contains("open transactions"));
         assertThat(Replication.refusal(first.replica(), "SELECT tidemark.consistent_lsn()"))
