@@ -29,7 +29,7 @@ class RestartTest {
     Random random = new Random(seed);
     try (Replication replication = Replication.of(Transfers.SCHEMA)) {
       Child run = replication.run();
-      try (Transfers load = new Transfers(replication.source(), replication.replica())) {
+      try (Transfers load = new Transfers(replication)) {
         for (String phase :
             List.of(
                 "has started as", "creating a replication slot", "copying 3 tables", "copied ")) {
@@ -64,7 +64,7 @@ class RestartTest {
   @Test
   void aRemovedDataDirectoryIsRebuiltFromTheSource() throws IOException {
     try (Replication replication = Replication.of(Transfers.SCHEMA)) {
-      try (Transfers load = new Transfers(replication.source(), replication.replica())) {
+      try (Transfers load = new Transfers(replication)) {
         load.awaitProgress();
         replication.run().kill();
         PathUtils.delete(replication.cluster().dataFolder("run"));
@@ -91,7 +91,7 @@ class RestartTest {
           replicaInSameServer ? server.createDatabase("replica") : Servers.newDatabase();
       source.execute(Transfers.SCHEMA);
       try (Replication replication = Replication.between(source, replica)) {
-        try (Transfers load = new Transfers(source, replica)) {
+        try (Transfers load = new Transfers(replication)) {
           load.awaitProgress();
           server.stop();
           server.restart();

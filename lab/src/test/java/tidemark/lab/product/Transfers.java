@@ -52,11 +52,14 @@ final class Transfers implements AutoCloseable {
   private final ExecutorService threads = Executors.newFixedThreadPool(2);
   private final List<CompletableFuture<Void>> work;
 
-  Transfers(Database source, Database replica) {
+  private final Replication replication;
+
+  Transfers(Replication replication) {
+    this.replication = replication;
     work =
         List.of(
-            CompletableFuture.runAsync(() -> write(source), threads),
-            CompletableFuture.runAsync(() -> audit(replica), threads));
+            CompletableFuture.runAsync(() -> write(replication.source()), threads),
+            CompletableFuture.runAsync(() -> audit(replication.replica()), threads));
   }
 
   /** Waits until a reader has seen a transfer that had not been made when this was called. */
@@ -65,7 +68,7 @@ final class Transfers implements AutoCloseable {
     eventually(
         () -> {
           work.forEach(task -> task.getNow(null));
-          assertThat(audited.get()).isGreaterThan(before);
+          assertThat(audited.get()).as(replication.cluster()::logTails).isGreaterThan(before);
         });
   }
 
