@@ -150,7 +150,10 @@ final class BenchOptions {
   }
 
   Phases phases() {
-    return new Phases(phases, Duration.ofSeconds(warmUp), Duration.ofSeconds(seconds), backlog);
+    boolean uneven = source == Source.POSTGRES && phases.contains(Phase.LAG);
+    long beforeBacklog = uneven ? (long) (bankLoad().rate() * (warmUp + seconds + 3)) : 0;
+    return new Phases(
+        phases, Duration.ofSeconds(warmUp), Duration.ofSeconds(seconds), backlog, beforeBacklog);
   }
 
   Postgres.Version version() {

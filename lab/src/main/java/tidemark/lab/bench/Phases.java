@@ -8,8 +8,11 @@ import java.util.Set;
  *
  * @param length of the lag phase, after its warm-up
  * @param backlog transactions for the drain phase
+ * @param beforeBacklog transactions to make up before the backlog, if the lag phase has left fewer;
+ *     that way every replicator drains the very same ones
  */
-record Phases(Set<Phase> wanted, Duration warmUp, Duration length, long backlog) {
+record Phases(
+    Set<Phase> wanted, Duration warmUp, Duration length, long backlog, long beforeBacklog) {
   enum Phase {
     LAG,
     DRAIN

@@ -60,8 +60,13 @@ final class Trial {
 
   private Result measure(Phases phases) {
     await(end);
+    // The first copy can be read before the replicator follows the log; one transaction shows it
+    // does.
+    end = source.buildBacklog(1);
+    await(end);
+    long refusedAtStart = checker.report().readsRefused();
     Lag lag = phases.wanted().contains(Phase.LAG) ? lag(phases) : null;
-    Drain drain = phases.wanted().contains(Phase.DRAIN) ? drain(phases.backlog()) : null;
+    Drain drain = phases.wanted().contains(Phase.DRAIN) ? drain(phases) : null;
     tell("comparing every row");
     replicator.settle();
     CheckReport checks = checker.finish(end, STALL);
@@ -69,7 +74,7 @@ final class Trial {
         lag,
         drain,
         checks.readsChecked(),
-        checks.readsRefused(),
+        checks.readsRefused() - refusedAtStart,
         checks.violations(),
         checks.details());
   }
@@ -116,12 +121,21 @@ final class Trial {
     }
   }
 
-  private Drain drain(long transactions) {
-    tell("building a backlog of %,d transactions".formatted(transactions));
+  private void stopCaptureAfter(long transactions) {
+    long missing = transactions - source.counts().committed();
+    if (missing > 0) {
+      await(source.buildBacklog(missing));
+    }
     // Lets the slot's restart point move up, so that the drain does not decode the lag phase again.
     stage.checkpoint();
     Wait.sleep(TICK);
     replicator.stopCapture();
+  }
+
+  private Drain drain(Phases phases) {
+    long transactions = phases.backlog();
+    tell("building a backlog of %,d transactions".formatted(transactions));
+    stopCaptureAfter(phases.beforeBacklog());
     Counts before = source.counts();
     Lsn first = source.buildBacklog(1);
     end = transactions > 1 ? source.buildBacklog(transactions - 1) : first;

@@ -82,6 +82,8 @@ final class Demo {
     List<String> names = cluster.nodes().stream().map(Child::name).toList();
     screen.say("Starting %d nodes: %s ...", names.size(), String.join(" ", names));
     cluster.awaitReadable(PATIENCE);
+    // The copy can be read before every node is up; one transfer shows that the whole path is.
+    cluster.awaitLsn(bank.buildBacklog(1), PATIENCE);
     screen.say("Copied %,d accounts. Look for yourself, from another terminal:%n", ACCOUNTS);
     screen.say(
         "  psql %s -c 'SELECT tidemark.consistent_lsn(), count(*), sum(amount) FROM postings'%n",
@@ -113,6 +115,7 @@ final class Demo {
                 second,
                 bank.counts().committed(),
                 probe.report(),
+                probe.currentMs(),
                 checker.report(),
                 auditor.audit()));
       }

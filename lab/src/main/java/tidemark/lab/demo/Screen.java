@@ -18,6 +18,7 @@ final class Screen {
       int second,
       long transfers,
       LagReport lag,
+      double waitingMs,
       CheckReport checks,
       Optional<Auditor.Audit> audit) {}
 
@@ -84,7 +85,7 @@ final class Screen {
         "%3d s  %,9d transfers  lag p99 %4.0f ms  %,7d reads checked  %d violations  %s",
         now.second(),
         now.transfers(),
-        latest(now.lag()).p99Ms(),
+        latest(now).p99Ms(),
         now.checks().readsChecked(),
         now.checks().violations(),
         now.audit()
@@ -95,7 +96,7 @@ final class Screen {
   }
 
   private List<String> panel(Moment now) {
-    LagReport.Second lag = latest(now.lag());
+    LagReport.Second lag = latest(now);
     Optional<Books> books = now.audit().map(Auditor.Audit::books);
     long violations = now.checks().violations();
     return List.of(
@@ -135,12 +136,14 @@ final class Screen {
     return chart + " up to %.0f ms".formatted(top);
   }
 
-  /** The second that has just begun has too few transactions to speak for. */
-  private static LagReport.Second latest(LagReport lag) {
-    List<LagReport.Second> timeline = lag.timeline();
-    return timeline.isEmpty()
-        ? new LagReport.Second(0, 0, lag.p50Ms(), lag.p99Ms(), lag.maxMs())
-        : timeline.get(Math.max(0, timeline.size() - 2));
+  /** The last whole second, or in a stall the age of the oldest transfer that has yet to show. */
+  private static LagReport.Second latest(Moment now) {
+    List<LagReport.Second> timeline = now.lag().timeline();
+    if (timeline.isEmpty() || now.waitingMs() > 1000) {
+      double stalled = Math.max(now.waitingMs(), timeline.isEmpty() ? now.lag().maxMs() : 0);
+      return new LagReport.Second(now.second(), 0, stalled, stalled, stalled);
+    }
+    return timeline.get(Math.max(0, timeline.size() - 2));
   }
 
   private String judged(boolean good, String text) {
