@@ -21,7 +21,7 @@ class PartitionHashTest {
       int2    | 21   | (n - 500)::int2
       int4    | 23   | hashint4(n)
       int8    | 20   | hashint8extended(n, 0) >> n % 64
-      text    | 25   | left(repeat(md5(n::text) || 'é', 3), n % 70)
+      text    | 25   | left(repeat(concat(md5(n::text), 'é'), 3), n % 70)
       varchar | 1043 | n::varchar
       uuid    | 2950 | md5(n::text)::uuid
       """)
