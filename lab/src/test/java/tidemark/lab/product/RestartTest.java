@@ -5,6 +5,7 @@ import static tidemark.lab.product.Replication.PATIENCE;
 import static tidemark.lab.product.Replication.eventually;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,7 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Wait;
+import tidemark.node.cli.Tidemark;
 
 /** Whatever is stopped, and whenever, replication resumes with nothing lost or doubled. */
 class RestartTest {
@@ -152,6 +154,46 @@ class RestartTest {
         replica.execute("DROP EVENT TRIGGER fail");
         replication.assertSame();
       }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aQueueWhoseFirstStartWasCutShortStartsAnew() throws IOException {
+    try (Replication replication = Replication.of("CREATE TABLE t (k int PRIMARY KEY)")) {
+      replication.catchUp();
+      replication.run().kill();
+      // As after a kill between BookKeeper's marking its folders and its telling ZooKeeper.
+      try (Stream<Path> all = Files.walk(replication.cluster().dataFolder("run"))) {
+        for (Path file :
+            all.filter(Files::isRegularFile).filter(f -> !f.endsWith("VERSION")).toList()) {
+          Files.delete(file);
+        }
+      }
+      replication.run().restart();
+      replication.assertSameAfter("INSERT INTO t VALUES (1)");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theDataDirectoryMayBeSpelledAnyWayButNotBeMoved() throws IOException {
+    try (Replication replication = Replication.of("CREATE TABLE t (k int PRIMARY KEY)");
+        Scratch scratch = Scratch.create("run")) {
+      replication.catchUp();
+      replication.run().kill();
+      Path folder = replication.cluster().dataFolder("run");
+      Files.createSymbolicLink(scratch.folder().resolve("tidemark-data"), folder);
+      List<String> arguments = List.of("run", "--config=" + replication.cluster().configFile());
+      Child run = Child.java(scratch, "run", Tidemark.class.getName(), arguments);
+      replication.source().execute("INSERT INTO t VALUES (1)");
+      eventually(() -> assertThat(replication.replica().rows("TABLE t")).hasSize(1));
+      run.kill();
+      Files.delete(scratch.folder().resolve("tidemark-data"));
+      Files.move(folder, scratch.folder().resolve("tidemark-data"));
+      run.restart();
+      assertThat(run.awaitExit(PATIENCE)).isEqualTo(2);
+      assertThat(run.log()).contains("has been moved");
     }
   }
 

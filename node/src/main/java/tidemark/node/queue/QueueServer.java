@@ -35,13 +35,19 @@ public final class QueueServer {
   }
 
   private void serve(Scope scope) throws Exception {
-    ServerConfiguration settings = settings();
+    // BookKeeper remembers the folder as text, so it must always be spelled alike.
+    Path folder = Files.createDirectories(self.dataDir().resolve("queue")).toRealPath();
+    ServerConfiguration settings = settings(folder);
     // The registration of our last run would linger until its session expires.
     coordinator.deletePath("/ledgers/available/" + settings.getBookieId());
     coordinator.deletePath("/ledgers/available/readonly/" + settings.getBookieId());
     if (!coordinator.hasPath("/ledgers/INSTANCEID")) {
       BookKeeperAdmin.initNewCluster(settings);
     }
+    if (!coordinator.hasPath("/ledgers/cookies/" + settings.getBookieId())) {
+      Cookies.removeIfUnused(folder);
+    }
+    Cookies.checkNotMoved(folder);
     EmbeddedServer server = EmbeddedServer.builder(new BookieConfiguration(settings)).build();
     LifecycleComponentStack components = scope.own(server.getLifecycleComponentStack());
     components.setExceptionHandler((thread, cause) -> scope.fail(new IOException(cause)));
@@ -52,8 +58,7 @@ public final class QueueServer {
     throw new IOException("the storage server has stopped");
   }
 
-  private ServerConfiguration settings() throws IOException {
-    Path folder = Files.createDirectories(self.dataDir().resolve("queue"));
+  private ServerConfiguration settings(Path folder) throws IOException {
     ServerConfiguration settings = new ServerConfiguration();
     settings.setMetadataServiceUri(Ledgers.metadataUri(config));
     settings.setZkTimeout(Coordinator.PATIENT_MILLIS);
