@@ -151,6 +151,11 @@ class RestartTest {
         assertThat(Replication.refusal(replica, "SELECT tidemark.consistent_lsn()"))
             .isEqualTo("40001");
         source.execute("ALTER TYPE mood ADD VALUE 'bad'", "INSERT INTO t VALUES ('bad')");
+        String attempt = replica.value("SELECT attempt FROM tidemark_data.setup");
+        eventually(
+            () ->
+                assertThat(replica.value("SELECT attempt FROM tidemark_data.setup"))
+                    .isNotEqualTo(attempt));
         replica.execute("DROP EVENT TRIGGER fail");
         replication.assertSame();
       }
