@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
@@ -23,6 +25,7 @@ import tidemark.lab.checker.LoadedSource;
 import tidemark.lab.checker.Truth;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Wait;
+import tidemark.lab.workload.Batch;
 
 /** The bank on a PostgreSQL source. One thread starts and stops its load; any may ask about it. */
 public final class Bank implements LoadedSource {
@@ -32,6 +35,8 @@ public final class Bank implements LoadedSource {
   private final BankLoad load;
   private final BankTruth truth;
   private final CommitStream commits;
+  private final List<Clerk> clerks;
+  private final Map<Integer, Lsn> batchCommits = new ConcurrentHashMap<>();
   private final List<CommitListener> listeners = new CopyOnWriteArrayList<>();
   private final NavigableMap<Integer, Shift> shiftsByFirstNumber = new ConcurrentSkipListMap<>();
   private final List<Teller> tellers = new CopyOnWriteArrayList<>();
@@ -39,18 +44,40 @@ public final class Bank implements LoadedSource {
   private final LongAdder committed = new LongAdder();
   private final LongAdder rows = new LongAdder();
 
-  private Bank(Database source, BankLoad load) {
+  private Bank(Database source, BankLoad load, List<BankBatch> batches) {
     this.source = source;
     this.load = load;
-    truth = new BankTruth(load);
+    truth = new BankTruth(load, batches);
+    clerks = batches.stream().map(batch -> new Clerk(source, load, batch)).toList();
     shiftsByFirstNumber.put(1, Shift.allAtOnce(1, 0));
-    commits = CommitStream.start(source, new Announcer());
+    commits = CommitStream.start(source, !batches.isEmpty(), new Announcer());
   }
 
   /** Opens the bank in an empty database. The load is not started. */
   public static Bank open(Database source, BankLoad load) {
     createTables(source, load.accounts());
-    return new Bank(source, load);
+    return new Bank(source, load, List.of());
+  }
+
+  /**
+   * Also makes the table {@code statements}, which only the batches write. Their times count from
+   * the first start of the load, and they do not survive a restart of the source.
+   */
+  public static Bank open(Database source, BankLoad load, List<Batch> batches) {
+    createTables(source, load.accounts());
+    List<BankBatch> laidOut = BankBatch.layOut(batches);
+    Clerk.createTables(source, laidOut);
+    return new Bank(source, load, laidOut);
+  }
+
+  /** Once a batch has ended: its commit LSN, or if it aborted, a place in the log after that. */
+  public Optional<Lsn> batchEnd(int batch) {
+    return clerks.get(batch).abortedAt().or(() -> Optional.ofNullable(batchCommits.get(batch)));
+  }
+
+  /** Whether a batch has yet to ask for its end. {@link #batchEnd} comes only after decoding. */
+  public boolean isBatchPending(int batch) {
+    return clerks.get(batch).isPending();
   }
 
   /** The tables as they are before the first transfer. */
@@ -63,6 +90,10 @@ public final class Bank implements LoadedSource {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  public int hottestAccount() {
+    return load.account(0);
   }
 
   public Database database() {
@@ -78,6 +109,7 @@ public final class Bank implements LoadedSource {
   public void startLoad() {
     int first = lastShift().firstNotDue();
     begin(first, Shift.atRate(first, load.rate()), load.tellers(), Teller::work);
+    clerks.forEach(Clerk::start);
   }
 
   /** Transfers that are overdue are committed first, so their lateness counts as lag. */
@@ -87,7 +119,10 @@ public final class Bank implements LoadedSource {
     awaitWhileMoving(
         "committing transfers", () -> threads.stream().noneMatch(Thread::isAlive), committed::sum);
     dismissTellers();
-    awaitWhileMoving("sending its log", () -> truth.commits() >= committed.sum(), truth::commits);
+    awaitWhileMoving(
+        "sending its log",
+        () -> truth.commits() - batchCommits.size() >= committed.sum(),
+        truth::commits);
     return truth.lastCommit();
   }
 
@@ -124,6 +159,7 @@ public final class Bank implements LoadedSource {
   public void close() {
     lastShift().end();
     dismissTellers();
+    clerks.forEach(Clerk::close);
     commits.close();
   }
 
@@ -170,6 +206,11 @@ public final class Bank implements LoadedSource {
   private final class Announcer implements CommitStream.Listener {
     @Override
     public void committed(long commitLsn, int number) {
+      if (number < 0) {
+        batchCommits.put(BankBatch.indexOf(number), new Lsn(commitLsn));
+        truth.committed(commitLsn, number);
+        return;
+      }
       Map.Entry<Integer, Shift> shift = shiftsByFirstNumber.floorEntry(number);
       long scheduled = shift.getValue().scheduledMicros(number);
       listeners.forEach(listener -> listener.committed(commitLsn, scheduled));

@@ -20,7 +20,9 @@ enum BankTable {
       "amount",
       "CASE memo WHEN 'transfer out' THEN 0 WHEN 'transfer in' THEN 1 ELSE 2 END",
       bankMillis("created_at")),
-  HOLDS("transfer_id", "account_id", "amount", bankMillis("expires_at"));
+  HOLDS("transfer_id", "account_id", "amount", bankMillis("expires_at")),
+  /** Only in a bank that has batches. */
+  STATEMENTS("id", "amount", "batch");
 
   private static final long MODULUS = Integer.MAX_VALUE;
   private static final long[] WEIGHTS = {7919, 104_729, 1009, 15_013, 350_377, 613};

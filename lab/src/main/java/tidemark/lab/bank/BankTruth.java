@@ -4,6 +4,7 @@ import static tidemark.lab.bank.BankTable.ACCOUNTS;
 import static tidemark.lab.bank.BankTable.HOLDS;
 import static tidemark.lab.bank.BankTable.POSTINGS;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -11,7 +12,6 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.Read;
 import tidemark.lab.checker.Truth;
@@ -27,14 +27,18 @@ final class BankTruth implements Truth {
   private record Waiting(long lsn, Runnable judgement) {}
 
   private final BankLoad load;
+  private final List<BankBatch> batches;
+  private final List<BankTable> tables;
   private final Ledger ledger;
   private final PriorityQueue<Waiting> waiting =
       new PriorityQueue<>(Comparator.comparingLong(Waiting::lsn));
   private long knownThrough;
 
-  BankTruth(BankLoad load) {
+  BankTruth(BankLoad load, List<BankBatch> batches) {
     this.load = load;
-    ledger = new Ledger(load);
+    this.batches = batches;
+    tables = batches.isEmpty() ? List.of(ACCOUNTS, POSTINGS, HOLDS) : List.of(BankTable.values());
+    ledger = new Ledger(load, batches);
   }
 
   synchronized void committed(long lsn, int number) {
@@ -80,24 +84,36 @@ final class BankTruth implements Truth {
                   rows(HOLDS, number - RANGE / 2, number + RANGE / 2));
           case ABSENT -> List.of(row(ACCOUNTS, load.accounts() + any), row(HOLDS, -number));
           case RANGE -> List.of(rows(ACCOUNTS, any, any + RANGE));
-          case CROSS_TABLE ->
-              List.of(
-                  row(ACCOUNTS, transfer.payer()),
-                  row(ACCOUNTS, transfer.payee()),
-                  row(POSTINGS, number),
-                  row(HOLDS, number));
-          case WHOLE_TABLE -> List.of(checksum(ACCOUNTS), checksum(POSTINGS), checksum(HOLDS));
+          case CROSS_TABLE -> crossTable(transfer, random);
+          case WHOLE_TABLE -> tables.stream().map(BankTruth::checksum).toList();
         });
   }
 
   @Override
   public List<Read> everything() {
-    return Stream.of(BankTable.values()).map(table -> read(List.of(checksum(table)))).toList();
+    return tables.stream().map(table -> read(List.of(checksum(table)))).toList();
   }
 
   @Override
   public String probe() {
     return "SELECT balance FROM accounts WHERE id = 2";
+  }
+
+  /** A transfer's rows, and of a batch the first, the last and some between. */
+  private List<Question> crossTable(Transfer transfer, RandomGenerator random) {
+    List<Question> questions = new ArrayList<>();
+    questions.add(row(ACCOUNTS, transfer.payer()));
+    questions.add(row(ACCOUNTS, transfer.payee()));
+    questions.add(row(POSTINGS, transfer.number()));
+    questions.add(row(HOLDS, transfer.number()));
+    if (!batches.isEmpty()) {
+      BankBatch batch = batches.get(random.nextInt(batches.size()));
+      int any = random.nextInt(batch.first(), batch.end());
+      for (int id : new int[] {batch.first(), any, batch.end() - 1}) {
+        questions.add(rows(BankTable.STATEMENTS, id - 5, id + 5));
+      }
+    }
+    return questions;
   }
 
   private static Question row(BankTable table, int key) {

@@ -43,9 +43,10 @@ final class CommitStream implements AutoCloseable {
     this.listener = listener;
   }
 
-  static CommitStream start(Database source, Listener listener) {
+  static CommitStream start(Database source, boolean withBatches, Listener listener) {
     source.execute(
         "CREATE PUBLICATION %s FOR TABLE postings (transfer_id) WHERE (leg = 0)".formatted(NAME)
+            + (withBatches ? ", batches" : "")
             + " WITH (publish = 'insert')",
         "SELECT pg_create_logical_replication_slot('%s', 'pgoutput')".formatted(slot(source)));
     CommitStream stream = new CommitStream(source, listener);

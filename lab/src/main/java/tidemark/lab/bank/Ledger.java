@@ -14,12 +14,15 @@ final class Ledger {
   private static final long HOLD_MILLIS = Duration.ofDays(3).toMillis();
 
   private final BankLoad load;
+  private final List<BankBatch> batches;
+  private final BitSet bookedBatches = new BitSet();
 
   // By account id.
   private final long[] balance;
   private final long[] held;
   private final int[] postings;
   private final int[] lastTransfer;
+  private final BitSet inEuros = new BitSet();
 
   // By place in the commit order. The last two are what going back has to restore.
   private long[] commitLsn = new long[1024];
@@ -33,8 +36,10 @@ final class Ledger {
   private final long[] rowCounts = new long[BankTable.values().length];
   private final long[] hashSums = new long[BankTable.values().length];
 
-  Ledger(BankLoad load) {
+  Ledger(BankLoad load, List<BankBatch> batches) {
     this.load = load;
+    this.batches = batches;
+    batches.forEach(batch -> tallyStatements(batch, false, 1));
     balance = new long[load.accounts() + 1];
     held = new long[load.accounts() + 1];
     postings = new int[load.accounts() + 1];
@@ -44,7 +49,7 @@ final class Ledger {
     }
   }
 
-  /** Commits must come in the order of the log. */
+  /** Commits must come in the order of the log. A negative number is a batch's. */
   void committed(long lsn, int transferNumber) {
     if (commits == number.length) {
       commitLsn = Arrays.copyOf(commitLsn, 2 * commits);
@@ -75,6 +80,10 @@ final class Ledger {
   void moveTo(long lsn) {
     int target = covered(lsn);
     for (; booked < target; booked++) {
+      if (number[booked] < 0) {
+        flip(batches.get(BankBatch.indexOf(number[booked])));
+        continue;
+      }
       Transfer transfer = load.transfer(number[booked]);
       payersPrevious[booked] = lastTransfer[transfer.payer()];
       payeesPrevious[booked] = lastTransfer[transfer.payee()];
@@ -82,7 +91,11 @@ final class Ledger {
     }
     while (booked > target) {
       booked--;
-      book(load.transfer(number[booked]), -1, payersPrevious[booked], payeesPrevious[booked]);
+      if (number[booked] < 0) {
+        flip(batches.get(BankBatch.indexOf(number[booked])));
+      } else {
+        book(load.transfer(number[booked]), -1, payersPrevious[booked], payeesPrevious[booked]);
+      }
     }
   }
 
@@ -90,7 +103,11 @@ final class Ledger {
   String rows(BankTable table, int first, int last) {
     List<long[]> rows = new ArrayList<>();
     for (int key = Math.max(1, first); key <= last; key++) {
-      if (table == BankTable.ACCOUNTS && key <= load.accounts()) {
+      if (table == BankTable.STATEMENTS) {
+        for (BankBatch batch : batches) {
+          batch.row(key, bookedBatches.get(batch.index())).ifPresent(rows::add);
+        }
+      } else if (table == BankTable.ACCOUNTS && key <= load.accounts()) {
         rows.add(accountRow(key));
       } else if (table != BankTable.ACCOUNTS && bookedNumbers.get(key)) {
         rows.addAll(insertedRows(table, load.transfer(key)));
@@ -108,7 +125,7 @@ final class Ledger {
   static List<long[]> insertedRows(BankTable table, Transfer transfer) {
     long id = transfer.number();
     return switch (table) {
-      case ACCOUNTS -> List.of();
+      case ACCOUNTS, STATEMENTS -> List.of();
       case POSTINGS ->
           List.of(
               new long[] {id, 0, transfer.payer(), -transfer.amount(), 0, id},
@@ -134,6 +151,25 @@ final class Ledger {
     bookedNumbers.set(transfer.number(), sign > 0);
   }
 
+  /** Books a batch, or takes it back if it is booked. */
+  private void flip(BankBatch batch) {
+    tallyStatements(batch, bookedBatches.get(batch.index()), -1);
+    bookedBatches.flip(batch.index());
+    tallyStatements(batch, bookedBatches.get(batch.index()), 1);
+    for (int id : batch.sharedAccounts(load)) {
+      tally(BankTable.ACCOUNTS, accountRow(id), -1);
+      inEuros.flip(id);
+      tally(BankTable.ACCOUNTS, accountRow(id), 1);
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private void tallyStatements(BankBatch batch, boolean committed, int sign) {
+    BankBatch.Totals totals = committed ? batch.after() : batch.before();
+    rowCounts[BankTable.STATEMENTS.ordinal()] += sign * totals.rows();
+    hashSums[BankTable.STATEMENTS.ordinal()] += sign * totals.hashes();
+  }
+
   private void post(int id, long amount, long hold, int sign, int last) {
     tally(BankTable.ACCOUNTS, accountRow(id), -1);
     balance[id] += sign * amount;
@@ -144,7 +180,9 @@ final class Ledger {
   }
 
   private long[] accountRow(int id) {
-    return new long[] {id, balance[id], held[id], postings[id], 1, lastTransfer[id]};
+    return new long[] {
+      id, balance[id], held[id], postings[id], inEuros.get(id) ? 0 : 1, lastTransfer[id]
+    };
   }
 
   @SuppressWarnings("EnumOrdinal")

@@ -2,13 +2,16 @@ package tidemark.lab.generator;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.LoadedSource;
 import tidemark.lab.checker.Truth;
 import tidemark.lab.generator.Control.Action;
+import tidemark.lab.workload.TableSpec;
 import tidemark.lab.workload.Workload;
 
 /**
@@ -24,6 +27,7 @@ public final class GeneratorSource implements LoadedSource {
   private final Schedule schedule;
   private final GeneratorTruth truth;
   private final List<CommitListener> listeners = new ArrayList<>();
+  private final Map<Integer, Lsn> batchEnds = new HashMap<>();
   private Timeline timeline;
   private long horizon;
   private volatile boolean open = true;
@@ -59,6 +63,9 @@ public final class GeneratorSource implements LoadedSource {
     horizon = Math.max(horizon, timeline.horizon(LoadedSource.nowMicros()));
     for (; schedule.next().time() < horizon; schedule.advance()) {
       Step step = schedule.next();
+      if (step instanceof Step.BatchEnd last) {
+        batchEnds.put(last.batch(), new Lsn(last.end()));
+      }
       if (step.committedRows() > 0) {
         for (CommitListener listener : listeners) {
           listener.committed(step.end(), timeline.wallMicros(step.time()));
@@ -66,6 +73,18 @@ public final class GeneratorSource implements LoadedSource {
       }
     }
     return new Lsn(schedule.lsn());
+  }
+
+  /** The key of a table that ordinary transactions favour most when the load begins. */
+  public long favouriteKey(String table) {
+    int index = workload.tables().stream().map(TableSpec::name).toList().indexOf(table);
+    return Layout.of(workload).keys().get(index).favourite(0, 0);
+  }
+
+  /** Where one of the workload's batches committed or aborted, once it has. */
+  public synchronized Optional<Lsn> batchEnd(int batch) {
+    end();
+    return Optional.ofNullable(batchEnds.get(batch));
   }
 
   @Override
