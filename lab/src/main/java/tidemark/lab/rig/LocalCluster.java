@@ -33,6 +33,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Shape shape;
   private final Database replica;
   private final Map<String, Child> nodes = new LinkedHashMap<>();
+  private final Map<String, String> settings;
   private final AtomicInteger commands = new AtomicInteger();
 
   /** What a cluster is to be like. Unless told otherwise it is {@link Shape#SMALL}. */
@@ -105,17 +106,27 @@ public final class LocalCluster implements AutoCloseable {
     this.scratch = scratch;
     shape = wanted.shape;
     replica = wanted.replica;
-    Map<String, String> settings = shape.equals(Shape.RUN) ? new LinkedHashMap<>() : members();
+    settings = shape.equals(Shape.RUN) ? new LinkedHashMap<>() : members();
     settings.putAll(wanted.settings);
-    try {
-      Files.writeString(configFile(), ClusterFile.text(settings));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    writeConfigFile();
     for (Shape.Node node : shape.nodes()) {
       String mainClass = wanted.mainClasses.getOrDefault(node.name(), MAIN_CLASS);
       List<String> command = Child.javaCommand(wanted.jvmOptions, mainClass, arguments(node));
       nodes.put(node.name(), Child.start(scratch, node.name(), command));
+    }
+  }
+
+  /** Changes the cluster file, as {@link Builder#set} does. A node reads it when it starts. */
+  public void set(String name, String value) {
+    settings.put(name, value);
+    writeConfigFile();
+  }
+
+  private void writeConfigFile() {
+    try {
+      Files.writeString(configFile(), ClusterFile.text(settings));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
