@@ -3,6 +3,7 @@ package tidemark.lab;
 import tidemark.lab.bench.BenchCommand;
 import tidemark.lab.demo.DemoCommand;
 import tidemark.lab.generator.GeneratorCommand;
+import tidemark.lab.scenario.ScenarioCommand;
 import tidemark.node.cli.Tidemark;
 
 /** The {@code tidemark} command with the lab's subcommands added. */
@@ -11,6 +12,11 @@ public final class Lab {
 
   public static void main(String[] arguments) {
     System.exit(
-        Tidemark.execute(arguments, new DemoCommand(), new BenchCommand(), new GeneratorCommand()));
+        Tidemark.execute(
+            arguments,
+            new DemoCommand(),
+            new BenchCommand(),
+            new ScenarioCommand(),
+            new GeneratorCommand()));
   }
 }

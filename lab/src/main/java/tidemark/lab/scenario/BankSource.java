@@ -1,0 +1,75 @@
+package tidemark.lab.scenario;
+
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.lab.bank.Bank;
+import tidemark.lab.bank.BankLoad;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+
+/**
+ * The bank on PostgreSQL.
+ *
+ * @param busy the bank that gets the load: the replicated one, or one in another database
+ */
+record BankSource(Postgres server, Bank loaded, Bank busy) implements Source {
+  /** Ends a query on Tidemark's slot. */
+  static final String SLOT = " FROM pg_replication_slots WHERE slot_name NOT LIKE 'bank_truth%'";
+
+  static BankSource open(Postgres server, Staging staging, long seed) {
+    BankLoad load = BankLoad.of(seed, staging.scale.accounts(), BankLoad.Keys.SKEWED, staging.rate);
+    Database database = server.createDatabase("bank");
+    Bank bank =
+        staging.hasStatements
+            ? Bank.open(database, load, staging.batches)
+            : Bank.open(database, load);
+    Bank busy = staging.busyElsewhere ? Bank.open(server.createDatabase("elsewhere"), load) : bank;
+    return new BankSource(server, bank, busy);
+  }
+
+  @Override
+  public void startLoad() {
+    busy.startLoad();
+  }
+
+  @Override
+  public Lsn end() {
+    return Lsn.parse(loaded.database().value("SELECT pg_current_wal_lsn()"));
+  }
+
+  @Override
+  public Lsn released() {
+    return Lsn.parse(loaded.database().value("SELECT confirmed_flush_lsn" + SLOT));
+  }
+
+  @Override
+  public boolean isBatchPending(int batch) {
+    return loaded.isBatchPending(batch);
+  }
+
+  @Override
+  public Optional<Lsn> batchEnd(int batch) {
+    return loaded.batchEnd(batch);
+  }
+
+  @Override
+  public long hottestAccount() {
+    return loaded.hottestAccount();
+  }
+
+  @Override
+  public Optional<Database> database() {
+    return Optional.of(loaded.database());
+  }
+
+  @Override
+  public Victim victim() {
+    return Victim.of("source", server);
+  }
+
+  @Override
+  public void close() {
+    busy.close();
+    loaded.close();
+  }
+}

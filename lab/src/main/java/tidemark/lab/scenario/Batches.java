@@ -1,0 +1,147 @@
+package tidemark.lab.scenario;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import tidemark.lab.checker.LagReport;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.Wait;
+import tidemark.lab.workload.Batch;
+import tidemark.node.config.Quantity;
+import tidemark.node.monitor.Status;
+
+/** One huge transaction among the bank's small ones. */
+final class Batches {
+  private Batches() {}
+
+  static List<Variant> variants() {
+    UnaryOperator<Staging> apart =
+        staging ->
+            nightly(staging)
+                .shape(
+                    staging.scale.pick(
+                        Shape.FULL, Shape.parse("coordination+queue+gate,capture,apply")));
+    return List.of(
+        new Variant("commit", Batches::nightly, Batches::commit),
+        new Variant("kill-capture", apart, run -> kill(run, Batches::capture)),
+        new Variant("kill-worker", apart, run -> kill(run, Batches::worker)),
+        new Variant(
+            "kill-replica", Batches::nightly, run -> kill(run, r -> r.stage().replicaAsVictim())),
+        new Variant("leftovers", Batches::threeAtOnce, Batches::leftovers));
+  }
+
+  static Staging nightly(Staging staging) {
+    return staging.batches(staging.scale.batch());
+  }
+
+  private static Staging threeAtOnce(Staging staging) {
+    Scale scale = staging.scale;
+    long rows = scale.pick(5_000_000, 300_000);
+    long fewer = scale.pick(1_000_000, 300_000);
+    return staging.batches(
+        scale.batch(rows, rows / 10, 1, Batch.Outcome.COMMIT),
+        scale.batch(fewer, 0, scale.pick(5, 2), Batch.Outcome.COMMIT),
+        scale.batch(fewer, 0, scale.pick(10, 3), Batch.Outcome.ABORT));
+  }
+
+  private static void commit(Run run) {
+    Sheet sheet = run.sheet();
+    double opened = run.scale().batch().at() - (double) run.scale().warmUp().toSeconds();
+    awaitMidStream(run);
+    long staged = 0;
+    while (run.source().isBatchPending(0)) {
+      staged = Math.max(staged, run.stage().stagedBytes());
+      Wait.sleep(Duration.ofMillis(200));
+    }
+    double committed = run.event("the batch commits");
+    String largestChunk =
+        run.stage().replica().value("SELECT max(octet_length(changes)) FROM tidemark_data.stage");
+    sheet.promise("it is streamed before its commit", staged > 0, Quantity.showBytes(staged));
+    if (!largestChunk.isEmpty()) {
+      sheet.figure("its largest chunk", Long.parseLong(largestChunk) / 1e3, "kB");
+    }
+    run.awaitLsn(run.awaitBatchEnd(0));
+    sheet.figure("it is visible after", run.event("the batch is visible") - committed, "s");
+    sheet.figure("lag is under 1 s again after", run.recover(committed), "s");
+    sheet.figure("it was open for", committed - opened, "s");
+    double whileOpen = run.worstP99Between(opened, committed - 0.5);
+    sheet.atMost("worst second's p99 while it is open", whileOpen, 250, "ms");
+    double worst =
+        run.lagBetween(committed - 1.5, run.now()).stream()
+            .mapToDouble(LagReport.Second::maxMs)
+            .max()
+            .orElse(0);
+    sheet.atMost("worst lag after its commit", worst / 1000, 10, "s");
+  }
+
+  private static void awaitMidStream(Run run) {
+    run.await("chunks to be staged", () -> run.stage().stagedBytes() > 0);
+    run.event("the batch's first chunks are staged");
+  }
+
+  private static Victim capture(Run run) {
+    return Victim.of(run.stage().cluster().node(run.status().capture()));
+  }
+
+  /** The node that applies the batch's first channel. */
+  private static Victim worker(Run run) {
+    Status status = run.awaitStatus("a placement", s -> s.channels().get(0).node() != null);
+    return Victim.of(run.stage().cluster().node(status.channels().get(0).node()));
+  }
+
+  private static void kill(Run run, Function<Run, Victim> choice) {
+    Database replica = run.stage().replica();
+    long lastRow = Long.parseLong(replica.value("SELECT max(id) FROM statements"));
+    Victim victim = choice.apply(run);
+    awaitMidStream(run);
+    long staged = run.stage().stagedBytes();
+    victim.kill().run();
+    run.event("kill -9 of " + victim.name() + ", in mid-stream");
+    run.sheet()
+        .proof(
+            "the first kill fell in mid-stream",
+            staged > 0 && run.source().isBatchPending(0),
+            Quantity.showBytes(staged) + " were staged");
+    victim.start().run();
+    // With its last row locked, the batch cannot be finished between the look and the kill.
+    try (ReplicaLock unused = ReplicaLock.onRow(run.stage(), "statements", lastRow)) {
+      run.await("the batch's end", () -> !run.source().isBatchPending(0));
+      run.event("the batch commits");
+      run.await("the batch to be half applied", () -> rowsUnderWay(replica) > 0);
+      victim = choice.apply(run);
+      long applied = rowsUnderWay(replica);
+      victim.kill().run();
+      run.event("kill -9 of " + victim.name() + ", in mid-apply");
+      boolean unseen = !run.consistent().covers(run.awaitBatchEnd(0));
+      run.sheet()
+          .proof("the second fell in mid-apply", applied > 0 && unseen, applied + " rows in");
+    }
+    double killed = run.now();
+    victim.start().run();
+    run.sheet().figure("lag is under 1 s again after", run.recover(killed), "s");
+  }
+
+  private static long rowsUnderWay(Database replica) {
+    return Long.parseLong(replica.value("SELECT sum(ordinal) FROM tidemark.progress"));
+  }
+
+  private static void leftovers(Run run) {
+    Database replica = run.stage().replica();
+    long streams = 0;
+    while (IntStream.range(0, 3).anyMatch(run.source()::isBatchPending)) {
+      String now = replica.value("SELECT count(DISTINCT stream) FROM tidemark_data.stage");
+      streams = Math.max(streams, Long.parseLong(now));
+      Wait.sleep(Duration.ofMillis(100));
+    }
+    double ended = run.event("two have committed, one after a rollback, and the third has aborted");
+    for (int batch = 0; batch < 3; batch++) {
+      run.awaitLsn(run.awaitBatchEnd(batch));
+    }
+    run.sheet().proof("all three were staged at once", streams == 3, streams + " were");
+    run.await("the stage to be emptied", () -> run.stage().stagedBytes() == 0);
+    run.sheet().figure("lag is under 1 s again after", run.recover(ended), "s");
+  }
+}

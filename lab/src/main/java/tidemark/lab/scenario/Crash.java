@@ -1,0 +1,210 @@
+package tidemark.lab.scenario;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import tidemark.core.ProblemException;
+import tidemark.lab.rig.Child;
+import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.Wait;
+import tidemark.node.monitor.Status;
+
+/** Processes die, freeze and return, and none of it may show in what readers get. */
+final class Crash {
+  private enum Fault {
+    KILL,
+    STOP,
+    PAUSE
+  }
+
+  private record Blow(Fault fault, Victim victim) {
+    void strike() {
+      switch (fault) {
+        case KILL -> victim.kill().run();
+        case STOP -> victim.stop().run();
+        case PAUSE -> victim.freezer().pause().run();
+      }
+    }
+
+    void undo() {
+      (fault == Fault.PAUSE ? victim.freezer().resume() : victim.start()).run();
+    }
+
+    @Override
+    public String toString() {
+      return fault.name().toLowerCase(Locale.ROOT) + " " + victim.name();
+    }
+  }
+
+  private Crash() {}
+
+  static List<Variant> variants() {
+    return List.of(
+        new Variant(
+            "random", standby("3xcoordination+queue,2xcapture+gate+apply"), Crash::atRandom),
+        new Variant(
+            "zombies", standby("coordination+queue+gate,2xcapture,2xapply"), Crash::zombies));
+  }
+
+  private static UnaryOperator<Staging> standby(String small) {
+    return staging -> staging.shape(staging.scale.pick(Shape.STANDBY, Shape.parse(small)));
+  }
+
+  /** Every victim suffers every fault, in an order and in company that the seed decides. */
+  private static void atRandom(Run run) {
+    Random random = new Random(run.seed());
+    List<Victim> victims = new ArrayList<>();
+    run.stage().cluster().nodes().forEach(node -> victims.add(Victim.of(node)));
+    victims.add(run.source().victim());
+    victims.add(run.stage().replicaAsVictim());
+    List<Blow> deck = new ArrayList<>();
+    for (Fault fault : Fault.values()) {
+      victims.forEach(victim -> deck.add(new Blow(fault, victim)));
+    }
+    Collections.shuffle(deck, random);
+    int blows = deck.size();
+    double slowest = 0;
+    while (!deck.isEmpty()) {
+      List<Blow> round = deal(deck, run.scale().pick(1, 2) + random.nextInt(4));
+      run.event(round.toString());
+      // Each by itself: a clean stop may have to wait for the return of another victim.
+      together(round.stream().map(blow -> strikeAndUndo(blow, random)).toList());
+      if (deck.isEmpty() || random.nextBoolean()) {
+        slowest = Math.max(slowest, awaitProgress(run));
+      }
+    }
+    run.sheet().promise("progress after each of the faults", true, blows + " of them");
+    run.sheet().figure("longest wait for what was committed during a round", slowest, "s");
+    allAtOnce(run, Fault.PAUSE, victims);
+    allAtOnce(run, Fault.KILL, victims);
+    run.sheet().proof("readers felt it", run.checks().readsRefused() > 0, "reads were refused");
+    run.sheet().figure("longest refusal of reads", run.checks().longestRefusalMs() / 1000, "s");
+  }
+
+  private static List<Blow> deal(List<Blow> deck, int most) {
+    Map<String, Blow> round = new LinkedHashMap<>();
+    for (Blow blow : List.copyOf(deck)) {
+      if (round.size() < most && round.putIfAbsent(blow.victim().name(), blow) == null) {
+        deck.remove(blow);
+      }
+    }
+    return List.copyOf(round.values());
+  }
+
+  /** Some outages are too short to be noticed, and some outlast a lease. */
+  private static Runnable strikeAndUndo(Blow blow, Random random) {
+    Duration delay = Duration.ofMillis(random.nextInt(1000));
+    Duration outage = Duration.ofMillis(random.nextInt(5000));
+    return () -> {
+      Wait.sleep(delay);
+      blow.strike();
+      Wait.sleep(outage);
+      blow.undo();
+    };
+  }
+
+  private static void allAtOnce(Run run, Fault fault, List<Victim> victims) {
+    String name = fault.name().toLowerCase(Locale.ROOT) + " of everything";
+    List<Blow> blows = victims.stream().map(victim -> new Blow(fault, victim)).toList();
+    together(blows.stream().<Runnable>map(blow -> blow::strike).toList());
+    run.hold(run.event(name), Duration.ofSeconds(fault == Fault.PAUSE ? 5 : 1));
+    double back = run.event("everything returns");
+    together(blows.stream().<Runnable>map(blow -> blow::undo).toList());
+    run.sheet().figure(name + ": lag is under 1 s again after", run.recover(back), "s");
+  }
+
+  private static void together(List<Runnable> tasks) {
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try {
+      CompletableFuture.allOf(
+              tasks.stream()
+                  .map(task -> CompletableFuture.runAsync(task, threads))
+                  .toArray(CompletableFuture<?>[]::new))
+          .join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof ProblemException known ? known : e;
+    } finally {
+      threads.shutdown();
+    }
+  }
+
+  /** Returns the seconds until readers saw all that the source has now. */
+  private static double awaitProgress(Run run) {
+    double since = run.now();
+    run.awaitLsn(run.source().end());
+    return run.now() - since;
+  }
+
+  private static void zombies(Run run) {
+    Status both =
+        run.awaitStatus("both apply nodes to have channels", status -> workers(status).size() == 2);
+    String worker = workers(both).get(new Random(run.seed()).nextInt(2));
+    zombie(
+        run,
+        worker,
+        status -> !workers(status).isEmpty() && !workers(status).contains(worker),
+        status -> workers(status).contains(worker));
+    String capture = run.status().capture();
+    Child node = run.stage().cluster().node(capture);
+    int logged = node.log().length();
+    zombie(
+        run,
+        capture,
+        status -> !capture.equals(status.capture()),
+        status -> node.log().substring(logged).contains("WARN"));
+    run.sheet()
+        .promise("the old capture stays deposed", !capture.equals(run.status().capture()), "");
+  }
+
+  private static List<String> workers(Status status) {
+    return status.channels().stream()
+        .map(Status.Channel::node)
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * It freezes in the middle of its work, and wakes when all is still, so any change would show.
+   */
+  private static void zombie(
+      Run run, String name, Predicate<Status> isReplaced, Predicate<Status> hasNoticed) {
+    Child node = run.stage().cluster().node(name);
+    Sheet sheet = run.sheet();
+    node.pause();
+    double paused = run.event("pause " + name);
+    run.awaitStatus(name + " to be replaced", isReplaced);
+    double replaced = run.event(name + " is replaced");
+    sheet.proof(
+        name + " was replaced while paused", true, "after %.1f s".formatted(replaced - paused));
+    sheet.figure(name + ": lag is under 1 s again after", run.recover(paused), "s");
+    run.awaitLsn(run.source().loaded().stopLoad());
+    sheet.promise(name + " blocks no one", true, "");
+    String before = appliedPositions(run);
+    node.resume();
+    double woken = run.event(name + " wakes");
+    run.awaitStatus(name + " to learn of its fate", hasNoticed);
+    run.hold(woken, Duration.ofSeconds(3));
+    sheet.promise(name + " changes nothing", appliedPositions(run).equals(before), "");
+    run.source().startLoad();
+    run.hold(run.event("the load goes on"), Duration.ofSeconds(1));
+    run.recover(woken);
+  }
+
+  private static String appliedPositions(Run run) {
+    String sql = "SELECT applied_lsn, ordinal FROM tidemark_data.channel ORDER BY channel";
+    return run.stage().replica().rows(sql).toString();
+  }
+}

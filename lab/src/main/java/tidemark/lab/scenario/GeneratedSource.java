@@ -1,0 +1,76 @@
+package tidemark.lab.scenario;
+
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.lab.generator.GeneratorSource;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.GeneratorProcess;
+import tidemark.lab.workload.Transactions;
+import tidemark.lab.workload.Workload;
+
+/** The generator. It has one database only, so being busy elsewhere is aborting everything. */
+record GeneratedSource(GeneratorProcess generator) implements Source {
+  static GeneratedSource open(Staging staging, long seed) {
+    Workload bank =
+        Workload.load(staging.hasStatements ? "batch" : "bank")
+            .withSize(staging.scale.accounts() / 1e6)
+            .withRate(staging.rate);
+    Transactions usual = bank.transactions();
+    Transactions transactions =
+        staging.busyElsewhere ? new Transactions(usual.rows(), usual.tables(), 0, 1) : usual;
+    return new GeneratedSource(
+        GeneratorProcess.start(
+            new Workload(
+                seed, bank.rate(), transactions, bank.tables(), staging.batches, bank.readers())));
+  }
+
+  @Override
+  public GeneratorSource loaded() {
+    return generator.source();
+  }
+
+  @Override
+  public void startLoad() {
+    loaded().startLoad();
+  }
+
+  @Override
+  public Lsn end() {
+    return loaded().end();
+  }
+
+  @Override
+  public Lsn released() {
+    return loaded().released();
+  }
+
+  @Override
+  public boolean isBatchPending(int batch) {
+    return batchEnd(batch).isEmpty();
+  }
+
+  @Override
+  public Optional<Lsn> batchEnd(int batch) {
+    return loaded().batchEnd(batch);
+  }
+
+  @Override
+  public long hottestAccount() {
+    return loaded().favouriteKey("accounts");
+  }
+
+  @Override
+  public Optional<Database> database() {
+    return Optional.empty();
+  }
+
+  @Override
+  public Victim victim() {
+    return Victim.of(generator.process());
+  }
+
+  @Override
+  public void close() {
+    generator.close();
+  }
+}

@@ -1,0 +1,135 @@
+package tidemark.lab.scenario;
+
+import java.util.List;
+import java.util.stream.Stream;
+import tidemark.core.log.Lsn;
+import tidemark.lab.checker.LoadedSource;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Shape;
+
+/** With a skew set, no channel applies further than that ahead of the slowest. */
+final class InStep {
+  private static final long SECOND_MICROS = 1_000_000;
+
+  /** A skew of one byte lets one transaction through for each round of commits. */
+  private static final double SINGLE_FILE_RATE = 20;
+
+  private InStep() {}
+
+  static List<Variant> variants() {
+    return List.of(
+        new Variant(
+            "time",
+            staging -> Batches.nightly(staging).set("apply.skew", "1s"),
+            run -> keepInStep(run, SkewGauge.Measure.TIME, SECOND_MICROS)),
+        new Variant(
+            "log",
+            staging -> Batches.nightly(staging).set("apply.skew", logSkew(staging.scale) + "B"),
+            run -> keepInStep(run, SkewGauge.Measure.LOG, logSkew(run.scale()))),
+        new Variant(
+            "one-byte",
+            staging -> Batches.nightly(staging).rate(SINGLE_FILE_RATE).set("apply.skew", "1B"),
+            run -> keepInStep(run, SkewGauge.Measure.LOG, 1)),
+        new Variant(
+            "catch-up",
+            staging ->
+                staging.shape(
+                    staging.scale.pick(
+                        Shape.FULL, Shape.parse("coordination+queue+capture+apply,gate"))),
+            InStep::catchUp));
+  }
+
+  /** Far less than the batch puts between two commits. */
+  private static long logSkew(Scale scale) {
+    return scale.pick(16 << 20, 128 << 10);
+  }
+
+  private static void keepInStep(Run run, SkewGauge.Measure measure, long skew) {
+    try (SkewGauge gauge = new SkewGauge(run.stage().replica(), measure)) {
+      run.await("the batch's end", () -> !run.source().isBatchPending(0));
+      double committed = run.event("the batch commits");
+      run.awaitLsn(run.awaitBatchEnd(0));
+      run.sheet().figure("batch: lag is under 1 s again after", run.recover(committed), "s");
+      stallAndRestart(run, measure, skew);
+      Victim replica = run.stage().replicaAsVictim();
+      replica.kill().run();
+      double killed = run.event("kill -9 of the replica");
+      replica.start().run();
+      run.sheet().figure("replica: lag is under 1 s again after", run.recover(killed), "s");
+      run.sheet()
+          .promise(
+              "P4, applied positions stay within the skew",
+              gauge.widest() <= skew && gauge.readings() > 0,
+              "at most %d of %d %s in %d readings"
+                  .formatted(gauge.widest(), skew, measure.unit(), gauge.readings()));
+    }
+  }
+
+  /** Workers and gate restart while the others stand at the limit, with much more in the queues. */
+  private static void stallAndRestart(Run run, SkewGauge.Measure measure, long skew) {
+    LocalCluster cluster = run.stage().cluster();
+    long account = run.source().hottestAccount();
+    try (ReplicaLock lock = ReplicaLock.onRow(run.stage(), "accounts", account);
+        SkewGauge gauge = new SkewGauge(run.stage().replica(), measure)) {
+      double began = run.event("a session on the replica locks account " + account);
+      run.await("a worker to wait for the lock", lock::blocksAWorker);
+      Lsn bound = run.source().end();
+      run.await("the other channels to run ahead", () -> 2 * gauge.widest() >= skew);
+      run.sheet().proof("the stall used the skew", true, gauge.widest() + " " + measure.unit());
+      run.hold(began, run.scale().stall().dividedBy(2));
+      List<Victim> victims =
+          Stream.concat(cluster.nodesWith("gate").stream(), cluster.nodesWith("apply").stream())
+              .distinct()
+              .map(Victim::of)
+              .toList();
+      victims.forEach(victim -> victim.kill().run());
+      run.event("kill -9 of " + victims.stream().map(Victim::name).toList());
+      victims.forEach(victim -> victim.start().run());
+      run.awaitStatus(
+          "the new workers to meet the lock",
+          status -> String.valueOf(status.waitingFor()).contains("pid " + lock.pid()));
+      run.hold(began, run.scale().stall());
+      run.expectWaiting("stall", bound);
+    }
+    double released = run.event("the lock is released");
+    run.sheet().figure("stall: lag is under 1 s again after", run.recover(released), "s");
+  }
+
+  private static void catchUp(Run run) {
+    double free = drain(run, "with no skew");
+    run.stage().cluster().set("apply.skew", "1s");
+    run.source().startLoad();
+    try (SkewGauge gauge = new SkewGauge(run.stage().replica(), SkewGauge.Measure.TIME)) {
+      double inStep = drain(run, "with a skew of 1 s");
+      run.sheet()
+          .promise(
+              "P4, applied positions stay within the skew",
+              gauge.widest() <= SECOND_MICROS && gauge.readings() > 0,
+              "at most %d microseconds".formatted(gauge.widest()));
+      run.sheet().atLeast("share of the free speed", inStep / free, 0.5, "");
+    }
+  }
+
+  /**
+   * Returns rows a second. The backlog builds up in real time, since one that is made at once spans
+   * no source time; and behind a stopped gate, which leaves the workers warm and reads the skew.
+   */
+  private static double drain(Run run, String how) {
+    LoadedSource source = run.source().loaded();
+    Victim gate = Victim.of(run.stage().cluster().nodesWith("gate").get(0));
+    gate.kill().run();
+    long rows = source.counts().rows();
+    run.hold(run.event("the gate is down, and a backlog builds up"), run.scale().stall());
+    Lsn end = source.stopLoad();
+    rows = source.counts().rows() - rows;
+    Lsn before = run.consistent();
+    run.sheet().proof("there is a backlog to drain " + how, !before.covers(end), rows + " rows");
+    gate.start().run();
+    run.status();
+    double began = run.event("the gate is back, " + how);
+    run.awaitLsn(end);
+    double speed = (double) rows / (run.now() - began);
+    run.sheet().figure("catch-up " + how, speed, "rows/s");
+    return speed;
+  }
+}

@@ -1,0 +1,252 @@
+package tidemark.lab.scenario;
+
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.lab.checker.CheckReport;
+import tidemark.lab.checker.Checker;
+import tidemark.lab.checker.LagProbe;
+import tidemark.lab.checker.LagReport;
+import tidemark.lab.checker.LoadedSource;
+import tidemark.lab.rig.Child;
+import tidemark.lab.rig.Scratch;
+import tidemark.lab.rig.Wait;
+import tidemark.lab.workload.Readers;
+import tidemark.node.monitor.Status;
+
+/** One variant being played: the load, the checker, and the steps that scripts have in common. */
+final class Run implements AutoCloseable {
+  /** Anything may take as long as it needs on a slow machine, but not stand still for this long. */
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private static final Duration FIRST_COPY_PATIENCE = Duration.ofMinutes(10);
+  private static final Duration RECOVERY_PATIENCE = Duration.ofSeconds(45);
+  private static final Duration TICK = Duration.ofMillis(200);
+
+  private final Stage stage;
+  private final Scenario.Choices choices;
+  private final Sheet sheet = new Sheet();
+  private final Memory memory;
+  private final Checker checker;
+  private final LagProbe probe;
+  private final Watch watch;
+
+  /** Returns when the replica is readable and the load has warmed up. */
+  Run(Stage stage, Scenario.Choices choices, PrintStream out) {
+    this.stage = stage;
+    this.choices = choices;
+    LoadedSource source = stage.source().loaded();
+    Readers usual = Readers.DEFAULT;
+    Readers few = new Readers(2, 50, usual.mix(), usual.repeatableRead(), usual.scanTime());
+    stage.cluster().awaitReadable(FIRST_COPY_PATIENCE);
+    stage.replica().execute("CHECKPOINT");
+    checker = Checker.start(stage.replica().uri(), source.truth(), scale().pick(usual, few));
+    stage.status(); // The first takes long, which must not count as time to name a cause.
+    stage.source().startLoad();
+    Wait.sleep(scale().warmUp());
+    memory = new Memory(stage.cluster());
+    probe = checker.probeLag(source);
+    watch = new Watch(probe, memory, out);
+  }
+
+  Report play(String name, Consumer<Run> script) {
+    try {
+      script.accept(this);
+      finish();
+    } catch (ProblemException stuck) {
+      if (Scratch.exiting()) {
+        throw stuck;
+      }
+      sheet.promise("the scenario comes to its end", false, stuck.problems().get(0).toString());
+    }
+    watch.close();
+    CheckReport checks = checker.stop();
+    sheet.promise(
+        "P1-P3, every read is whole, exact and never goes back",
+        checks.violations() == 0 && checks.readsChecked() > 0,
+        checks.readsChecked() + " checked" + (checks.violations() == 0 ? "" : checks.details()));
+    List<Memory.Peak> peaks = memory.peaks();
+    long resident = peaks.stream().mapToLong(Memory.Peak::residentMb).max().orElseThrow();
+    sheet.atMost("largest resident size of a node", (double) resident, 1024, "MB");
+    boolean passed = sheet.findings().stream().noneMatch(Finding::failsTheRun);
+    return new Report(
+        name, passed, sheet.findings(), watch.events(), peaks, checks, probe.report());
+  }
+
+  private void finish() {
+    event("the load stops, and every row is compared");
+    Lsn end = source().loaded().stopLoad();
+    awaitLsn(end);
+    probe.finish(PATIENCE);
+    watch.close();
+    checker.finish(end, PATIENCE);
+    await("the replica's stage to be empty", () -> stage.stagedBytes() == 0);
+    sheet.promise("the replica catches up, and nothing is left staged", true, "at " + end);
+    sheet.promise("no node ends by itself, with 512 MB of heap", true, "");
+  }
+
+  Stage stage() {
+    return stage;
+  }
+
+  Source source() {
+    return stage.source();
+  }
+
+  Scale scale() {
+    return choices.scale();
+  }
+
+  long seed() {
+    return choices.seed();
+  }
+
+  Sheet sheet() {
+    return sheet;
+  }
+
+  /** The highest LSN that an outside reader has seen. */
+  Lsn consistent() {
+    return checker.highestLsn();
+  }
+
+  CheckReport checks() {
+    return checker.report();
+  }
+
+  double now() {
+    return watch.seconds();
+  }
+
+  /** Marks the chart, and returns the time. */
+  double event(String what) {
+    watch.event(what);
+    return now();
+  }
+
+  /** Lets a fault last until this long after it began. */
+  void hold(double since, Duration length) {
+    Wait.sleep(length.minusMillis((long) (1000 * (now() - since))));
+  }
+
+  /** Ends the run if the condition does not come to hold, or if a node has ended. */
+  void await(String what, BooleanSupplier condition) {
+    boolean holds =
+        Wait.until(
+            PATIENCE,
+            () -> {
+              stage.cluster().nodes().forEach(Child::requireAlive);
+              return condition.getAsBoolean();
+            });
+    if (!holds) {
+      throw stuck("waited in vain for " + what);
+    }
+  }
+
+  Status awaitStatus(String what, Predicate<Status> wanted) {
+    Deque<Status> found = new ArrayDeque<>();
+    await(what, () -> stage.status().filter(wanted).map(found::add).isPresent());
+    return found.getFirst();
+  }
+
+  Status status() {
+    return awaitStatus("any status", any -> true);
+  }
+
+  void awaitLsn(Lsn goal) {
+    while (!consistent().covers(goal)) {
+      Lsn before = consistent();
+      await("the consistent LSN to move on from " + before, () -> !before.covers(consistent()));
+    }
+  }
+
+  /** Waits for a batch's end on the source. */
+  Lsn awaitBatchEnd(int batch) {
+    // The source's speed is not on trial, and a batch that fails there says so.
+    while (source().batchEnd(batch).isEmpty()) {
+      Wait.sleep(TICK);
+    }
+    return source().batchEnd(batch).orElseThrow();
+  }
+
+  /**
+   * Waits for all that the source has now, and then a while for lag to fall under a second.
+   *
+   * @return the seconds from {@code since} until it did, and infinity if it did not
+   */
+  double recover(double since) {
+    Lsn end = source().end();
+    double quickSince = now();
+    while (!consistent().covers(end)) {
+      Lsn before = consistent();
+      await("the consistent LSN to move on from " + before, () -> !before.covers(consistent()));
+      quickSince = probe.currentMs() < 1000 ? Math.min(quickSince, now()) : Double.MAX_VALUE;
+    }
+    if (!Wait.until(RECOVERY_PATIENCE, () -> probe.currentMs() < 1000)) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return Math.min(quickSince, now()) - since;
+  }
+
+  /** The lag of what was scheduled in the whole seconds between two times. */
+  List<LagReport.Second> lagBetween(double from, double to) {
+    return probe.report().timeline().stream()
+        .filter(each -> each.second() >= from && each.second() + 1 <= to)
+        .toList();
+  }
+
+  /** No p99 over the whole stretch can be above this. */
+  double worstP99Between(double from, double to) {
+    return lagBetween(from, to).stream().mapToDouble(LagReport.Second::p99Ms).max().orElse(0);
+  }
+
+  /**
+   * Checks P4 at the end of a fault.
+   *
+   * @param bound where the source's log ended once the fault had taken hold
+   */
+  void expectWaiting(String fault, Lsn bound) {
+    Lsn end = source().end();
+    sheet.proof(fault + ": the source went on", !bound.covers(end), "to " + end);
+    sheet.promise(
+        fault + ": P4, the consistent LSN waits",
+        bound.covers(consistent()),
+        "at %s, and must not pass %s".formatted(consistent(), bound));
+  }
+
+  /** Waits until the status names the channel, for a reason that holds these words. */
+  void expectNamed(String fault, double since, int channel, String words) {
+    Predicate<Status.Wait> isRight =
+        wait -> Objects.equals(wait.channel(), channel) && wait.reason().contains(words);
+    Status.Wait wait =
+        awaitStatus(
+                "the status to name channel %d and \"%s\"".formatted(channel, words),
+                status -> status.waitingFor() != null && isRight.test(status.waitingFor()))
+            .waitingFor();
+    String text = "channel %d %s: %s".formatted(channel, wait.tables(), wait.reason());
+    double named = event("status: waiting for " + text);
+    sheet.promise(fault + ": the status names the channel and the cause", true, text);
+    sheet.atMost(fault + ": named after", named - since, 2, "s");
+  }
+
+  private ProblemException stuck(String message) {
+    String status =
+        stage.status().map(last -> "it waits for " + last.waitingFor()).orElse("no gate answers");
+    return new ProblemException(message, "As to the status, " + status + ".", "");
+  }
+
+  @Override
+  public void close() {
+    watch.close();
+    probe.close();
+    checker.close();
+  }
+}

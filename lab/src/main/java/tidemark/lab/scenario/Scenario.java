@@ -1,0 +1,56 @@
+package tidemark.lab.scenario;
+
+import java.io.PrintStream;
+import java.util.List;
+import java.util.Locale;
+
+/** The scenarios, and how one of their variants is played from an empty stage to its report. */
+enum Scenario {
+  STALL,
+  QUIET,
+  BATCH,
+  IN_STEP,
+  THROTTLE,
+  CRASH;
+
+  /** What the user chooses, besides the scenario and its variant. */
+  record Choices(Source.Kind source, Scale scale, long seed) {}
+
+  List<Variant> variants() {
+    return switch (this) {
+      case STALL -> Stall.variants();
+      case QUIET -> Quiet.variants();
+      case BATCH -> Batches.variants();
+      case IN_STEP -> InStep.variants();
+      case THROTTLE -> Throttle.variants();
+      case CRASH -> Crash.variants();
+    };
+  }
+
+  Report play(Variant variant, Choices choices, PrintStream out) {
+    Staging staging = variant.needs().apply(new Staging(choices.scale()));
+    out.printf(
+        Locale.ROOT,
+        "%n%s, variant %s: %s source, %,.0f transactions a second, %d channels, seed %d%n",
+        this,
+        variant.name(),
+        choices.source(),
+        staging.rate,
+        choices.scale().channels(),
+        choices.seed());
+    try (Stage stage = Stage.open(staging, choices.source(), choices.seed());
+        Run run = new Run(stage, choices, out)) {
+      Report report = run.play(this + "/" + variant.name(), variant.script());
+      out.print(report.text());
+      if (!report.passed()) {
+        out.println(stage.cluster().logTails());
+      }
+      return report;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

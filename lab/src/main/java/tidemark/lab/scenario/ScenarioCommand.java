@@ -1,0 +1,100 @@
+package tidemark.lab.scenario;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tidemark.lab.rig.Scratch;
+import tidemark.node.Json;
+import tidemark.node.config.ConfigException;
+
+/** {@code tidemark scenario}. */
+@Command(
+    name = "scenario",
+    sortOptions = false,
+    description = "Stages a failure under load, and checks the promises from outside.")
+public final class ScenarioCommand implements Callable<Integer> {
+  private record Summary(
+      boolean passed, String source, Scale scale, long seed, int cores, List<Report> runs) {}
+
+  @Parameters(paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
+  private Scenario scenario;
+
+  @Option(names = "--variant", paramLabel = "NAME", description = "Default: each in turn.")
+  private Optional<String> variant = Optional.empty();
+
+  @Option(names = "--source", paramLabel = "KIND", description = "generator (default) or postgres.")
+  private Source.Kind source = Source.Kind.GENERATOR;
+
+  @Option(
+      names = "--size",
+      paramLabel = "SIZE",
+      description = "full (default from 16 cores and 32 GB) or small.")
+  private Optional<Scale.Size> size = Optional.empty();
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Transactions a second (default: 25,000 at full size, else 500).")
+  private Optional<Double> rate = Optional.empty();
+
+  @Option(
+      names = "--stretch",
+      paramLabel = "FACTOR",
+      description = "Makes a stall so many times as long, such as 10.")
+  private double stretch = 1;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Default: a fresh one, which is printed.")
+  private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+  @Option(names = "--json", description = "End with one line of JSON.")
+  private boolean json;
+
+  @Override
+  public Integer call() {
+    Scale usual = Scale.of(size.orElseGet(Scale::fittingThisMachine));
+    Scale scale = new Scale(usual.size(), rate.orElse(usual.rate()), stretch);
+    if (!(scale.rate() > 0 && stretch > 0)) {
+      throw new ConfigException("--rate and --stretch must be above 0", "", "");
+    }
+    List<Variant> variants = chosenVariants();
+    return Scratch.exitCodeOf(() -> play(variants, new Scenario.Choices(source, scale, seed)));
+  }
+
+  private List<Variant> chosenVariants() {
+    List<Variant> possible =
+        scenario.variants().stream().filter(each -> each.sources().contains(source)).toList();
+    List<Variant> chosen =
+        possible.stream().filter(each -> variant.orElse(each.name()).equals(each.name())).toList();
+    if (chosen.isEmpty()) {
+      throw new ConfigException(
+          "%s has no variant \"%s\" for the %s source"
+              .formatted(scenario, variant.orElseThrow(), source),
+          "",
+          "Choose from " + possible.stream().map(Variant::name).toList() + ".");
+    }
+    return chosen;
+  }
+
+  private int play(List<Variant> variants, Scenario.Choices choices) {
+    List<Report> reports = new ArrayList<>();
+    variants.forEach(each -> reports.add(scenario.play(each, choices, System.out)));
+    System.out.println();
+    reports.forEach(report -> System.out.println(report.verdict()));
+    boolean passed = reports.stream().allMatch(Report::passed);
+    if (json) {
+      int cores = Runtime.getRuntime().availableProcessors();
+      System.out.println(
+          Json.write(
+              new Summary(passed, source.toString(), choices.scale(), seed, cores, reports)));
+    }
+    return passed ? 0 : 1;
+  }
+}

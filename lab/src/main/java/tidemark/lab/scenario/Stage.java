@@ -1,0 +1,140 @@
+package tidemark.lab.scenario;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.ProblemException;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.SmallDisk;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigFile;
+import tidemark.node.monitor.Status;
+import tidemark.node.monitor.StatusClient;
+
+/** A fresh source, an empty replica, and Tidemark between them. */
+final class Stage implements AutoCloseable {
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+  private final Postgres replicaServer;
+  private final Database replica;
+  private final Source source;
+  private final QueueProxy proxy = new QueueProxy();
+  private final Optional<SmallDisk> disk;
+  private final LocalCluster cluster;
+  private final Config config;
+
+  private Stage(Staging staging, Source.Kind kind, long seed) {
+    try {
+      closers.push(proxy::close);
+      replicaServer = startServer(staging.scale, Map.of());
+      replica = replicaServer.createDatabase("bank");
+      source =
+          kind == Source.Kind.GENERATOR
+              ? GeneratedSource.open(staging, seed)
+              : BankSource.open(startServer(staging.scale, staging.sourceSettings), staging, seed);
+      closers.push(source::close);
+      disk = Optional.of(staging.diskRoomBytes).filter(room -> room > 0).map(SmallDisk::new);
+      disk.ifPresent(small -> closers.push(small::close));
+      cluster = builder(staging).start();
+      closers.push(cluster::close);
+      config = ConfigFile.read(Optional.of(cluster.configFile()), ConfigFile.Flags.NONE);
+      config.members().forEach(member -> proxy.connect(member.name(), member.queuePort()));
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  static Stage open(Staging staging, Source.Kind kind, long seed) {
+    return new Stage(staging, kind, seed);
+  }
+
+  private Postgres startServer(Scale scale, Map<String, String> more) {
+    Map<String, String> settings = new HashMap<>(more);
+    settings.put("shared_buffers", scale.pick("2GB", "128MB"));
+    settings.put("max_wal_size", scale.pick("8GB", "1GB"));
+    Postgres server = Postgres.start(settings);
+    closers.push(server::close);
+    return server;
+  }
+
+  private LocalCluster.Builder builder(Staging staging) {
+    LocalCluster.Builder builder =
+        LocalCluster.between(source.loaded().uri(), replica)
+            .shape(staging.shape)
+            .channels(staging.scale.channels())
+            .jvmOption(Memory.JVM_OPTION);
+    staging.settings.forEach(builder::set);
+    if (staging.hasStatements && source.database().isPresent()) {
+      builder.set("plan.public.batches", "0");
+    }
+    disk.ifPresent(small -> builder.set("queue.reserve", small.reserveBytes() + "B"));
+    for (Shape.Node node : staging.shape.nodes()) {
+      if (node.roles().contains("queue")) {
+        String prefix = "nodes." + node.name() + ".";
+        if (staging.proxied) {
+          builder.set(prefix + "queue-address", proxy.listen(node.name()));
+        }
+        disk.map(small -> small.folder().resolve(node.name()).toString())
+            .ifPresent(folder -> builder.set(prefix + "data-dir", folder));
+      }
+    }
+    return builder;
+  }
+
+  Source source() {
+    return source;
+  }
+
+  Database replica() {
+    return replica;
+  }
+
+  Victim replicaAsVictim() {
+    return Victim.of("replica", replicaServer);
+  }
+
+  LocalCluster cluster() {
+    return cluster;
+  }
+
+  QueueProxy proxy() {
+    return proxy;
+  }
+
+  SmallDisk disk() {
+    return disk.orElseThrow();
+  }
+
+  /** What {@code tidemark status} would say; empty while no gate answers. */
+  Optional<Status> status() {
+    try {
+      return StatusClient.ask(config).filter(status -> !status.channels().isEmpty());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new ProblemException("interrupted", "", "");
+    }
+  }
+
+  /** Where the replica keeps a table's current rows. */
+  String storageOf(String table) {
+    return replica.value(
+        "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^current_%s_[0-9]+$'"
+            .formatted(table));
+  }
+
+  /** The size of the chunks that the replica holds of transactions that it has not applied. */
+  long stagedBytes() {
+    return Long.parseLong(
+        replica.value("SELECT coalesce(sum(octet_length(changes)), 0) FROM tidemark_data.stage"));
+  }
+
+  @Override
+  public void close() {
+    closers.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,82 @@
+package tidemark.lab.scenario;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.SmallDisk;
+import tidemark.lab.workload.Batch;
+import tidemark.node.Json;
+
+/** What a variant needs. Unless it says more, that is the bank under load on a usual cluster. */
+final class Staging {
+  final Scale scale;
+  final Map<String, String> settings = new LinkedHashMap<>();
+  final Map<String, String> sourceSettings = new LinkedHashMap<>();
+  Shape shape;
+  double rate;
+  boolean hasStatements;
+  List<Batch> batches = List.of();
+  boolean proxied;
+  long diskRoomBytes;
+  boolean busyElsewhere;
+
+  Staging(Scale scale) {
+    this.scale = scale;
+    shape = scale.pick(Shape.FULL, Shape.parse("coordination+queue,capture+gate+apply"));
+    rate = scale.rate();
+  }
+
+  /** A setting of the cluster file. */
+  Staging set(String name, String value) {
+    settings.put(name, value);
+    return this;
+  }
+
+  /** A setting of the source, if that is PostgreSQL. */
+  Staging setOnSource(String name, String value) {
+    sourceSettings.put(name, value);
+    return this;
+  }
+
+  Staging shape(Shape other) {
+    shape = other;
+    return this;
+  }
+
+  Staging rate(double perSecond) {
+    rate = perSecond;
+    return this;
+  }
+
+  /** Adds the table {@code statements} and batches that write it, on the channels of accounts. */
+  Staging batches(Batch... all) {
+    String channels = Json.write("0-" + (all[0].channels() - 1));
+    return statements(channels, all).set("plan.public.accounts", channels);
+  }
+
+  /** Adds the table {@code statements}, which only these batches write, on these channels. */
+  Staging statements(String channels, Batch... all) {
+    hasStatements = true;
+    batches = List.of(all);
+    return set("plan.public.statements", channels);
+  }
+
+  /** Puts a {@link QueueProxy} in front of the queue nodes. */
+  Staging proxied() {
+    proxied = true;
+    return this;
+  }
+
+  /** Puts the queue nodes on one {@link SmallDisk}. */
+  Staging smallDisk(long roomBytes) {
+    diskRoomBytes = roomBytes;
+    return this;
+  }
+
+  /** The load moves the source's log, but brings nothing to replicate. */
+  Staging busyElsewhere() {
+    busyElsewhere = true;
+    return this;
+  }
+}

@@ -1,0 +1,98 @@
+package tidemark.lab.scenario;
+
+import java.util.List;
+import java.util.Random;
+import tidemark.core.log.Lsn;
+import tidemark.lab.checker.CheckReport;
+import tidemark.node.monitor.Status;
+
+/** One channel stands still, and the others' changes pile up behind the consistent LSN. */
+final class Stall {
+  /** Enough that some frame has missed a majority of the queue nodes, and not just the last. */
+  private static final int LOST_APPENDS = 10;
+
+  private Stall() {}
+
+  static List<Variant> variants() {
+    return List.of(
+        new Variant("lock", staging -> staging, Stall::onLock),
+        new Variant("queue", Staging::proxied, Stall::onQueue));
+  }
+
+  private static void onLock(Run run) {
+    long account = run.source().hottestAccount();
+    long rows = rowsSoFar(run);
+    try (ReplicaLock lock = ReplicaLock.onRow(run.stage(), "accounts", account)) {
+      double began = run.event("a session on the replica locks account " + account);
+      run.await("a worker to wait for the lock", lock::blocksAWorker);
+      Lsn bound = run.source().end();
+      String cause = "lock held by pid " + lock.pid();
+      // Channels that share its connection are held up too, but only for a moment.
+      run.await("one channel alone to be behind", () -> behind(run, bound).size() == 1);
+      int channel = behind(run, bound).get(0);
+      run.expectNamed("lock", began, channel, cause);
+      endure(run, "lock", began, channel, bound);
+      reportPile(run, rows);
+    }
+    recover(run, run.event("the lock is released"));
+  }
+
+  /** By the replica's own rows. With a skew there would be more. */
+  private static List<Integer> behind(Run run, Lsn bound) {
+    String sql = "SELECT channel FROM tidemark.progress WHERE reach_lsn <= '%s'".formatted(bound);
+    return run.stage().replica().rows(sql).stream().map(Integer::valueOf).toList();
+  }
+
+  private static void onQueue(Run run) {
+    QueueProxy proxy = run.stage().proxy();
+    int channel = new Random(run.seed()).nextInt(run.scale().channels());
+    long rows = rowsSoFar(run);
+    proxy.cut(channel, QueueProxy.Cut.APPENDS_LOST);
+    double began = run.event("the queue of channel " + channel + " takes no writes");
+    run.await("appends to be lost", () -> proxy.withheldWithParts() > LOST_APPENDS);
+    Lsn bound = run.source().end();
+    run.expectNamed("queue", began, channel, "acknowledged no frame");
+    endure(run, "queue", began, channel, bound);
+    reportPile(run, rows);
+    proxy.heal();
+    recover(run, run.event("the queue takes writes again"));
+  }
+
+  private static void endure(Run run, String fault, double began, int channel, Lsn bound) {
+    CheckReport before = run.checks();
+
+    run.hold(began, run.scale().stall());
+    Lsn end = run.source().end();
+
+    run.awaitStatus(
+        "the other channels to read on to " + end,
+        status ->
+            status.channels().stream()
+                .allMatch(each -> each.channel() == channel || Lsn.parse(each.mark()).covers(end)));
+    run.await("reads to be answered", () -> run.checks().readsChecked() > before.readsChecked());
+    Sheet sheet = run.sheet();
+    run.expectWaiting(fault, bound);
+    sheet.promise("the other channels keep reading into their queues", true, "to " + end);
+    sheet.promise(
+        "reads go on answering",
+        run.checks().readsRefused() == before.readsRefused(),
+        (run.checks().readsChecked() - before.readsChecked()) + " checked meanwhile");
+    sheet.figure("the stall lasted", run.now() - began, "s");
+  }
+
+  private static long rowsSoFar(Run run) {
+    return run.source().loaded().counts().rows();
+  }
+
+  private static void reportPile(Run run, long rowsBefore) {
+    Sheet sheet = run.sheet();
+    double rows = (double) (rowsSoFar(run) - rowsBefore);
+    sheet.atLeast("changes held back", rows, run.scale().pick(3_000_000, 1), "");
+    long queued = run.status().channels().stream().mapToLong(Status.Channel::queuedBytes).sum();
+    sheet.figure("of them in the queues, and not yet in the replica", queued / 1e6, "MB");
+  }
+
+  private static void recover(Run run, double released) {
+    run.sheet().atMost("lag is under 1 s again after", run.recover(released), 15, "s");
+  }
+}

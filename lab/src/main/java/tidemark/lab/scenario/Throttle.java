@@ -1,0 +1,176 @@
+package tidemark.lab.scenario;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.SmallDisk;
+import tidemark.lab.rig.Wait;
+import tidemark.node.config.Quantity;
+import tidemark.node.monitor.Status;
+
+/** The queues can take no more, so capture has to stop reading (P5). */
+final class Throttle {
+  /** Longer than the source waits for a sign of life, which is ten seconds. */
+  private static final Duration STANDSTILL = Duration.ofSeconds(12);
+
+  /** Capture looks at the cap between two messages, and may have this much in hand by then. */
+  private static final long OVERSHOOT_BYTES = 2 << 20;
+
+  private Throttle() {}
+
+  static List<Variant> variants() {
+    return List.of(
+        new Variant("cap", Throttle::capped, Throttle::cap),
+        new Variant("disk", Throttle::onSmallDisk, Throttle::disk),
+        new Variant("large", staging -> Batches.nightly(capped(staging)), Throttle::large),
+        new Variant("slot", Set.of(Source.Kind.POSTGRES), Throttle::withSlotLimit, Throttle::slot));
+  }
+
+  private static long capBytes(Scale scale) {
+    return scale.pick(32 << 20, 512 << 10);
+  }
+
+  private static long slotLimitBytes(Scale scale) {
+    return scale.pick(4096L << 20, 256L << 20);
+  }
+
+  private static Staging capped(Staging staging) {
+    return staging.set("queue.cap", capBytes(staging.scale) + "B");
+  }
+
+  /** A small load would take minutes to fill the memory that capture has for unanswered frames. */
+  private static Staging onSmallDisk(Staging staging) {
+    staging.smallDisk(staging.scale.pick(6L << 30, 1L << 30));
+    return staging.scale.size() == Scale.Size.FULL ? staging : capped(staging);
+  }
+
+  private static Staging withSlotLimit(Staging staging) {
+    return capped(staging)
+        .setOnSource("max_slot_wal_keep_size", (slotLimitBytes(staging.scale) >> 20) + "MB");
+  }
+
+  private static void cap(Run run) {
+    try (ReplicaLock unused = ReplicaLock.onTable(run.stage(), "accounts")) {
+      standStill(run, run.event("a session on the replica locks all accounts"), () -> {});
+      long queued = run.status().channels().stream().mapToLong(Status.Channel::queuedBytes).sum();
+      run.sheet()
+          .promise(
+              "the queues keep to their cap",
+              queued <= capBytes(run.scale()) + OVERSHOOT_BYTES,
+              Quantity.showBytes(queued) + " of " + Quantity.showBytes(capBytes(run.scale())));
+    }
+    resume(run, run.event("the lock is released"));
+  }
+
+  private static void disk(Run run) {
+    SmallDisk disk = run.stage().disk();
+    disk.fill();
+    // The queue nodes free what they can, which the ballast then takes too.
+    standStill(run, run.event("another file fills the queues' disk"), disk::fill);
+    Status.Wait wait =
+        run.awaitStatus("a cause", status -> status.waitingFor() != null).waitingFor();
+    run.sheet().goal("the status names the disk", wait.reason().contains("disk"), wait.reason());
+    disk.removeBallast();
+    resume(run, run.event("the file is removed"));
+  }
+
+  /** Waits until capture has been throttled, with its marks standing, for a whole standstill. */
+  private static void standStill(Run run, double began, Runnable upkeep) {
+    Status first = run.awaitStatus("capture to be throttled", status -> status.throttled() != null);
+    double since = run.event("status: capture is throttled: " + first.throttled());
+    run.sheet().figure("throttled after", since - began, "s");
+    Lsn stoppedAt = highestMark(first);
+    Lsn bound = run.source().end();
+    while (run.now() - since < (double) STANDSTILL.toSeconds()) {
+      upkeep.run();
+      Lsn mark = highestMark(run.status());
+      if (!stoppedAt.covers(mark)) {
+        stoppedAt = mark;
+        bound = run.source().end();
+        since = run.now();
+      }
+      if (run.now() - began > 10.0 * (double) STANDSTILL.toSeconds()) {
+        throw new ProblemException("capture says that it is throttled, but reads on", "", "");
+      }
+      Wait.sleep(Duration.ofMillis(200));
+    }
+    Status last =
+        run.awaitStatus("capture to stay throttled", status -> status.throttled() != null);
+    run.sheet().promise("P5, capture stops and says so", true, last.throttled());
+    run.expectWaiting("throttled", bound);
+    Lsn released = run.source().released();
+    run.sheet()
+        .promise(
+            "the source keeps what the queues lack",
+            Lsn.parse(run.status().gateLsn()).covers(released),
+            "released through " + released);
+  }
+
+  private static Lsn highestMark(Status status) {
+    return status.channels().stream()
+        .map(each -> Lsn.parse(each.mark()))
+        .reduce(Lsn.ZERO, Lsn::max);
+  }
+
+  private static void resume(Run run, double since) {
+    run.sheet().figure("lag is under 1 s again after", run.recover(since), "s");
+    long connections = connections(run);
+    run.sheet()
+        .promise("capture resumes on the same connection", connections == 1, connections + " made");
+  }
+
+  /** How often capture has connected to the source's log. */
+  static long connections(Run run) {
+    return run.stage().cluster().nodesWith("capture").stream()
+        .flatMap(node -> node.log().lines())
+        .filter(line -> line.contains("following the source's log"))
+        .count();
+  }
+
+  private static void large(Run run) {
+    long cap = capBytes(run.scale());
+    run.await("more than the cap to be staged", () -> run.stage().stagedBytes() > 2 * cap);
+    run.event("more than twice the cap is staged");
+    run.sheet().proof("the transaction is over twice the cap", true, Quantity.showBytes(cap));
+    run.await("the batch's end", () -> !run.source().isBatchPending(0));
+    double committed = run.event("the batch commits");
+    run.awaitLsn(run.awaitBatchEnd(0));
+    run.sheet().promise("it gets through", true, "");
+    resume(run, committed);
+  }
+
+  private static void slot(Run run) {
+    Database source = run.source().database().orElseThrow();
+    long limit = slotLimitBytes(run.scale());
+    try (ReplicaLock unused = ReplicaLock.onTable(run.stage(), "accounts")) {
+      run.event("a session on the replica locks all accounts");
+      Status early = run.awaitStatus("capture to be throttled", s -> s.throttled() != null);
+      run.sheet().proof("no warning at first", early.warnings().isEmpty(), "");
+      run.event("capture is throttled, and another database fills the source's log");
+      Database other = new Database(source.port(), "postgres");
+      while (heldBytes(source) <= limit / 2) {
+        other.execute("SELECT pg_logical_emit_message(true, 'ballast', repeat('x', 8000000))");
+      }
+      double half = run.event("the slot holds half of what the source will keep");
+      Status warned = run.awaitStatus("a warning", status -> !status.warnings().isEmpty());
+      long held = heldBytes(source);
+      run.sheet().figure("warned after", run.event("status: a warning") - half, "s");
+      run.sheet()
+          .promise(
+              "the warning comes before the slot is dropped",
+              held < limit && warned.warnings().get(0).contains("max_slot_wal_keep_size"),
+              "at " + Quantity.showBytes(held) + " of " + Quantity.showBytes(limit));
+    }
+    resume(run, run.event("the lock is released"));
+    source.execute("CHECKPOINT");
+    run.awaitStatus("the warning to end", status -> status.warnings().isEmpty());
+  }
+
+  private static long heldBytes(Database source) {
+    return Long.parseLong(
+        source.value("SELECT pg_current_wal_lsn() - restart_lsn" + BankSource.SLOT));
+  }
+}

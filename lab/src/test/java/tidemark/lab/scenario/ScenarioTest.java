@@ -1,0 +1,91 @@
+package tidemark.lab.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import tidemark.core.log.Lsn;
+
+class ScenarioTest {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final long SEED = Long.getLong("scenario.seed", 1);
+
+  /** A small run mostly waits, so even two cores have room for two. */
+  private static final ExecutorService RUNS = Executors.newFixedThreadPool(Math.max(2, CORES / 3));
+
+  private record Played(Report report, String output) {}
+
+  @AfterAll
+  static void endRuns() {
+    RUNS.shutdownNow();
+  }
+
+  /** A big machine plays every variant from both sources; a small one takes them in turn. */
+  @TestFactory
+  List<DynamicTest> everyVariantKeepsThePromises() {
+    List<DynamicTest> tests = new ArrayList<>();
+    int turn = 0;
+    // The longest come last in the list, and should start first.
+    for (Scenario scenario :
+        Stream.of(Scenario.values()).sorted(Comparator.reverseOrder()).toList()) {
+      for (Variant variant : scenario.variants()) {
+        List<Source.Kind> sources = variant.sources().stream().sorted().toList();
+        for (Source.Kind source :
+            CORES >= 16 ? sources : List.of(sources.get(turn++ % sources.size()))) {
+          var run = CompletableFuture.supplyAsync(() -> play(scenario, variant, source), RUNS);
+          tests.add(
+              dynamicTest(
+                  "%s/%s from %s".formatted(scenario, variant.name(), source),
+                  () -> assertThat(run.join().report().passed()).as(run.join().output()).isTrue()));
+        }
+      }
+    }
+    return tests;
+  }
+
+  @Test
+  void aRunFailsWhenTheReplicaIsWrongOrDoesNotWait() {
+    Variant sabotage =
+        new Variant(
+            "sabotage",
+            staging -> staging,
+            run -> {
+              String postings = run.stage().storageOf("postings");
+              run.awaitLsn(run.source().end());
+              run.stage().replica().execute("UPDATE " + postings + " SET amount = amount + 1");
+              Lsn before = run.source().end();
+              run.await("more commits", () -> !before.covers(run.consistent()));
+              run.expectWaiting("no fault", before);
+            });
+
+    Report report = play(Scenario.STALL, sabotage, Source.Kind.GENERATOR).report();
+
+    assertThat(report.passed()).isFalse();
+    assertThat(report.findings())
+        .filteredOn(Finding::failsTheRun)
+        .extracting(Finding::name)
+        .containsExactly(
+            "no fault: P4, the consistent LSN waits",
+            "P1-P3, every read is whole, exact and never goes back");
+  }
+
+  private static Played play(Scenario scenario, Variant variant, Source.Kind source) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    Scenario.Choices choices = new Scenario.Choices(source, Scale.of(Scale.Size.SMALL), SEED);
+    Report report = scenario.play(variant, choices, new PrintStream(output, true, UTF_8));
+    return new Played(report, output.toString(UTF_8));
+  }
+}
