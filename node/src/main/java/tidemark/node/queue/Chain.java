@@ -10,9 +10,10 @@ import tidemark.core.log.Offset;
  * The ledgers of one queue that have not been trimmed, oldest first.
  *
  * @param attempt the capture attempt that owns the queue
+ * @param dropped ledgers that have left the chain, and may not have been deleted yet
  */
-record Chain(long attempt, List<Segment> segments) {
-  static final Chain EMPTY = new Chain(0, List.of());
+record Chain(long attempt, List<Segment> segments, List<Long> dropped) {
+  static final Chain EMPTY = new Chain(0, List.of(), List.of());
 
   /**
    * A ledger, whose entry 0 is the frame at {@code start}.
@@ -34,7 +35,7 @@ record Chain(long attempt, List<Segment> segments) {
     List<Segment> longer = new ArrayList<>(segments);
     longer.removeIf(segment -> segment.start().frames() == start.frames());
     longer.add(new Segment(lastNumber() + 1, ledger, start));
-    return new Chain(attempt, longer);
+    return keeping(longer);
   }
 
   /** Drops the leading segments whose end is not needed any more. The last always stays. */
@@ -43,7 +44,19 @@ record Chain(long attempt, List<Segment> segments) {
     while (first + 1 < segments.size() && finished.test(segments.get(first + 1).start())) {
       first++;
     }
-    return new Chain(attempt, List.copyOf(segments.subList(first, segments.size())));
+    return keeping(segments.subList(first, segments.size()));
+  }
+
+  /** Forgets dropped ledgers that are now deleted. */
+  Chain without(List<Long> deleted) {
+    return new Chain(
+        attempt, segments, dropped.stream().filter(id -> !deleted.contains(id)).toList());
+  }
+
+  private Chain keeping(List<Segment> kept) {
+    List<Long> gone = new ArrayList<>(dropped);
+    segments.stream().filter(s -> !kept.contains(s)).forEach(s -> gone.add(s.ledger()));
+    return new Chain(attempt, List.copyOf(kept), gone);
   }
 
   Optional<Segment> holding(long frame) {

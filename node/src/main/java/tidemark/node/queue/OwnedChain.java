@@ -1,6 +1,5 @@
 package tidemark.node.queue;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -27,7 +26,7 @@ final class OwnedChain {
       throw new DeposedException("capture");
     }
     version = found.version();
-    store(new Chain(attempt, found.value().segments()));
+    store(new Chain(attempt, found.value().segments(), found.value().dropped()));
   }
 
   static String path(int queue) {
@@ -59,32 +58,30 @@ final class OwnedChain {
 
   /** Returns the new segment's number. */
   synchronized long extend(long ledger, Offset start) throws Exception {
-    Chain before = chain;
     store(chain.plus(ledger, start));
-    for (Chain.Segment segment : before.segments()) {
-      if (!chain.segments().contains(segment)) {
-        ledgers.delete(segment.ledger());
-      }
-    }
+
     return chain.lastNumber();
   }
 
-  /** Ledgers go first, so that a crash in between leaves none behind. */
+  /**
+   * A ledger leaves the chain before it is deleted, since the next attempt reads all manifests that
+   * the chain names. It stays listed as dropped until then, so that a crash leaves none behind.
+   */
   void trim(Predicate<Offset> finished) throws Exception {
-    Chain before = chain();
-    List<Chain.Segment> dropped = new ArrayList<>(before.segments());
-    dropped.removeAll(before.trimmed(finished).segments());
-    if (dropped.isEmpty()) {
-      return;
+    List<Long> dropped;
+    synchronized (this) {
+      Chain shorter = chain.trimmed(finished);
+      if (!shorter.equals(chain)) {
+        store(shorter);
+      }
+      dropped = chain.dropped();
     }
-    for (Chain.Segment segment : dropped) {
-      ledgers.delete(segment.ledger());
+    for (long ledger : dropped) {
+      ledgers.delete(ledger);
     }
     synchronized (this) {
-      store(
-          new Chain(
-              chain.attempt(),
-              chain.segments().stream().filter(s -> !dropped.contains(s)).toList()));
+      // Stored with the next change: deleting twice does no harm.
+      chain = chain.without(dropped);
     }
   }
 
