@@ -22,7 +22,7 @@ import tidemark.node.task.Scope;
  */
 public final class ApplySession implements Stage {
   /** A lock that is held longer than this sends its channel off to wait by itself. */
-  private static final String SHORT_WAIT = "100ms";
+  private static final String SHORT_WAIT = "250ms";
 
   private static final String LONG_WAIT = "5s";
 

@@ -72,6 +72,10 @@ record Layout(Table table) {
     return Sql.template(Layout.class, "table.sql", values);
   }
 
+  String copyInWithLsn() {
+    return "COPY %s (%s, _tm_from) FROM STDIN".formatted(current(), Sql.columns(table));
+  }
+
   String copyIn() {
     return "COPY %s (%s) FROM STDIN".formatted(current(), Sql.columns(table));
   }

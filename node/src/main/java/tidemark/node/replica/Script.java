@@ -12,22 +12,28 @@ import tidemark.core.log.Key;
 import tidemark.core.log.Lsn;
 import tidemark.node.postgres.Session;
 
-/** A batch as SQL: one transaction, sent in one round trip. */
+/** A batch as SQL: one transaction, sent in one round trip unless it inserts many rows. */
 final class Script {
   private final StringBuilder sql = new StringBuilder("BEGIN; ");
   private final List<Object> parameters = new ArrayList<>();
+  private final List<Stage.Step> steps;
+  private final List<BulkInsert> bulkInserts = new ArrayList<>();
 
   /** The positions go first, so that a deposed worker fails before it has locked any row. */
   Script(RowArray positions, String patience, Batch batch, IntFunction<String> applyCalls) {
     add("SELECT tidemark_data.advance(?, ?)", positions, patience);
     ByteWriter insertedKeys = new ByteWriter(0);
     for (Writes writes : batch.writes()) {
+      boolean bulk = writes.inserted().size() >= BulkInsert.WORTHWHILE_ROWS;
+      if (bulk) {
+        bulkInserts.add(new BulkInsert(writes.table(), writes.inserted()));
+      }
       add(
           applyCalls.apply(writes.table().id()),
           RowArray.of(writes.passing()),
           RowArray.of(writes.deleted()),
           RowArray.of(writes.updated()),
-          RowArray.of(writes.inserted()));
+          RowArray.of(bulk ? List.of() : writes.inserted()));
       if (!writes.inserted().isEmpty()) {
         insertedKeys.int32(writes.table().id()).varint(writes.inserted().size());
         writes.inserted().forEach(row -> new Key(writes.table(), row.row()).writeTo(insertedKeys));
@@ -39,11 +45,25 @@ final class Script {
           batch.newestCommit().bits(),
           insertedKeys.toArray());
     }
-    batch.steps().forEach(this::addStep);
+    steps = batch.steps();
   }
 
   void run(Session session) throws SQLException {
-    session.call(sql + "COMMIT", parameters.toArray());
+    if (!bulkInserts.isEmpty()) {
+      flush(session);
+      for (BulkInsert insert : bulkInserts) {
+        insert.run(session);
+      }
+    }
+    steps.forEach(this::addStep);
+    add("COMMIT");
+    flush(session);
+  }
+
+  private void flush(Session session) throws SQLException {
+    session.call(sql.toString(), parameters.toArray());
+    sql.setLength(0);
+    parameters.clear();
   }
 
   private void addStep(Stage.Step step) {
