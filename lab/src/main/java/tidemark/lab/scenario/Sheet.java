@@ -24,7 +24,7 @@ final class Sheet {
     goal(name, value >= goal, amount(value, unit) + " (at least " + amount(goal, unit) + ")");
   }
 
-  void goal(String name, boolean met, String detail) {
+  private void goal(String name, boolean met, String detail) {
     findings.add(new Finding(Finding.Kind.GOAL, name, met, detail));
   }
 

@@ -70,9 +70,11 @@ final class Throttle {
     disk.fill();
     // The queue nodes free what they can, which the ballast then takes too.
     standStill(run, run.event("another file fills the queues' disk"), disk::fill);
-    Status.Wait wait =
-        run.awaitStatus("a cause", status -> status.waitingFor() != null).waitingFor();
-    run.sheet().goal("the status names the disk", wait.reason().contains("disk"), wait.reason());
+    Status named =
+        run.awaitStatus(
+            "the status to name the disk",
+            status -> String.valueOf(status.waitingFor()).contains("disk is full"));
+    run.sheet().promise("the status names the disk", true, named.waitingFor().reason());
     disk.removeBallast();
     resume(run, run.event("the file is removed"));
   }

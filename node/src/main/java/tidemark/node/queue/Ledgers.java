@@ -1,5 +1,8 @@
 package tidemark.node.queue;
 
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
@@ -7,6 +10,7 @@ import org.apache.bookkeeper.client.LedgerHandle;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.config.Config;
+import tidemark.node.config.Member;
 
 /** A node's BookKeeper client. It connects when it is first needed. */
 public final class Ledgers implements AutoCloseable {
@@ -37,14 +41,31 @@ public final class Ledgers implements AutoCloseable {
   LedgerHandle create() throws Exception {
     int copies = config.queue().copies();
     int acknowledged = copies / 2 + 1;
-    try {
-      return client().createLedger(copies, copies, acknowledged, DIGEST, NO_PASSWORD);
-    } catch (BKException.BKNotEnoughBookiesException e) {
-      if (acknowledged == copies) {
-        throw e;
+    for (int nodes = copies; nodes >= acknowledged; nodes--) {
+      try {
+        return client().createLedger(nodes, nodes, acknowledged, DIGEST, NO_PASSWORD);
+      } catch (BKException.BKNotEnoughBookiesException e) {
+        // Fewer may do.
       }
-      return client().createLedger(acknowledged, acknowledged, acknowledged, DIGEST, NO_PASSWORD);
     }
+    throw new IOException(whyTooFewNodes());
+  }
+
+  /** A queue node registers as read-only while its disk is down to the reserve. */
+  private String whyTooFewNodes() throws Exception {
+    List<String> full = new ArrayList<>();
+    for (Member node : config.membersWith(Member.Role.QUEUE)) {
+      if (coordinator.hasPath("/ledgers/available/readonly/" + bookieId(config, node))) {
+        full.add(node.name());
+      }
+    }
+    return full.isEmpty()
+        ? "too few queue nodes are up"
+        : "the disk is full on " + String.join(", ", full);
+  }
+
+  static String bookieId(Config config, Member node) {
+    return config.isAlone() ? node.name() : node.queueAddress();
   }
 
   /** Stops the ledger's writer for good, and settles which entry is its last. */

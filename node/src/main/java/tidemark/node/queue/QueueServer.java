@@ -62,7 +62,7 @@ public final class QueueServer {
     ServerConfiguration settings = new ServerConfiguration();
     settings.setMetadataServiceUri(Ledgers.metadataUri(config));
     settings.setZkTimeout(Coordinator.PATIENT_MILLIS);
-    settings.setBookieId(config.isAlone() ? self.name() : self.queueAddress());
+    settings.setBookieId(Ledgers.bookieId(config, self));
     settings
         .setAdvertisedAddress(self.host())
         .setBookiePort(self.queuePort())
