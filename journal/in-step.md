@@ -1,0 +1,24 @@
+# In-step mode is counted from the consistent LSN
+
+## The problem
+The brief wants applied positions within a skew of the slowest. Done naively, that deadlocks when two commits are further apart
+than the skew, as they are after the nightly batch, or crawls: a gap of 1 GB at a skew of 1 MB is a thousand rounds of commits.
+
+## Options
+- **Step all positions through the gap, a skew at a time.** Correct, and crawls.
+- **Let the slowest channel jump.** Then it is ahead of the others by more than the skew, in the very rows that are to show it.
+- **Move all positions in one statement.** The publisher would then take row locks against every worker.
+- **Separate what a channel has applied from how far it has nothing to apply.** Chosen.
+
+## The choice
+A worker stores the last part that it applied, and its *reach*: one byte before its next part, or the gate. The consistent LSN is the
+lowest reach, and a part may be applied if it lies within the skew of that. The slowest channel's next part is therefore always one
+byte and no time away. A gap of any size is crossed in one publication, and the bound rests on a durable value, so it holds after
+a crash of the replica too. `tidemark.progress` shows the later of a channel's last part and the consistent LSN.
+
+The same holds in source time, with commit times made to only grow. The smallest skew in the log is one byte.
+
+## What it costs
+The consistent LSN may now fall *inside* a commit record. The state there is exact, but a source that is restarted from such an LSN
+skips that transaction, since it goes by where a commit record starts. So the log is released only to marks (`Release`), never to
+the consistent LSN itself. The simulated source behaves like PostgreSQL here, to keep it so.
