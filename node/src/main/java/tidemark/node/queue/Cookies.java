@@ -3,10 +3,10 @@ package tidemark.node.queue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import tidemark.node.config.ConfigException;
 
 /**
@@ -24,13 +24,11 @@ final class Cookies {
    */
   static void removeIfUnused(Path folder) throws IOException {
     try (Stream<Path> all = Files.walk(folder)) {
-      List<Path> files = all.filter(Files::isRegularFile).toList();
-      if (files.stream().allMatch(file -> file.endsWith(NAME))) {
-        for (Path file : files) {
-          Files.delete(file);
-        }
+      if (!all.filter(Files::isRegularFile).allMatch(file -> file.endsWith(NAME))) {
+        return;
       }
     }
+    FileUtils.cleanDirectory(folder.toFile());
   }
 
   static void checkNotMoved(Path folder) throws IOException {
