@@ -24,6 +24,11 @@ public record Moment(Lsn lsn, long micros) {
     return other.covers(this) ? this : other;
   }
 
+  /** The lower LSN with the lower time, which need not belong together. */
+  public Moment floor(Moment other) {
+    return new Moment(lsn.min(other.lsn), Math.min(micros, other.micros));
+  }
+
   /** The last moment that does not cover this commit. */
   public Moment justBefore() {
     return new Moment(new Lsn(lsn.bits() - 1), micros);

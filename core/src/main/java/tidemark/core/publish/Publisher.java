@@ -5,7 +5,10 @@ import java.util.Optional;
 import tidemark.core.Invariant;
 import tidemark.core.log.Moment;
 
-/** What is known about one replica server, from the time of connecting to it. */
+/**
+ * What is known about one replica server, from the time of connecting to it. For a head, read
+ * "shard" for "channel".
+ */
 public final class Publisher {
   private final Moment[] hints;
   private Moment consistent = Moment.ZERO;
@@ -27,8 +30,12 @@ public final class Publisher {
 
   /** Whether publishing now should move the consistent LSN, or its time. */
   public boolean isDue() {
-    return !consistent.covers(hints[laggard()])
-        || Arrays.stream(hints).allMatch(hint -> hint.micros() > consistent.micros());
+    Moment lowest = lowestHint();
+    return !consistent.covers(lowest) || lowest.micros() > consistent.micros();
+  }
+
+  public Moment lowestHint() {
+    return Arrays.stream(hints).reduce(Moment.MAX, Moment::floor);
   }
 
   /** The channel that has reached least; the lowest-numbered one in a tie. */

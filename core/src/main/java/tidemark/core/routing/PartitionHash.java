@@ -41,7 +41,8 @@ public final class PartitionHash {
     return (int) Long.remainderUnsigned(hash, modulus);
   }
 
-  private static int[] hashedColumns(Table table) {
+  /** The positions of the columns that the hash is taken of, in its order. */
+  public static int[] hashedColumns(Table table) {
     return table.key().stream()
         .mapToInt(Table.KeyColumn::position)
         .filter(

@@ -18,22 +18,31 @@ import tidemark.core.schema.Table;
  *
  * <p>Half of the channels follow the tables' past writes and half are spread evenly, because a
  * table that is empty today may be the busiest tomorrow.
+ *
+ * <p>With shards, channels are handed out in <em>rows</em> of one on each shard. Slice n then lies
+ * on shard n modulo their number, which is where a head that hashes the key will look for it.
  */
 public final class Planner {
   /** When tables must share channels anyway, slicing each a little insures against a hot one. */
   private static final int SLICES_WHEN_SHARING = 4;
 
   private final int channels;
+  private final int shards;
   private final Map<String, List<Integer>> overrides;
 
   /** {@code overrides} gives the channels of some tables, by qualified name. */
-  public Planner(int channels, Map<String, List<Integer>> overrides) {
+  public Planner(int channels, int shards, Map<String, List<Integer>> overrides) {
     this.channels = channels;
+    this.shards = shards;
     this.overrides = overrides;
   }
 
   public List<Problem> problems(List<Table> tables) {
     List<Problem> problems = new ArrayList<>();
+    if (channels < shards) {
+      problems.add(
+          new Problem("there are fewer channels than shards", "", "Raise the number of channels."));
+    }
     overrides.forEach(
         (name, chosen) -> {
           Optional<Table> table =
@@ -50,35 +59,49 @@ public final class Planner {
                     "cannot slice table " + name,
                     "No column of its key is an integer, a UUID, or text in the default collation.",
                     "Give it a single channel in [plan]."));
+          } else if (chosen.size() > 1 && !fitsShards(chosen)) {
+            problems.add(
+                new Problem(
+                    "the plan for " + name + " does not fit the shards",
+                    "Its channels must go round all %d shards in turn, a whole number of times."
+                        .formatted(shards),
+                    "Give it a range that starts at a multiple of that number and is a multiple of it long."));
           }
         });
     return problems;
   }
 
+  private boolean fitsShards(List<Integer> slices) {
+    return slices.size() % shards == 0
+        && IntStream.range(0, slices.size()).allMatch(i -> slices.get(i) % shards == i % shards);
+  }
+
   public Plan plan(List<Table> tables, Lsn since) {
     Map<Integer, List<Integer>> slices = new TreeMap<>();
     List<Table> rest = new ArrayList<>();
-    Set<Integer> free = new TreeSet<>(IntStream.range(0, channels).boxed().toList());
+    List<Integer> rows = IntStream.range(0, channels / shards).boxed().toList();
+    Set<Integer> free = new TreeSet<>(rows);
     for (Table table : tables) {
       List<Integer> chosen = overrides.get(table.qualifiedName());
       if (chosen == null) {
         rest.add(table);
       } else {
         slices.put(table.id(), chosen);
-        chosen.forEach(free::remove);
+        chosen.forEach(channel -> free.remove(channel / shards));
       }
     }
     rest.sort(Comparator.comparing(Table::qualifiedName));
-    List<Integer> pool =
-        free.isEmpty() ? IntStream.range(0, channels).boxed().toList() : List.copyOf(free);
+    List<Integer> pool = free.isEmpty() ? rows : List.copyOf(free);
     int[] counts = sliceCounts(rest, pool.size());
     int next = 0;
     for (int i = 0; i < rest.size(); i++) {
       List<Integer> chosen = new ArrayList<>();
-      while (chosen.size() < counts[i]) {
-        chosen.add(pool.get(next++ % pool.size()));
+      for (int count = 0; count < counts[i]; count++) {
+        int first = pool.get(next++ % pool.size()) * shards;
+        IntStream.range(first, first + shards).forEach(chosen::add);
       }
-      slices.put(rest.get(i).id(), chosen);
+      boolean sliceable = PartitionHash.supports(rest.get(i));
+      slices.put(rest.get(i).id(), sliceable ? chosen : List.of(chosen.get(i % shards)));
     }
     return new Plan(since, channels, slices);
   }

@@ -50,7 +50,7 @@ class PlannerTest {
 
   @Test
   void everyOverrideThatCannotBeFollowedIsReported() {
-    Planner planner = new Planner(4, Map.of("public.t1", List.of(0, 1), "t9", List.of(2)));
+    Planner planner = new Planner(4, 1, Map.of("public.t1", List.of(0, 1), "t9", List.of(2)));
 
     assertThat(planner.problems(List.of(table(1, NUMERIC, 0))))
         .extracting(Problem::message)
@@ -59,7 +59,7 @@ class PlannerTest {
   }
 
   private static Plan plan(int channels, Map<String, List<Integer>> overrides, Table... tables) {
-    return new Planner(channels, overrides).plan(List.of(tables), Lsn.ZERO);
+    return new Planner(channels, 1, overrides).plan(List.of(tables), Lsn.ZERO);
   }
 
   private static Table table(int id, int keyType, long writes) {

@@ -1,13 +1,14 @@
 package tidemark.node.apply;
 
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Link;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.queue.Ledgers;
-import tidemark.node.replica.Replica;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -37,19 +38,36 @@ public final class ApplyRole {
     Link link =
         Link.toGate(scope, coordinator, new Message.ApplyHello(self.name(), setup.queues()));
     Signal progressed = new Signal();
-    Shift.Means means =
-        new Shift.Means(setup, new Replica(config.replica(), setup.queues()), ledgers, progressed);
-    AtomicReference<Shift> shift =
-        new AtomicReference<>(new Shift(scope, means, Message.Placement.NONE));
-    scope.own(() -> shift.get().close());
-    scope.spawn("reached", () -> link.keepSending(progressed, () -> shift.get().reached()));
-    while (true) {
-      Message.Cleared cleared = link.receive(Message.Cleared.class);
-      if (!cleared.placement().equals(shift.get().placement())) {
-        shift.get().close();
-        shift.set(new Shift(scope, means, cleared.placement()));
+    Shift.Means means = new Shift.Means(config, setup, ledgers, progressed);
+    Map<Message.Placement, Shift> shifts = new ConcurrentHashMap<>();
+    scope.spawn(
+        "reaches",
+        () ->
+            link.keepSending(
+                progressed,
+                () ->
+                    new Message.Reaches(
+                        shifts.values().stream()
+                            .flatMap(shift -> shift.reached().stream())
+                            .toList())));
+    try {
+      while (true) {
+        List<Message.Cleared> all = link.receive(Message.Clearances.class).shifts();
+        List<Message.Placement> placements = all.stream().map(Message.Cleared::placement).toList();
+        for (Message.Placement old : List.copyOf(shifts.keySet())) {
+          if (!placements.contains(old)) {
+            scope.spawn(
+                "ending a shift", shifts.remove(old)::close); // Its copy may be slow to let go.
+          }
+        }
+        for (Message.Cleared cleared : all) {
+          shifts
+              .computeIfAbsent(cleared.placement(), placed -> new Shift(scope, means, placed))
+              .clear(cleared);
+        }
       }
-      shift.get().clear(cleared);
+    } finally {
+      shifts.values().forEach(Shift::close);
     }
   }
 }

@@ -7,7 +7,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import tidemark.core.gate.Clearance;
-import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.node.cluster.Message;
 import tidemark.node.queue.QueueEnd;
@@ -95,13 +94,8 @@ final class Dispatcher {
       turn.channels().forEach(channel -> channel.inLane = false);
       patientTurns -= turn.patient() ? 1 : 0;
       turns.incrementAndGet();
-      long lsn = Long.MAX_VALUE;
-      long micros = Long.MAX_VALUE;
-      for (Channel channel : channels) {
-        lsn = Math.min(lsn, channel.reach.lsn().bits());
-        micros = Math.min(micros, channel.reach.micros());
-      }
-      Moment lowest = new Moment(new Lsn(lsn), micros);
+      Moment lowest =
+          channels.stream().map(channel -> channel.reach).reduce(Moment.MAX, Moment::floor);
       if (!lowest.equals(lowestReach)) {
         lowestReach = lowest;
         progressed.raise();
@@ -121,7 +115,7 @@ final class Dispatcher {
         troubles.add(new Message.Trouble(channel.id, channel.trouble));
       }
     }
-    return new Message.Reached(placement.epoch(), sofar, reaches, troubles);
+    return new Message.Reached(placement.copy(), placement.epoch(), sofar, reaches, troubles);
   }
 
   private List<Channel> gather(long now) {

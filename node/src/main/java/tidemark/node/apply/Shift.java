@@ -1,18 +1,21 @@
 package tidemark.node.apply;
 
+import java.io.IOException;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.LoggerFactory;
 import tidemark.core.schema.Catalog;
 import tidemark.node.cluster.Message;
+import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
+import tidemark.node.config.Copy;
 import tidemark.node.queue.Ledgers;
 import tidemark.node.queue.QueueReader;
 import tidemark.node.replica.ApplySession;
 import tidemark.node.replica.Backends;
+import tidemark.node.replica.Handovers;
 import tidemark.node.replica.Replica;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Complaint;
@@ -25,7 +28,7 @@ final class Shift implements AutoCloseable {
   private static final long WATCH_MILLIS = 200;
 
   /** What all shifts of a node use; {@code progressed} wakes its link to the gate. */
-  record Means(Setup setup, Replica replica, Ledgers ledgers, Signal progressed) {}
+  record Means(Config config, Setup setup, Ledgers ledgers, Signal progressed) {}
 
   private final Means means;
   private final Message.Placement placement;
@@ -36,21 +39,15 @@ final class Shift implements AutoCloseable {
   Shift(Scope parent, Means means, Message.Placement placement) {
     this.means = means;
     this.placement = placement;
-    if (placement.channels() > 0) {
-      scope.spawn(
-          "shift",
-          () -> {
-            try {
-              new Retry("apply").run(this::work);
-            } catch (ConfigException e) {
-              parent.fail(e);
-            }
-          });
-    }
-  }
-
-  Message.Placement placement() {
-    return placement;
+    scope.spawn(
+        "shift",
+        () -> {
+          try {
+            new Retry("applying to " + placement.copy()).run(this::work);
+          } catch (ConfigException e) {
+            parent.fail(e);
+          }
+        });
   }
 
   synchronized void clear(Message.Cleared cleared) {
@@ -58,19 +55,20 @@ final class Shift implements AutoCloseable {
     dispatcher.ifPresent(running -> running.clear(cleared));
   }
 
-  Message reached() {
-    return dispatcher
-        .map(Dispatcher::reached)
-        .orElse(new Message.Reached(0, 0, List.of(), List.of()));
+  Optional<Message.Reached> reached() {
+    return dispatcher.map(Dispatcher::reached);
   }
 
-  private void work(Scope run) throws SQLException, InterruptedException {
-    Backends backends = new Backends(run, means.replica());
+  private void work(Scope run) throws IOException, SQLException, InterruptedException {
+    Copy copy = means.config().copy(placement.copy());
+    Replica replica = new Replica(means.config(), copy, means.setup().queues());
+    Handovers handovers = run.own(new Handovers(means.config(), copy));
+    Backends backends = new Backends(run, replica);
     backends.endZombies(placement.epoch());
-    List<Channel> channels = new ArrayList<>();
-    for (int id = placement.first(); placement.holds(id); id++) {
-      channels.add(new Channel(id, run.own(new QueueReader(means.ledgers(), id))));
-    }
+    List<Channel> channels =
+        placement.channels().stream()
+            .map(id -> new Channel(id, run.own(new QueueReader(means.ledgers(), id))))
+            .toList();
     Dispatcher fresh = new Dispatcher(placement, channels, means.progressed());
     synchronized (this) {
       dispatcher = Optional.of(fresh);
@@ -85,7 +83,7 @@ final class Shift implements AutoCloseable {
             Catalog catalog = means.setup().catalog();
             Lane lane =
                 new Lane(
-                    new ApplySession(run, means.replica(), catalog, placement.epoch()),
+                    new ApplySession(run, replica, catalog, handovers, placement.epoch()),
                     catalog,
                     complaint);
             lanes.add(lane);

@@ -36,7 +36,7 @@ final class Pacer {
   private final long tickNanos;
   private final Signal marksChanged = new Signal();
   private volatile Moment lowestMark;
-  private volatile Message.Durable durable = new Message.Durable(Lsn.ZERO, List.of(), 0);
+  private volatile Message.Durable durable = Message.Durable.UNKNOWN;
 
   private Moment lastCut = Moment.ZERO;
   private long lastCutNanos = System.nanoTime();

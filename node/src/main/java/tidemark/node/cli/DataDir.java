@@ -69,7 +69,13 @@ final class DataDir implements AutoCloseable {
   /** The lone member that {@code run} is. */
   static Member member(Path path, int port) {
     return new Member(
-        "tidemark", Ports.LOOPBACK, port, Optional.empty(), EnumSet.allOf(Member.Role.class), path);
+        "tidemark",
+        Ports.LOOPBACK,
+        port,
+        Optional.empty(),
+        Optional.empty(),
+        EnumSet.allOf(Member.Role.class),
+        path);
   }
 
   void remember(Config config) throws IOException {

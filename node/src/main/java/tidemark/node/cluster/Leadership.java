@@ -60,10 +60,16 @@ public final class Leadership {
   /** The latest epoch of any role, read at a time when this term still lasted. */
   public long latestEpoch(Member.Role other) throws Exception {
     long latest = coordinator.read(epochPath(other), Long.class).orElse(0L);
+    confirm();
+    return latest;
+  }
+
+  /** Fails if the term is over, also when this node has not noticed yet. */
+  public void confirm() throws Exception {
+    client.sync().forPath(seat);
     if (!coordinator.hasPath(seat)) {
       throw new DeposedException(role.toString());
     }
-    return latest;
   }
 
   public void create(String path, Object value) throws Exception {

@@ -37,28 +37,29 @@ public sealed interface Message {
    *
    * @param frames for each channel; none until the gate has heard from the replica
    */
-  record Durable(Lsn consistent, List<Long> frames, long bytes) implements Message {}
-
-  /** The channels of one apply node, from {@code first} on. A higher epoch replaces a lower one. */
-  record Placement(long epoch, int first, int channels, int connections) {
-    public static final Placement NONE = new Placement(0, 0, 0, 0);
-
-    public boolean holds(int channel) {
-      return channel >= first && channel < first + channels;
-    }
+  record Durable(Lsn consistent, List<Long> frames, long bytes) implements Message {
+    public static final Durable UNKNOWN = new Durable(Lsn.ZERO, List.of(), 0);
   }
 
-  /** From the gate to an apply node, with the end of each of its channels' queues. */
-  record Cleared(Placement placement, Moment gate, Moment limit, List<QueueEnd> ends)
-      implements Message {}
+  /** The channels of one copy that one node applies. A higher epoch replaces a lower one. */
+  record Placement(String copy, long epoch, List<Integer> channels, int connections) {}
+
+  /** What may be applied under a placement, with the end of each of its channels' queues. */
+  record Cleared(Placement placement, Moment gate, Moment limit, List<QueueEnd> ends) {}
+
+  /** From the gate to an apply node: all its placements. */
+  record Clearances(List<Cleared> shifts) implements Message {}
 
   /**
-   * From an apply node to the gate, with the reach of each of its channels.
+   * The reach of each of a placement's channels.
    *
    * @param commits changes whenever any cursor has moved
    */
-  record Reached(long epoch, long commits, List<Moment> reaches, List<Trouble> troubles)
-      implements Message {}
+  record Reached(
+      String copy, long epoch, long commits, List<Moment> reaches, List<Trouble> troubles) {}
+
+  /** From an apply node to the gate. */
+  record Reaches(List<Reached> shifts) implements Message {}
 
   default byte[] encode() {
     return MessageCodec.encode(this);

@@ -28,16 +28,10 @@ final class MessageCodec {
     } else if (message instanceof Message.Durable durable) {
       out.int8('D').int64(durable.consistent().bits());
       out.list(durable.frames(), (frames, to) -> to.varint(frames)).varint(durable.bytes());
-    } else if (message instanceof Message.Cleared cleared) {
-      Message.Placement placed = cleared.placement();
-      out.int8('C').varint(placed.epoch());
-      out.int16(placed.first()).int16(placed.channels()).int16(placed.connections());
-      cleared.gate().writeTo(out);
-      cleared.limit().writeTo(out);
-      out.list(cleared.ends(), QueueEnd::writeTo);
-    } else if (message instanceof Message.Reached reached) {
-      out.int8('R').varint(reached.epoch()).varint(reached.commits());
-      out.list(reached.reaches(), Moment::writeTo).list(reached.troubles(), MessageCodec::write);
+    } else if (message instanceof Message.Clearances clearances) {
+      out.int8('C').list(clearances.shifts(), MessageCodec::write);
+    } else if (message instanceof Message.Reaches reaches) {
+      out.int8('R').list(reaches.shifts(), MessageCodec::write);
     }
     return out.sealed();
   }
@@ -59,14 +53,8 @@ final class MessageCodec {
               new Message.Marks(Moment.read(in), in.list(QueueEnd::read), troubles(in), in.text());
           case 'D' ->
               new Message.Durable(new Lsn(in.int64()), in.list(ByteReader::varint), in.varint());
-          case 'C' ->
-              new Message.Cleared(
-                  new Message.Placement(in.varint(), in.int16(), in.int16(), in.int16()),
-                  Moment.read(in),
-                  Moment.read(in),
-                  in.list(QueueEnd::read));
-          case 'R' ->
-              new Message.Reached(in.varint(), in.varint(), in.list(Moment::read), troubles(in));
+          case 'C' -> new Message.Clearances(in.list(MessageCodec::cleared));
+          case 'R' -> new Message.Reaches(in.list(MessageCodec::reached));
           default -> throw in.corrupt("its tag is unknown: " + tag);
         };
     in.expectSeal();
@@ -75,6 +63,33 @@ final class MessageCodec {
 
   private static void write(Message.Trouble trouble, ByteWriter out) {
     out.int16(trouble.channel()).text(trouble.reason());
+  }
+
+  private static void write(Message.Cleared cleared, ByteWriter out) {
+    Message.Placement placed = cleared.placement();
+    out.text(placed.copy()).varint(placed.epoch());
+    out.list(placed.channels(), (channel, to) -> to.int16(channel)).int16(placed.connections());
+    cleared.gate().writeTo(out);
+    cleared.limit().writeTo(out);
+    out.list(cleared.ends(), QueueEnd::writeTo);
+  }
+
+  private static void write(Message.Reached reached, ByteWriter out) {
+    out.text(reached.copy()).varint(reached.epoch()).varint(reached.commits());
+    out.list(reached.reaches(), Moment::writeTo).list(reached.troubles(), MessageCodec::write);
+  }
+
+  private static Message.Cleared cleared(ByteReader in) {
+    return new Message.Cleared(
+        new Message.Placement(in.text(), in.varint(), in.list(ByteReader::int16), in.int16()),
+        Moment.read(in),
+        Moment.read(in),
+        in.list(QueueEnd::read));
+  }
+
+  private static Message.Reached reached(ByteReader in) {
+    return new Message.Reached(
+        in.text(), in.varint(), in.varint(), in.list(Moment::read), troubles(in));
   }
 
   private static List<Message.Trouble> troubles(ByteReader in) {

@@ -16,7 +16,7 @@ import tidemark.core.gate.Skew;
  */
 public record Config(
     SourceUri source,
-    DatabaseUri replica,
+    List<Site> sites,
     OptionalInt channels,
     Map<String, List<Integer>> plan,
     List<String> exclude,
@@ -39,9 +39,36 @@ public record Config(
   /**
    * The {@code [apply]} section.
    *
-   * @param connections how many to the replica, shared among all apply nodes
+   * @param connections how many to a copy, shared among its apply nodes
+   * @param giveUp how long a copy may stand still before the queues stop keeping frames for it
+   * @param retention how long shards keep the versions that a reader's snapshot may need
    */
-  public record Apply(int connections, Skew skew) {}
+  public record Apply(int connections, Skew skew, Duration giveUp, Duration retention) {}
+
+  public List<Copy> copies() {
+    return sites.stream().flatMap(site -> site.copies().stream()).toList();
+  }
+
+  public Copy copy(String name) {
+    return copies().stream()
+        .filter(copy -> copy.name().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new ConfigException(
+                    "the gate names the unknown copy " + name,
+                    "",
+                    "Give every node the same cluster file."));
+  }
+
+  /** The first copy of the first site, by which the replicator as a whole is known. */
+  public DatabaseUri replica() {
+    return copies().get(0).uri();
+  }
+
+  public int shards() {
+    return sites.stream().mapToInt(Site::shards).max().orElseThrow();
+  }
 
   public List<Member> membersWith(Member.Role role) {
     return members.stream().filter(member -> member.roles().contains(role)).toList();
@@ -65,6 +92,6 @@ public record Config(
   }
 
   public Config withMembers(List<Member> others) {
-    return new Config(source, replica, channels, plan, exclude, tick, queue, apply, others);
+    return new Config(source, sites, channels, plan, exclude, tick, queue, apply, others);
   }
 }

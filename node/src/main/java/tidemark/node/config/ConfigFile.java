@@ -82,9 +82,9 @@ public final class ConfigFile {
     List<String> exclude =
         root.get("exclude", value -> Section.list(value).stream().map(Section::text).toList())
             .orElse(List.of());
-    Duration tick =
-        root.get("tick", value -> Quantity.duration(Section.text(value)))
-            .orElse(Duration.ofMillis(3));
+    Duration tick = root.get("tick", ConfigFile::duration).orElse(Duration.ofMillis(3));
+    List<Site> sites = SitesReader.read(root, replica);
+    checkSites(members, sites);
     Config.Queue queue = queue(root.section("queue"), members);
     Config.Apply apply = apply(root.section("apply"));
     root.refuseUnknownKeys();
@@ -93,21 +93,15 @@ public final class ConfigFile {
     }
     OptionalInt chosen = channels.map(OptionalInt::of).orElse(OptionalInt.empty());
     return new Config(
-        source.orElseThrow(),
-        replica.orElseThrow(),
-        chosen,
-        plan,
-        exclude,
-        tick,
-        queue,
-        apply,
-        members);
+        source.orElseThrow(), sites, chosen, plan, exclude, tick, queue, apply, members);
   }
 
   private <T> Optional<T> uri(String key, Optional<String> flag, Function<String, T> parser) {
     Optional<T> inFile = root.get(key, value -> parser.apply(Section.text(value)));
     String hint = "Give --%s postgresql://user@host:5432/database.".formatted(key);
-    if (flag.isEmpty() && !root.has(key)) {
+    if (flag.isEmpty()
+        && !root.has(key)
+        && !(key.equals("replica") && !root.section("sites").keys().isEmpty())) {
       problems.add(new Problem("no " + key + " is given", "", hint));
     }
     try {
@@ -165,9 +159,9 @@ public final class ConfigFile {
     Config.Apply apply =
         new Config.Apply(
             section.get("connections", Section.number(1, 1000)).orElse(16),
-            section
-                .get("skew", value -> Quantity.skew(Section.text(value)))
-                .orElse(Skew.UNLIMITED));
+            section.get("skew", value -> Quantity.skew(Section.text(value))).orElse(Skew.UNLIMITED),
+            section.get("give-up", ConfigFile::duration).orElse(Duration.ofMinutes(1)),
+            section.get("retention", ConfigFile::duration).orElse(Duration.ofSeconds(10)));
     section.refuseUnknownKeys();
     return apply;
   }
@@ -185,6 +179,7 @@ public final class ConfigFile {
               node.get("host", Section::text).orElse("127.0.0.1"),
               node.get("port", Section.number(1, 65536 - Member.PORTS)).orElse(0),
               node.get("queue-address", Section::text),
+              node.get("site", Section::text),
               node.get("roles", ConfigFile::roles).orElse(Set.of()),
               folder.resolve(node.get("data-dir", Section::text).orElse(name))));
       node.refuseUnknownKeys();
@@ -195,6 +190,27 @@ public final class ConfigFile {
       }
     }
     return members;
+  }
+
+  private void checkSites(List<Member> members, List<Site> sites) {
+    List<String> names = sites.stream().map(Site::name).toList();
+    if (members.stream()
+        .flatMap(member -> member.site().stream())
+        .anyMatch(site -> !names.contains(site))) {
+      root.complain("nodes", "a node names an unknown site", "The sites are " + names + ".");
+    }
+    for (String site : members.isEmpty() ? List.<String>of() : names) {
+      if (members.stream()
+          .noneMatch(
+              m -> m.roles().contains(Member.Role.APPLY) && m.site().orElse(site).equals(site))) {
+        root.complain(
+            "nodes", "no apply node works for site " + site, "Give one that site, or none.");
+      }
+    }
+  }
+
+  private static Duration duration(Object value) {
+    return Quantity.duration(Section.text(value));
   }
 
   private static Set<Member.Role> roles(Object value) {

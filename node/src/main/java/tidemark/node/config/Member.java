@@ -10,12 +10,14 @@ import java.util.Set;
  * One node of the cluster. It listens on up to five ports, from {@code port} on.
  *
  * @param forwardedQueue where other nodes reach its queue, if not at the address it listens on
+ * @param site the one site that it applies for, if it is bound to one
  */
 public record Member(
     String name,
     String host,
     int port,
     Optional<String> forwardedQueue,
+    Optional<String> site,
     Set<Role> roles,
     Path dataDir) {
   public static final int PORTS = 5;

@@ -1,175 +1,185 @@
 package tidemark.node.gate;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import tidemark.core.gate.Gate;
 import tidemark.core.log.Moment;
-import tidemark.core.publish.Publisher;
-import tidemark.node.cluster.Message;
+import tidemark.core.log.Tail;
 import tidemark.node.cluster.Notes;
+import tidemark.node.config.DatabaseUri;
 import tidemark.node.monitor.Status;
-import tidemark.node.replica.PublishSession;
 import tidemark.node.setup.Setup;
 
-/** Works out what the consistent LSN is waiting for, and why. Guarded by the {@link Hub}. */
+/** Works out how far behind the first site is, what it is waiting for, and why. */
 final class Diagnosis {
   private static final long OVERDUE_NANOS = Duration.ofMillis(800).toNanos();
 
-  private final Setup setup;
-  private final Placer placer;
+  private static final long OBSERVE_MILLIS = 50;
+
+  private final Hub hub;
+  private final SiteState site;
   private final List<List<String>> tables;
-  private final Map<Integer, String> queueTroubles = new TreeMap<>();
-  private final Map<Integer, String> applyTroubles = new TreeMap<>();
-  private String replicaTrouble = "";
-  private String captureNode = "";
-  private String throttle = "";
-  private Moment read = Moment.ZERO;
   private Moment consistent = Moment.ZERO;
-  private long heardCaptureNanos = System.nanoTime() - OVERDUE_NANOS;
-  private long throttledNanos = heardCaptureNanos;
 
   /** When the consistent LSN last moved, or had nowhere to go. */
   private long contentNanos = System.nanoTime();
 
-  /** When everything that had been read was last published; not known at first. */
+  /** When all that had been read was last published; not known at first. */
   private OptionalLong caughtUpNanos = OptionalLong.empty();
 
-  Diagnosis(Setup setup, Placer placer) {
-    this.setup = setup;
-    this.placer = placer;
+  Diagnosis(Hub hub) {
+    this.hub = hub;
+    site = hub.sites().get(0);
+    Setup setup = hub.setup();
     tables =
         IntStream.range(0, setup.channels())
             .mapToObj(c -> setup.plan().tablesOn(c, setup.catalog()))
             .toList();
   }
 
-  void heardCapture(String node, Message.Marks marks) {
-    heardCaptureNanos = System.nanoTime();
-    if (consistent.covers(read) && !read.equals(Moment.ZERO)) {
-      contentNanos = heardCaptureNanos;
-      if (consistent.covers(marks.read())) {
-        caughtUpNanos = OptionalLong.of(heardCaptureNanos);
-      }
+  void keepObserving() throws InterruptedException {
+    while (true) {
+      observe();
+      Thread.sleep(OBSERVE_MILLIS);
     }
-    captureNode = node;
-    read = marks.read();
-    if (!marks.throttle().isEmpty()) {
-      throttle = marks.throttle();
-      throttledNanos = heardCaptureNanos;
-    }
-    queueTroubles.clear();
-    marks.troubles().forEach(trouble -> queueTroubles.put(trouble.channel(), trouble.reason()));
   }
 
-  void heardApply(Message.Placement placement, List<Message.Trouble> troubles) {
-    applyTroubles.keySet().removeIf(placement::holds);
-    troubles.forEach(trouble -> applyTroubles.put(trouble.channel(), trouble.reason()));
-  }
-
-  void replicaTrouble(String reason) {
-    replicaTrouble = reason;
-  }
-
-  void published(Moment now) {
-    if (!consistent.covers(now)) {
-      contentNanos = System.nanoTime();
+  private synchronized void observe() {
+    long now = System.nanoTime();
+    boolean caughtUp =
+        heard().filter(heard -> site.consistent().covers(heard.marks().read())).isPresent();
+    if (caughtUp || !consistent.covers(site.consistent())) {
+      contentNanos = now;
     }
-    consistent = now;
+    caughtUpNanos = caughtUp ? OptionalLong.of(now) : caughtUpNanos;
+    consistent = site.consistent();
   }
 
-  Status status(
-      Gate gate, Publisher publisher, PublishSession.Checkpoint checkpoint, Notes.Page notes) {
-    List<Status.Channel> channels = new ArrayList<>();
-    for (int channel = 0; channel < setup.channels(); channel++) {
-      long finished = checkpoint.bytes().isEmpty() ? 0 : checkpoint.bytes().get(channel);
-      channels.add(
-          new Status.Channel(
-              channel,
-              tables.get(channel),
-              gate.tail(channel).mark().toString(),
-              publisher.hint(channel).toString(),
-              Math.max(0, gate.tail(channel).bytes() - finished),
-              placer.nodeOf(channel).orElse(null),
-              queueTroubles.getOrDefault(channel, applyTroubles.get(channel))));
-    }
+  synchronized Status status(Notes.Page notes) {
+    observe();
+    Optional<Intake.Heard> throttled =
+        hub.intake().lastThrottled().filter(heard -> !isOverdue(heard.atNanos()));
+    Map<Integer, String> queueTroubles = new HashMap<>();
+    heard()
+        .ifPresent(
+            h -> h.marks().troubles().forEach(t -> queueTroubles.put(t.channel(), t.reason())));
     return new Status(
         consistent.toString(),
-        gate.position().toString(),
+        hub.intake().gate().toString(),
         lagMillis(),
-        waitingFor(gate, publisher, notes).orElse(null),
-        isOverdue(throttledNanos) ? null : throttle,
+        waitingFor(notes, queueTroubles).orElse(null),
+        throttled.map(heard -> heard.marks().throttle()).orElse(null),
         notes.warning().isEmpty() ? List.of() : List.of(notes.warning()),
-        captureNode,
-        channels);
+        hub.intake().heard().map(Intake.Heard::node).orElse(""),
+        IntStream.range(0, tables.size())
+            .mapToObj(channel -> channel(channel, queueTroubles))
+            .toList(),
+        hub.sites().stream().map(Diagnosis::site).toList(),
+        hub.sites().stream()
+            .flatMap(each -> each.copies().stream().map(copy -> copy(each, copy)))
+            .toList());
   }
 
   /** The cause that is furthest down the way of a transaction comes first: it holds up the rest. */
-  private Optional<Status.Wait> waitingFor(Gate gate, Publisher publisher, Notes.Page notes) {
-    if (!replicaTrouble.isEmpty()) {
-      return Optional.of(Status.Wait.of("the replica: " + replicaTrouble));
+  private Optional<Status.Wait> waitingFor(Notes.Page notes, Map<Integer, String> queueTroubles) {
+    CopyState slowest =
+        IntStream.range(0, site.site().shards())
+            .mapToObj(site::read)
+            .min(
+                Comparator.comparing((CopyState copy) -> copy.failure().isEmpty())
+                    .thenComparing(copy -> copy.consistent().lsn()))
+            .orElseThrow();
+    if (!site.headFailure().isEmpty()) {
+      return Optional.of(Status.Wait.of("the head: " + site.headFailure()));
+    }
+    if (!slowest.failure().isEmpty()) {
+      String name = slowest.copy().behindHead() ? "copy " + slowest.copy().name() : "the replica";
+      return Optional.of(Status.Wait.of(name + ": " + slowest.failure()));
     }
     boolean stuck = isOverdue(contentNanos);
-    if (stuck && !consistent.covers(gate.position())) {
-      return Optional.of(applyWait(publisher));
+    if (stuck && !consistent.covers(hub.intake().gate())) {
+      return Optional.of(applyWait(slowest));
     }
     if (!notes.obstacle().isEmpty()) {
       return Optional.of(Status.Wait.of(notes.obstacle()));
     }
-    if (isOverdue(heardCaptureNanos)) {
+    if (heard().isEmpty()) {
       return Optional.of(Status.Wait.of("capture is not reporting to the gate"));
     }
-    int laggard = gate.laggard();
-    if (!gate.position().covers(read) && stuck) {
-      return Optional.of(
-          channelWait(laggard, queueTroubles.getOrDefault(laggard, "its queue is slow to answer")));
-    }
-    return Optional.empty();
+    int laggard = hub.intake().laggard();
+    return Optional.of(
+            channelWait(
+                laggard, queueTroubles.getOrDefault(laggard, "its queue is slow to answer")))
+        .filter(wait -> stuck);
   }
 
-  private Status.Wait applyWait(Publisher publisher) {
-    // Channels that wait only for a troubled one, to hand over a row or to keep in step, are not
-    // it.
-    int channel =
-        applyTroubles.keySet().stream()
-            .min(Comparator.comparing(troubled -> publisher.hint(troubled).lsn()))
-            .orElse(publisher.laggard());
-    if (placer.nodeOf(channel).isEmpty()) {
+  private Status.Wait applyWait(CopyState copy) {
+    int channel = copy.laggard();
+    if (hub.placer().nodeOf(copy.copy(), channel).isEmpty()) {
       return channelWait(channel, "no apply node is connected");
     }
-    return publisher.isDue()
+    return copy.isPublishDue() || !consistent.covers(copy.consistent())
         ? Status.Wait.of("the replica is slow to commit the consistent LSN")
-        : channelWait(
-            channel, applyTroubles.getOrDefault(channel, "it is applying a large transaction"));
+        : channelWait(channel, copy.trouble(channel).orElse("it is applying a large transaction"));
   }
 
   private Status.Wait channelWait(int channel, String reason) {
     return new Status.Wait(channel, tables.get(channel), reason);
   }
 
-  /** The age of the last published commit, unless nothing newer had been read until lately. */
+  /** The age of the last published commit, but no more than the time since nothing was pending. */
   private long lagMillis() {
-    long byCommit =
-        consistent.micros() == 0
-            ? Long.MAX_VALUE
-            : System.currentTimeMillis() - consistent.micros() / 1000;
-    boolean caughtUp =
-        consistent.covers(read)
-            && caughtUpNanos.isPresent()
-            && !isOverdue(caughtUpNanos.getAsLong());
-    long bySilence =
+    long sinceCaughtUp =
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - caughtUpNanos.orElse(contentNanos));
-    if (caughtUpNanos.isEmpty() && byCommit != Long.MAX_VALUE) {
-      return Math.max(0, byCommit);
+    if (consistent.micros() == 0) {
+      return sinceCaughtUp;
     }
-    return caughtUp ? 0 : Math.max(0, Math.min(byCommit, bySilence));
+    long age = Math.max(0, System.currentTimeMillis() - consistent.micros() / 1000);
+    return caughtUpNanos.isPresent() ? Math.min(age, sinceCaughtUp) : age;
+  }
+
+  private Status.Channel channel(int channel, Map<Integer, String> queueTroubles) {
+    CopyState copy = site.read(channel % site.site().shards());
+    Tail tail = hub.intake().tail(channel);
+    long finished =
+        copy.checkpoint()
+            .map(known -> known.bytes().get(copy.copy().shard().indexOf(channel)))
+            .orElse(0L);
+    return new Status.Channel(
+        channel,
+        tables.get(channel),
+        tail.mark().toString(),
+        copy.reach(channel).toString(),
+        Math.max(0, tail.bytes() - finished),
+        hub.placer().nodeOf(copy.copy(), channel).orElse(null),
+        queueTroubles.getOrDefault(channel, copy.trouble(channel).orElse(null)));
+  }
+
+  private static Status.Site site(SiteState site) {
+    return new Status.Site(
+        site.site().name(),
+        site.consistent().toString(),
+        site.head().map(DatabaseUri::toString).orElse(null));
+  }
+
+  private static Status.Copy copy(SiteState site, CopyState copy) {
+    return new Status.Copy(
+        copy.copy().name(),
+        site.isGivenUp(copy) ? "given up" : copy.phase().name().toLowerCase(Locale.ROOT),
+        copy.consistent().toString(),
+        site.read(copy.copy().shard().number()).equals(copy),
+        copy.failure().isEmpty() ? null : copy.failure());
+  }
+
+  private Optional<Intake.Heard> heard() {
+    return hub.intake().heard().filter(heard -> !isOverdue(heard.atNanos()));
   }
 
   private static boolean isOverdue(long sinceNanos) {

@@ -18,8 +18,6 @@ import tidemark.node.cluster.Notes;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.monitor.Status;
-import tidemark.node.replica.Collector;
-import tidemark.node.replica.Replica;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -34,6 +32,7 @@ public final class GateRole {
   private final Member self;
   private final Coordinator coordinator;
   private volatile Optional<Hub> hub = Optional.empty();
+  private volatile Optional<Diagnosis> diagnosis = Optional.empty();
   private volatile Notes.Page notes = Notes.Page.BLANK;
 
   public GateRole(Config config, Member self, Coordinator coordinator) {
@@ -49,6 +48,7 @@ public final class GateRole {
   private void lead(Scope term) throws Exception {
     Leadership leadership = coordinator.lead(term, Member.Role.GATE, self);
     hub = Optional.empty();
+    diagnosis = Optional.empty();
     ServerSocket server = term.own(new ServerSocket());
     server.setReuseAddress(true);
     server.bind(self.gateAddress(), MAX_LINKS);
@@ -56,16 +56,19 @@ public final class GateRole {
     term.keep(new Retry("reading capture's notes"), scope -> keepReadingNotes());
 
     Setup setup = Setup.await(coordinator);
-    Replica replica = new Replica(config.replica(), setup.queues());
-    Hub ready = new Hub(setup, config.apply());
+    Hub ready = new Hub(setup, config);
+    Diagnosis observer = new Diagnosis(ready);
+    diagnosis = Optional.of(observer);
     hub = Optional.of(ready);
     term.keep(new Retry("placing channels"), scope -> ready.placer().run(leadership));
-    term.keep(
-        new Retry("publishing", ready::replicaFailed),
-        scope -> new Publishing(ready, leadership).run(scope, replica));
-    term.keep(
-        new Retry("collecting old rows"),
-        scope -> new Collector(scope, replica, setup.catalog()).run());
+    Term shared = new Term(config, coordinator, leadership, ready);
+    for (SiteState site : ready.sites()) {
+      site.copies().forEach(copy -> new CopyKeeper(shared, site, copy).start(term));
+      if (!site.site().heads().isEmpty()) {
+        new HeadKeeper(shared, site).start(term);
+      }
+    }
+    term.spawn("diagnosis", observer::keepObserving);
     term.join();
   }
 
@@ -100,7 +103,9 @@ public final class GateRole {
     Message hello = link.receive(Message.class);
     if (hello instanceof Message.StatusRequest) {
       Status status =
-          hub.map(ready -> ready.status(notes)).orElseGet(() -> Status.preparing(notes.obstacle()));
+          diagnosis
+              .map(ready -> ready.status(notes))
+              .orElseGet(() -> Status.preparing(notes.obstacle()));
       link.send(new Message.StatusAnswer(Json.write(status)));
       return;
     }
@@ -109,17 +114,21 @@ public final class GateRole {
       Thread.sleep(10);
     }
     Hub ready = hub.orElseThrow();
-    if (hello instanceof Message.CaptureHello capture && ready.feeds(capture.queues())) {
+    if (hello instanceof Message.CaptureHello capture
+        && capture.queues() == ready.setup().queues()) {
       scope.spawn("durable", () -> link.keepSending(ready.captureJoined(), ready::durable));
       while (true) {
         ready.marks(capture, link.receive(Message.Marks.class));
       }
-    } else if (hello instanceof Message.ApplyHello apply && ready.feeds(apply.queues())) {
+    } else if (hello instanceof Message.ApplyHello apply
+        && apply.queues() == ready.setup().queues()) {
       Placer.Seat seat = scope.own(ready.placer().join(apply.node()));
       scope.spawn(
-          "cleared", () -> link.keepSending(seat.changed(), () -> ready.cleared(seat.placement())));
+          "cleared",
+          () -> link.keepSending(seat.changed(), () -> ready.clearances(seat.placements())));
       while (true) {
-        ready.reached(seat.placement(), link.receive(Message.Reached.class));
+        Message.Reaches reaches = link.receive(Message.Reaches.class);
+        ready.reaches(seat.placements(), reaches);
       }
     }
   }

@@ -1,52 +1,58 @@
 package tidemark.node.gate;
 
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import tidemark.core.gate.Gate;
-import tidemark.core.gate.Skew;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
-import tidemark.core.log.Tail;
-import tidemark.core.publish.Publisher;
 import tidemark.node.cluster.Message;
-import tidemark.node.cluster.Notes;
 import tidemark.node.config.Config;
-import tidemark.node.monitor.Status;
-import tidemark.node.queue.QueueEnd;
+import tidemark.node.config.Copy;
 import tidemark.node.replica.PublishSession;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Signal;
 
-/** What the gate's leader knows. Its links and its publishing thread meet here. */
+/** What the gate's leader knows. Its links and its keepers meet here. */
 final class Hub {
   private final Setup setup;
-  private final Skew skew;
-  private final Gate gate;
-  private final long[] segments;
+  private final Intake intake;
+  private final List<SiteState> sites;
+  private final Map<String, SiteState> siteOfCopy = new HashMap<>();
+  private final Map<String, CopyState> copies = new LinkedHashMap<>();
   private final Placer placer;
-  private final Diagnosis diagnosis;
-  private final Signal publishDue = new Signal();
-  private final long[] commits;
-  private Signal captureNews = new Signal();
-  private Publisher publisher;
-  private PublishSession.Checkpoint checkpoint =
-      new PublishSession.Checkpoint(Moment.ZERO, List.of(), List.of());
-  private boolean cursorsMoved;
-  private long attempt;
+  private volatile Signal captureNews = new Signal();
 
-  Hub(Setup setup, Config.Apply apply) {
+  Hub(Setup setup, Config config) {
     this.setup = setup;
-    skew = apply.skew();
-    gate = new Gate(setup.channels());
-    segments = new long[setup.channels()];
-    commits = new long[setup.channels()];
-    publisher = new Publisher(setup.channels());
-    placer = new Placer(setup.channels(), apply.connections());
-    diagnosis = new Diagnosis(setup, placer);
+    intake = new Intake(setup.channels());
+    sites =
+        config.sites().stream()
+            .map(site -> new SiteState(site, config.apply(), setup.channels()))
+            .toList();
+    for (SiteState site : sites) {
+      for (CopyState copy : site.copies()) {
+        copies.put(copy.copy().name(), copy);
+        siteOfCopy.put(copy.copy().name(), site);
+      }
+    }
+    placer = new Placer(config, sites);
   }
 
-  boolean feeds(long queues) {
-    return setup.queues() == queues;
+  Setup setup() {
+    return setup;
+  }
+
+  Intake intake() {
+    return intake;
+  }
+
+  List<SiteState> sites() {
+    return sites;
   }
 
   Placer placer() {
@@ -54,116 +60,96 @@ final class Hub {
   }
 
   /** Returns the signal that says when capture should hear {@link #durable} again. */
-  synchronized Signal captureJoined() {
-    captureNews = new Signal();
-    return captureNews;
+  Signal captureJoined() {
+    Signal fresh = new Signal();
+    captureNews = fresh;
+    return fresh;
   }
 
-  /** A deposed capture's marks are as true as its successor's, only older. */
-  synchronized void marks(Message.CaptureHello from, Message.Marks marks) throws IOException {
-    expect(marks.ends().size() == setup.channels());
-    boolean moved = false;
-    for (int channel = 0; channel < setup.channels(); channel++) {
-      Tail before = gate.tail(channel);
-      gate.report(channel, marks.ends().get(channel).tail());
-      segments[channel] = Math.max(segments[channel], marks.ends().get(channel).segment());
-      moved |= !gate.tail(channel).equals(before);
+  void marks(Message.CaptureHello from, Message.Marks marks) throws IOException {
+    Moment gate = intake.gate();
+    for (CopyState copy : copies.values()) {
+      if (copy.phase() == CopyState.Phase.FOLLOWING
+          && copy.consistent().covers(gate)
+          && marks.throttle().isEmpty()) {
+        copy.content();
+      }
     }
-    if (from.attempt() >= attempt) {
-      attempt = from.attempt();
-      diagnosis.heardCapture(from.node(), marks);
-    }
-    if (moved) {
+    if (intake.take(from, marks)) {
       placer.wakeAll();
     }
   }
 
-  synchronized Message cleared(Message.Placement placement) {
-    List<QueueEnd> ends = new ArrayList<>();
-    for (int i = placement.first(); placement.holds(i); i++) {
-      ends.add(new QueueEnd(gate.tail(i), segments[i]));
-    }
-    return new Message.Cleared(
-        placement, gate.position(), skew.limit(publisher.consistent()), ends);
+  Message clearances(List<Message.Placement> placements) {
+    return new Message.Clearances(
+        placements.stream()
+            .map(placed -> intake.clear(placed, siteOfCopy.get(placed.copy()).limit()))
+            .toList());
   }
 
-  synchronized void reached(Message.Placement placement, Message.Reached reached)
-      throws IOException {
-    if (reached.epoch() != placement.epoch() || placement.channels() == 0) {
-      return;
-    }
-    expect(reached.reaches().size() == placement.channels());
-    for (int i = 0; i < placement.channels(); i++) {
-      publisher.hint(placement.first() + i, reached.reaches().get(i));
-    }
-    cursorsMoved |= commits[placement.first()] != reached.commits();
-    commits[placement.first()] = reached.commits();
-    diagnosis.heardApply(placement, reached.troubles());
-    if (publisher.isDue()) {
-      publishDue.raise();
+  /** What was reported under another placement than the node's present ones is of no use. */
+  void reaches(List<Message.Placement> placements, Message.Reaches reaches) {
+    for (Message.Reached reached : reaches.shifts()) {
+      for (Message.Placement placed : placements) {
+        if (placed.copy().equals(reached.copy())
+            && placed.epoch() == reached.epoch()
+            && placed.channels().size() == reached.reaches().size()) {
+          copies.get(placed.copy()).reached(placed, reached);
+        }
+      }
     }
   }
 
-  Signal publishDue() {
-    return publishDue;
-  }
-
-  /** The server may be another than before, or have lost commits, so nothing known of it counts. */
-  synchronized void replicaConnected() {
-    publisher = new Publisher(setup.channels());
-    diagnosis.replicaTrouble("");
-  }
-
-  synchronized void replicaFailed(String reason) {
-    diagnosis.replicaTrouble(reason);
-  }
-
-  synchronized boolean isPublishDue() {
-    return publisher.isDue();
-  }
-
-  /** Whether a checkpoint is called for; one that has been asked for is not asked for again. */
-  synchronized boolean takeCursorsMoved() {
-    boolean moved = cursorsMoved;
-    cursorsMoved = false;
-    return moved;
-  }
-
-  synchronized void published(Moment consistent) {
-    Moment before = skew.limit(publisher.consistent());
-    publisher.published(consistent);
-    diagnosis.published(consistent);
-    if (!skew.limit(consistent).equals(before)) {
+  void published(SiteState site, Moment consistent) {
+    if (site.published(consistent)) {
       placer.wakeAll();
     }
   }
 
-  synchronized void checkpointed(PublishSession.Checkpoint latest) {
-    published(latest.consistent());
-    checkpoint = latest;
+  void cursorsChanged() {
     captureNews.raise();
   }
 
-  synchronized Message durable() {
-    long bytes = checkpoint.bytes().stream().mapToLong(Long::longValue).sum();
-    return new Message.Durable(publisher.consistent().lsn(), checkpoint.frames(), bytes);
-  }
-
-  /** Only the marks of capture's latest attempt are sure to cover all that was ever published. */
-  synchronized boolean mayServe(long latestAttempt) {
-    if (attempt > 0 && attempt >= latestAttempt) {
-      publisher.mustReach(gate.position());
+  /** What every copy that still depends on the queues has finished (rule 3). */
+  Message.Durable durable() {
+    Long[] frames = new Long[setup.channels()];
+    long[] bytes = new long[setup.channels()];
+    Arrays.fill(frames, Long.MAX_VALUE);
+    Arrays.fill(bytes, Long.MAX_VALUE);
+    Lsn consistent = Lsn.MAX;
+    for (CopyState copy : dependents()) {
+      Optional<PublishSession.Checkpoint> known = copy.checkpoint();
+      if (known.isEmpty()) {
+        return Message.Durable.UNKNOWN;
+      }
+      consistent = consistent.min(copy.consistent().lsn());
+      for (int i = 0; i < copy.channels().size(); i++) {
+        int channel = copy.channels().get(i);
+        frames[channel] = Math.min(frames[channel], known.get().frames().get(i));
+        bytes[channel] = Math.min(bytes[channel], known.get().bytes().get(i));
+      }
     }
-    return publisher.mayServe();
+    // Two copies that change phase between our looks could each seem given up for the other.
+    return Arrays.asList(frames).contains(Long.MAX_VALUE)
+        ? Message.Durable.UNKNOWN
+        : new Message.Durable(consistent, List.of(frames), Arrays.stream(bytes).sum());
   }
 
-  synchronized Status status(Notes.Page notes) {
-    return diagnosis.status(gate, publisher, checkpoint, notes);
+  /**
+   * A copy of the same shard to build this one from: the furthest on, at the same site if possible.
+   */
+  Optional<CopyState> peerOf(Copy copy) {
+    return dependents().stream()
+        .filter(other -> !other.copy().equals(copy) && other.copy().shard().equals(copy.shard()))
+        .filter(other -> other.phase() == CopyState.Phase.FOLLOWING)
+        .max(
+            Comparator.comparing((CopyState other) -> other.copy().site().equals(copy.site()))
+                .thenComparing(other -> other.consistent().lsn()));
   }
 
-  private static void expect(boolean fits) throws IOException {
-    if (!fits) {
-      throw new IOException("a report does not fit the plan");
-    }
+  private List<CopyState> dependents() {
+    return sites.stream()
+        .flatMap(site -> site.copies().stream().filter(copy -> !site.isGivenUp(copy)))
+        .toList();
   }
 }

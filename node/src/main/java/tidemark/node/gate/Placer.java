@@ -1,23 +1,29 @@
 package tidemark.node.gate;
 
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.node.cluster.Leadership;
 import tidemark.node.cluster.Message;
+import tidemark.node.config.Config;
+import tidemark.node.config.Copy;
+import tidemark.node.config.Member;
 import tidemark.node.task.Signal;
 
 /**
- * Shares the channels among the apply nodes that have a link, anew whenever one comes or goes.
- * Neighbouring channels stay together, since they mostly carry the same table.
+ * Shares the copies' channels among the apply nodes that have a link, anew whenever one comes or
+ * goes. A copy gets several nodes if there are enough, and otherwise a node gets several copies.
  */
 final class Placer {
   private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
 
   /**
-   * Nodes tend to come together, as after a change of gate, and each placement restarts them all.
+   * Nodes tend to come together, as after a change of gate, and a new placement restarts a shift.
    */
   private static final long SETTLE_MILLIS = 50;
 
@@ -25,16 +31,16 @@ final class Placer {
 
   /** An apply node, for as long as its link lasts. */
   final class Seat implements AutoCloseable {
-    private final String node;
+    private final Member node;
     private final Signal changed = new Signal();
-    private volatile Message.Placement placement = Message.Placement.NONE;
+    private final Map<String, Message.Placement> placements = new ConcurrentHashMap<>();
 
-    private Seat(String node) {
+    private Seat(Member node) {
       this.node = node;
     }
 
-    Message.Placement placement() {
-      return placement;
+    List<Message.Placement> placements() {
+      return List.copyOf(placements.values());
     }
 
     Signal changed() {
@@ -43,62 +49,114 @@ final class Placer {
 
     @Override
     public void close() {
-      if (seats.remove(node, this)) {
+      if (seats.remove(node.name(), this)) {
         stale.raise();
       }
     }
   }
 
-  private final int channels;
-  private final int connections;
+  private final Config config;
+  private final List<SiteState> sites;
   private final Map<String, Seat> seats = new java.util.concurrent.ConcurrentSkipListMap<>();
+  private final Map<CopyState, List<Seat>> crews = new HashMap<>();
   private final Signal stale = new Signal();
 
-  Placer(int channels, int connections) {
-    this.channels = channels;
-    this.connections = connections;
+  Placer(Config config, List<SiteState> sites) {
+    this.config = config;
+    this.sites = sites;
   }
 
   Seat join(String node) {
-    Seat seat = new Seat(node);
-    Optional.ofNullable(seats.put(node, seat))
-        .ifPresent(old -> old.placement = Message.Placement.NONE);
+    Seat seat = new Seat(config.member(node));
+    seats.put(node, seat);
     stale.raise();
     return seat;
+  }
+
+  /** A copy has begun or finished being built. */
+  void reconsider() {
+    stale.raise();
   }
 
   void run(Leadership leadership) throws Exception {
     for (; ; stale.await(Long.MAX_VALUE / 2)) {
       Thread.sleep(SETTLE_MILLIS);
-      List<Seat> present = List.copyOf(seats.values());
-      if (!present.isEmpty()) {
-        place(present, leadership.nextEpoch());
+      Map<CopyState, List<Seat>> wanted = new LinkedHashMap<>();
+      sites.forEach(site -> wanted.putAll(crews(site)));
+      if (!wanted.equals(crews)) {
+        long epoch = leadership.nextEpoch();
+        wanted.keySet().forEach(copy -> place(copy, wanted, epoch));
+        wakeAll();
       }
     }
   }
 
-  private void place(List<Seat> present, long epoch) {
-    for (int i = 0; i < present.size(); i++) {
-      int first = channels * i / present.size();
-      int count = channels * (i + 1) / present.size() - first;
-      int lanes =
-          Math.min(
-              count,
-              Math.max(Math.min(connections, FEWEST_CONNECTIONS), connections / present.size()));
-      present.get(i).placement = new Message.Placement(epoch, first, count, lanes);
+  private Map<CopyState, List<Seat>> crews(SiteState site) {
+    Optional<String> name = Optional.of(site.site().name());
+    boolean hasOwn =
+        config.membersWith(Member.Role.APPLY).stream().anyMatch(node -> node.site().equals(name));
+    List<Seat> pool =
+        seats.values().stream()
+            .filter(seat -> seat.node.site().equals(hasOwn ? name : Optional.empty()))
+            .toList();
+    Map<CopyState, List<Seat>> wanted = new LinkedHashMap<>();
+    int copies = site.copies().size();
+    for (int i = 0; i < copies; i++) {
+      CopyState copy = site.copies().get(i);
+      if (pool.isEmpty() || copy.phase() == CopyState.Phase.BUILDING) {
+        wanted.put(copy, List.of());
+      } else if (pool.size() < copies) {
+        wanted.put(copy, List.of(pool.get(i % pool.size())));
+      } else {
+        wanted.put(copy, pool.subList(pool.size() * i / copies, pool.size() * (i + 1) / copies));
+      }
     }
-    LOG.info("the channels are applied by {}", present.stream().map(seat -> seat.node).toList());
-    wakeAll();
+    return wanted;
+  }
+
+  /** Neighbouring channels stay together, since they mostly carry the same table. */
+  private void place(CopyState copy, Map<CopyState, List<Seat>> wanted, long epoch) {
+    List<Seat> crew = wanted.get(copy);
+    List<Seat> before = crews.getOrDefault(copy, List.of());
+    crews.put(copy, crew);
+    if (crew.equals(before)) {
+      return;
+    }
+    String name = copy.copy().name();
+    before.forEach(seat -> seat.placements.remove(name));
+    int count = copy.channels().size();
+    for (int i = 0; i < crew.size(); i++) {
+      Seat seat = crew.get(i);
+      List<Integer> channels =
+          copy.channels().subList(count * i / crew.size(), count * (i + 1) / crew.size());
+      // Shared both ways: the copy's connections among its nodes, a node's memory among its copies.
+      long sharers =
+          Math.max(crew.size(), wanted.values().stream().filter(c -> c.contains(seat)).count());
+      int all = config.apply().connections();
+      int lanes = Math.max(Math.min(all, FEWEST_CONNECTIONS), (int) (all / sharers));
+      if (!channels.isEmpty()) {
+        seat.placements.put(
+            name, new Message.Placement(name, epoch, channels, Math.min(lanes, channels.size())));
+      }
+    }
+    LOG.info(
+        "the channels of {} are applied by {}",
+        name,
+        crew.stream().map(seat -> seat.node.name()).toList());
   }
 
   void wakeAll() {
     seats.values().forEach(seat -> seat.changed.raise());
   }
 
-  Optional<String> nodeOf(int channel) {
+  Optional<String> nodeOf(Copy copy, int channel) {
     return seats.values().stream()
-        .filter(seat -> seat.placement.holds(channel))
-        .map(seat -> seat.node)
+        .filter(
+            seat ->
+                Optional.ofNullable(seat.placements.get(copy.name()))
+                    .filter(placed -> placed.channels().contains(channel))
+                    .isPresent())
+        .map(seat -> seat.node.name())
         .findAny();
   }
 }

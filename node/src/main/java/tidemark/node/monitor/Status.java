@@ -18,7 +18,20 @@ public record Status(
     String throttled,
     List<String> warnings,
     String capture,
-    List<Channel> channels) {
+    List<Channel> channels,
+    List<Site> sites,
+    List<Copy> copies) {
+
+  /** One site. The fields above describe the first; {@code head} is the active one, if any. */
+  public record Site(String name, String consistentLsn, String head) {}
+
+  /**
+   * One copy of a shard.
+   *
+   * @param read whether its site's readers get their rows from it
+   */
+  public record Copy(
+      String name, String state, String consistentLsn, boolean read, String trouble) {}
 
   /** What holds the consistent LSN back. Without a channel, it is something that all depend on. */
   public record Wait(Integer channel, List<String> tables, String reason) {
@@ -48,6 +61,7 @@ public record Status(
   /** The status when nothing is being replicated. */
   public static Status idle(Optional<Lsn> consistent, String reason) {
     String lsn = consistent.map(Lsn::toString).orElse(null);
-    return new Status(lsn, null, null, Wait.of(reason), null, List.of(), null, List.of());
+    return new Status(
+        lsn, null, null, Wait.of(reason), null, List.of(), null, List.of(), List.of(), List.of());
   }
 }

@@ -32,10 +32,33 @@ public final class StatusText {
       text.append("Capture is throttled: ").append(status.throttled()).append(".\n");
     }
     status.warnings().forEach(warning -> text.append("WARNING: ").append(warning).append('\n'));
+    if (status.copies().size() > 1) {
+      appendSites(status, text.append('\n'));
+    }
     if (!status.channels().isEmpty()) {
       appendChannels(status.channels(), text.append('\n'));
     }
     return text.toString();
+  }
+
+  private static void appendSites(Status status, StringBuilder text) {
+    for (Status.Site site : status.sites()) {
+      text.append(
+          "Site %s is at %s%s%n"
+              .formatted(
+                  site.name(),
+                  site.consistentLsn(),
+                  site.head() == null ? "" : "; read it at " + site.head()));
+    }
+    for (Status.Copy copy : status.copies()) {
+      text.append(
+          "  %-14s %-10s %-14s %s%n"
+              .formatted(
+                  copy.name(),
+                  copy.state(),
+                  copy.consistentLsn(),
+                  Objects.toString(copy.trouble(), copy.read() ? "being read" : "")));
+    }
   }
 
   private static void appendChannels(List<Status.Channel> channels, StringBuilder text) {

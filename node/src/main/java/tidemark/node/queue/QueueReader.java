@@ -10,6 +10,7 @@ import org.apache.bookkeeper.client.api.LedgerEntry;
 import tidemark.core.Invariant;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Frame;
+import tidemark.node.cluster.Coordinator;
 
 /**
  * Reads one queue, for one thread at a time. It asks only for frames that the writer has reported
@@ -26,6 +27,15 @@ public final class QueueReader implements AutoCloseable {
   public QueueReader(Ledgers ledgers, int queue) {
     this.ledgers = ledgers;
     this.queue = queue;
+  }
+
+  /** The index of the oldest frame that the queue still holds. */
+  public static long firstFrame(Coordinator coordinator, int queue) throws Exception {
+    return coordinator
+        .read(OwnedChain.path(queue), Chain.class)
+        .flatMap(chain -> chain.segments().stream().findFirst())
+        .map(segment -> segment.start().frames())
+        .orElse(0L);
   }
 
   /** At least one frame from index {@code from} on, and more within about {@code maxBytes}. */

@@ -1,11 +1,11 @@
 package tidemark.node.replica;
 
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.Stage;
@@ -28,12 +28,15 @@ public final class ApplySession implements Stage {
 
   private final Replica replica;
   private final Session session;
+  private final Handovers handovers;
   private final long epoch;
   private final Map<Integer, String> applyCalls = new HashMap<>();
 
   /** {@code epoch} numbers the placement under which this node has its channels. */
-  public ApplySession(Scope scope, Replica replica, Catalog catalog, long epoch)
-      throws SQLException {
+  public ApplySession(
+      Scope scope, Replica replica, Catalog catalog, Handovers handovers, long epoch)
+      throws SQLException, UnbuiltException {
+    this.handovers = handovers;
     this.replica = replica;
     this.epoch = epoch;
     session = replica.openForKeys(scope, "apply " + epoch);
@@ -79,35 +82,30 @@ public final class ApplySession implements Stage {
 
   @Override
   public Optional<Staged> nextChunk(int channel, long stream, long after) {
-    return lookUp(
-        "SELECT number, rolled_back, changes FROM tidemark_data.stage"
-            + " WHERE channel = ? AND stream = ? AND number > ? ORDER BY number LIMIT 1",
-        row -> new Staged(row.getLong(1), row.getInt(2), row.getBytes(3)),
-        channel,
-        stream,
-        after);
+    return unchecked(
+        () ->
+            session.first(
+                "SELECT number, rolled_back, changes FROM tidemark_data.stage"
+                    + " WHERE channel = ? AND stream = ? AND number > ? ORDER BY number LIMIT 1",
+                row -> new Staged(row.getLong(1), row.getInt(2), row.getBytes(3)),
+                channel,
+                stream,
+                after));
   }
 
   @Override
   public Optional<Tuple> handedOver(long handover) {
-    return lookUp(
-        "SELECT columns FROM tidemark_data.handover WHERE handover = ?",
-        row ->
-            Tuple.of(
-                Arrays.stream((String[]) row.getArray(1).getArray())
-                    .map(Optional::ofNullable)
-                    .toList()),
-        handover);
+    return unchecked(() -> Handovers.read(session, handover)).or(() -> handovers.fetch(handover));
   }
 
   public int backendPid() throws SQLException {
     return session.backendPid();
   }
 
-  private <T> Optional<T> lookUp(String sql, Session.RowReader<T> reader, Object... parameters) {
+  private static <T> T unchecked(Callable<T> lookUp) {
     try {
-      return session.first(sql, reader, parameters);
-    } catch (SQLException e) {
+      return lookUp.call();
+    } catch (Exception e) {
       throw new CompletionException(e); // The core knows nothing of SQL; the caller unwraps it.
     }
   }

@@ -9,7 +9,7 @@ import tidemark.node.task.Scope;
 public final class Backends {
   private final Session session;
 
-  public Backends(Scope scope, Replica replica) throws SQLException {
+  public Backends(Scope scope, Replica replica) throws SQLException, UnbuiltException {
     session = replica.openForKeys(scope, "watch");
     session.execute("RESET enable_seqscan; RESET enable_hashjoin");
   }

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
@@ -13,7 +15,8 @@ import tidemark.node.task.Scope;
 /**
  * Removes what lies at or below the consistent LSN, and keeps the planner's statistics fresh.
  *
- * <p>It needs no grace period: a snapshot that sees its delete also sees that LSN.
+ * <p>It needs no grace period: a snapshot that sees its delete also sees that LSN. Only shards keep
+ * versions longer, for heads that read at an earlier LSN.
  */
 public final class Collector {
   private static final long PAUSE_MILLIS = 1000;
@@ -24,6 +27,9 @@ public final class Collector {
   private static final long SHRINK_ABOVE_BYTES = 64 << 20;
 
   private static final long ANALYZE_AFTER_WRITES = 1000;
+
+  /** How far each may be collected, beside the copy's own consistent LSN. */
+  public record Bounds(Lsn versions, Lsn handovers) {}
 
   private record Statistics(long inserts, long writes, long rows, long bytes) {}
 
@@ -36,27 +42,35 @@ public final class Collector {
   private final Map<String, Statistics> analyzedAt = new HashMap<>();
   private Map<String, Statistics> statistics = Map.of();
 
-  public Collector(Scope scope, Replica replica, Catalog catalog) throws SQLException {
+  public Collector(Scope scope, Replica replica, Catalog catalog)
+      throws SQLException, UnbuiltException {
     session = replica.open(scope, "collect");
     session.execute(
         "SET synchronous_commit = off; SET lock_timeout = '1s'; SET client_min_messages = error");
     layouts = catalog.tables().stream().map(Layout::new).toList();
   }
 
-  public void run() throws SQLException, InterruptedException {
-    for (String collected = ""; ; ) {
+  public void run(Supplier<Bounds> allowed) throws SQLException, InterruptedException {
+    for (List<?> last = List.of(); ; ) {
       long started = System.nanoTime();
-      String consistent = session.text("SELECT lsn FROM tidemark.consistent");
-      statistics = readStatistics();
-      if (!consistent.equals(collected)) {
+      Lsn consistent = new Installation(session).consistent().orElse(Lsn.ZERO);
+      Bounds bounds = allowed.get();
+      Lsn versions = bounds.versions().min(consistent);
+      List<?> state = List.of(consistent, versions, bounds.handovers());
+      if (!state.equals(last)) {
+        last = state;
         emptyAt.values().removeIf(inserts -> inserts < 0);
+        // Before the deletes, so that a snapshot which misses a version also refuses those who need
+        // it.
+        session.call(
+            "UPDATE tidemark_data.shard SET collected = greatest(collected, ?)", versions.bits());
         session.execute("VACUUM (SKIP_LOCKED) tidemark.consistent, tidemark_data.channel");
-        collected = consistent;
       }
-      collect("inserted");
-      collect("handover");
+      statistics = readStatistics();
+      collect("inserted", versions);
+      collect("handover", bounds.handovers().min(consistent));
       for (Layout layout : layouts) {
-        collect(layout.name("undo"));
+        collect(layout.name("undo"), versions);
         analyze(layout);
       }
       // While an old snapshot pins dead rows, each round takes longer and frees nothing.
@@ -65,17 +79,17 @@ public final class Collector {
     }
   }
 
-  private void collect(String name) throws SQLException {
+  private void collect(String name, Lsn bound) throws SQLException {
     Statistics now = statistics.get(name);
     long known = emptyAt.getOrDefault(name, Long.MAX_VALUE);
     if (known == now.inserts() || known < 0) {
       return;
     }
     String table = "tidemark_data." + name;
-    tolerateLock("DELETE FROM " + table + " WHERE _tm_to <= (SELECT lsn FROM tidemark.consistent)");
+    tolerateLock("DELETE FROM " + table + " WHERE _tm_to <= " + bound.bits());
     boolean shrink = now.bytes() > SHRINK_ABOVE_BYTES;
     tolerateLock("VACUUM (SKIP_LOCKED, INDEX_CLEANUP ON, TRUNCATE %s) %s".formatted(shrink, table));
-    // What is left lies above the consistent LSN: -1 has it wait until that moves.
+    // What is left lies above the bound: -1 has it wait until that moves.
     emptyAt.put(name, isEmpty(table) ? now.inserts() : -1);
   }
 

@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.Problem;
+import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.node.config.Copy;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 
@@ -50,7 +52,7 @@ public final class Installation {
   public List<Problem> problems(int applyConnections) throws SQLException {
     List<Problem> problems =
         new ArrayList<>(session.problems(sql("check.sql"), applyConnections + OTHER_CONNECTIONS));
-    List<String> contents = exists(session) ? List.of() : session.texts(sql("contents.sql"));
+    List<String> contents = exists(session) ? List.of() : contents();
     if (!contents.isEmpty()) {
       problems.add(
           new Problem(
@@ -100,49 +102,84 @@ public final class Installation {
             + " WHERE datname = current_database() AND application_name = 'tidemark publish'");
   }
 
-  /** Installs the schemas if need be, and starts a new attempt, which fences all earlier ones. */
-  public Stored beginCopy(String newId) throws SQLException {
-    if (!exists(session)) {
+  List<String> contents() throws SQLException {
+    return session.texts(sql("contents.sql"));
+  }
+
+  /**
+   * Installs the schemas if need be, and starts a new attempt, which fences all earlier ones. What
+   * the database held stops counting, for its readers too.
+   *
+   * @param found what {@link #stored} said when it was decided to copy; it must still be so
+   */
+  public Stored beginCopy(String id, Copy copy, Optional<Stored> found) throws SQLException {
+    if (found.isEmpty()) {
       session.execute(
           "BEGIN; %s INSERT INTO tidemark_data.setup VALUES (%s, 0); COMMIT"
-              .formatted(sql("install.sql"), Sql.literal(newId)));
+              .formatted(sql("install.sql"), Sql.literal(id)));
+    } else if (!found.get().id().equals(id)) {
+      throw new ProblemException(
+          copy.uri() + " belongs to another Tidemark", "", "Give the copy a new, empty database.");
+    }
+    endSessions("application_name ~ '^tidemark (load|apply)'");
+    Stored begun = new Stored(id, found.map(Stored::attempt).orElse(0) + 1, Optional.empty());
+    session.execute("BEGIN");
+    if (!session.holds(
+        "UPDATE tidemark_data.setup SET attempt = attempt + 1, place = ?, queues = NULL, setup = NULL WHERE attempt = ? RETURNING true",
+        copy.place(),
+        begun.attempt() - 1)) {
+      throw overtaken();
     }
     session.execute(
-        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
-            + " WHERE datname = current_database() AND application_name = 'tidemark load'");
-    return session
-        .first(
-            "UPDATE tidemark_data.setup SET attempt = attempt + 1 WHERE setup IS NULL"
-                + " RETURNING id, attempt",
-            row -> new Stored(row.getString(1), row.getInt(2), Optional.empty()))
-        .orElseThrow(Installation::overtaken);
+        """
+        DELETE FROM tidemark.consistent; DELETE FROM tidemark.serving; DELETE FROM tidemark_data.channel;
+        DELETE FROM tidemark_data.stage; DELETE FROM tidemark_data.handover; DELETE FROM tidemark_data.inserted;
+        COMMIT
+        """);
+    if (found.isPresent() && (copy.behindHead() || found.get().setup().isPresent())) {
+      // An older snapshot would still see the consistent LSN, and the new tables empty.
+      endSessions("backend_xmin IS NOT NULL");
+    }
+    return begun;
   }
 
   /**
    * Records the set-up, and points every channel at the start of its queues. After a first copy
    * that makes the first consistent state; later, the channels keep their positions.
    */
-  public void attach(Stored expected, String setup, long queues, int channels, Lsn start)
+  public void attach(Stored expected, String setup, long queues, List<Integer> channels, Lsn start)
       throws SQLException {
+    attach(
+        expected,
+        setup,
+        queues,
+        """
+        INSERT INTO tidemark.consistent SELECT %1$d, 0 WHERE NOT EXISTS (SELECT FROM tidemark.consistent);
+        UPDATE tidemark_data.shard SET collected = greatest(collected, %1$d);
+        INSERT INTO tidemark_data.channel (channel, commits, applied_lsn, applied_micros, ordinal, reach_lsn, reach_micros)
+          SELECT unnest(ARRAY%2$s), 0, %1$d, 0, 0, %1$d, 0 ON CONFLICT DO NOTHING;
+        UPDATE tidemark_data.channel SET epoch = 0, commits = commits + 1,
+          frames = 0, bytes = 0, mark_lsn = %1$d, mark_micros = 0, item = 0, passed = 0, attempt = 0
+        """
+            .formatted(start.bits(), channels));
+  }
+
+  void attach(Stored expected, String setup, long queues, String script) throws SQLException {
     session.execute("BEGIN");
     if (!session.holds(
-        "UPDATE tidemark_data.setup SET attempt = attempt + 1, queues = ?, setup = ?"
-            + " WHERE attempt = ? RETURNING true",
+        "UPDATE tidemark_data.setup SET attempt = attempt + 1, queues = ?, setup = ? WHERE attempt = ? RETURNING true",
         queues,
         setup,
         expected.attempt())) {
       throw overtaken();
     }
+    session.execute(script + "; COMMIT");
+  }
+
+  private void endSessions(String condition) throws SQLException {
     session.execute(
-        """
-        INSERT INTO tidemark.consistent SELECT %1$d, 0 WHERE NOT EXISTS (SELECT FROM tidemark.consistent);
-        INSERT INTO tidemark_data.channel (channel, commits, applied_lsn, applied_micros, ordinal, reach_lsn, reach_micros)
-          SELECT generate_series(0, %2$d - 1), 0, %1$d, 0, 0, %1$d, 0 ON CONFLICT DO NOTHING;
-        UPDATE tidemark_data.channel SET epoch = 0, commits = commits + 1,
-          frames = 0, bytes = 0, mark_lsn = %1$d, mark_micros = 0, item = 0, passed = 0, attempt = 0;
-        COMMIT
-        """
-            .formatted(start.bits(), channels));
+        "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend' AND pid <> pg_backend_pid() AND "
+            + condition);
   }
 
   /** The published LSN, whether or not the server may answer readers. */

@@ -45,11 +45,9 @@ record Layout(Table table) {
     for (String kind : List.of("versions", "current", "undo", "write", "apply")) {
       values.put(kind, object(kind));
     }
-    values.put("schema", Sql.name(table.schema()));
-    values.put("view", Sql.name(table));
+
     values.put("name", Sql.literal(table.qualifiedName()));
-    values.put("columns", Sql.columns(table));
-    values.put("definitions", each(i -> column(i) + " " + table.columns().get(i).type()));
+    values.put("definitions", definitions());
     for (String alias : List.of("t", "b", "n")) {
       values.put(alias + "_columns", each(i -> alias + "." + column(i)));
     }
@@ -70,6 +68,33 @@ record Layout(Table table) {
             .collect(Collectors.joining()));
     values.put("apply_body", Sql.literal(Sql.template(Layout.class, "apply.sql", values)));
     return Sql.template(Layout.class, "table.sql", values);
+  }
+
+  String definitions() {
+    return each(i -> column(i) + " " + table.columns().get(i).type());
+  }
+
+  /** What readers use, on a lone server or a head. A head adds a condition for its shards. */
+  String view(String shardGuard) {
+    return Sql.template(
+        Layout.class,
+        "view.sql",
+        Map.of(
+            "schema",
+            Sql.name(table.schema()),
+            "view",
+            Sql.name(table),
+            "columns",
+            Sql.columns(table),
+            "versions",
+            versions(),
+            "shard_guard",
+            shardGuard));
+  }
+
+  String shardView() {
+    return Sql.template(
+        Layout.class, "shard-view.sql", Map.of("shard", object("shard"), "versions", versions()));
   }
 
   String copyInWithLsn() {
@@ -125,7 +150,7 @@ record Layout(Table table) {
         .collect(Collectors.joining(" AND "));
   }
 
-  private String object(String kind) {
+  String object(String kind) {
     return "tidemark_data." + name(kind);
   }
 

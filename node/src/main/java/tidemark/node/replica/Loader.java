@@ -1,102 +1,104 @@
 package tidemark.node.replica;
 
-import java.io.IOException;
 import java.io.OutputStream;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import org.postgresql.copy.PGCopyOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.node.config.Copy;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.task.Scope;
+import tidemark.node.task.Task;
 
-/** Creates and fills the replica's tables, for one attempt. Several threads may use it at once. */
+/** Creates and fills a copy's tables, for one attempt. Several threads may use it at once. */
 public final class Loader {
   private static final Logger LOG = LoggerFactory.getLogger(Loader.class);
-  private static final int BUFFER_BYTES = 1 << 18;
+  private static final int BUFFER_BYTES = 1 << 16;
 
-  /** Writes rows in {@code COPY} text format. */
-  @FunctionalInterface
-  public interface Rows {
-    void writeTo(OutputStream out) throws IOException, SQLException;
-  }
+  /** A {@code COPY} in progress. */
+  public final class Load {
+    private final Session session;
+    private final PGCopyOutputStream rows;
 
-  private interface Step {
-    void run(Session session) throws IOException, SQLException;
+    private Load(String statement) throws SQLException {
+      session = beginFenced();
+      rows = new PGCopyOutputStream(session.copy().copyIn(statement), BUFFER_BYTES);
+    }
+
+    /** Takes rows in {@code COPY} text format. */
+    public OutputStream rows() {
+      return rows;
+    }
+
+    /** Commits, and returns the number of rows. */
+    public long finish() throws SQLException {
+      long count = rows.endCopy();
+      commit(session);
+      return count;
+    }
   }
 
   private final Scope scope;
-  private final Database replica;
+  private final Copy copy;
   private final int attempt;
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
-  public Loader(Scope scope, Database replica, int attempt) {
+  public Loader(Scope scope, Copy copy, int attempt) {
     this.scope = scope;
-    this.replica = replica;
+    this.copy = copy;
     this.attempt = attempt;
   }
 
   /** Removes the tables of an earlier attempt, and creates them empty, with their views. */
-  public void create(Catalog catalog) throws IOException, SQLException {
-    List<String> leftovers = new ArrayList<>();
-    fenced(
-        session ->
-            leftovers.addAll(
-                session.texts(
-                    "SELECT substr(relname, length('versions_') + 1) FROM pg_class"
-                        + " WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r'"
-                        + " AND relname ~ '^versions_'")));
-    for (String table : leftovers) {
+  public void create(Catalog catalog) throws SQLException {
+    for (String table :
+        texts(
+            "SELECT substr(relname, length('versions_') + 1) FROM pg_class"
+                + " WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r'"
+                + " AND relname ~ '^versions_'")) {
       execute(
           ("DROP TABLE tidemark_data.versions_%1$s CASCADE; DROP TYPE tidemark_data.write_%1$s;"
                   + " DROP FUNCTION tidemark_data.apply_%1$s")
               .formatted(table));
     }
     if (attempt > 1) {
-      dropTypes();
+      // The source's types may have changed since an earlier attempt made them.
+      for (String type : texts(Sql.template(Loader.class, "own-types.sql", Map.of()))) {
+        execute("DROP TYPE " + type);
+      }
     }
     for (String type : catalog.types()) {
       execute(type);
     }
     for (Table table : catalog.tables()) {
-      execute(new Layout(table).create());
+      Layout layout = new Layout(table);
+      // A shard has no view under the table's name: that would answer with a part of the rows.
+      execute(layout.create() + (copy.behindHead() ? layout.shardView() : layout.view("")));
     }
   }
 
-  /** The source's types may have changed since an earlier attempt made them. */
-  private void dropTypes() throws IOException, SQLException {
-    fenced(
-        session -> {
-          for (String type : session.texts(Sql.template(Loader.class, "own-types.sql", Map.of()))) {
-            session.execute("DROP TYPE " + type);
-          }
-        });
+  public Load begin(Table table) throws SQLException {
+    return begin(new Layout(table).copyIn());
   }
 
-  /** Returns the number of rows. */
-  public long load(Table table, Rows rows) throws IOException, SQLException {
-    AtomicLong count = new AtomicLong();
-    fenced(
-        session -> {
-          PGCopyOutputStream out =
-              new PGCopyOutputStream(
-                  session.copy().copyIn(new Layout(table).copyIn()), BUFFER_BYTES);
-          rows.writeTo(out);
-          count.set(out.endCopy());
-        });
-    return count.get();
+  Load begin(String copyStatement) throws SQLException {
+    return new Load(copyStatement);
   }
 
-  public void index(Table table) throws IOException, SQLException {
+  /** One task for each table; they may run side by side. */
+  public List<Task> indexTasks(Catalog catalog) {
+    return catalog.tables().stream().<Task>map(table -> () -> index(table)).toList();
+  }
+
+  private void index(Table table) throws SQLException {
     Layout layout = new Layout(table);
     execute(layout.indexKey());
     for (String definition : table.indexes()) {
@@ -114,28 +116,40 @@ public final class Loader {
     execute("ANALYZE " + layout.current() + ", " + layout.versions());
   }
 
-  private void execute(String script) throws IOException, SQLException {
-    fenced(session -> session.execute(script));
+  private List<String> texts(String query) throws SQLException {
+    Session session = beginFenced();
+    List<String> texts = session.texts(query);
+    commit(session);
+    return texts;
   }
 
-  /** One transaction, which fails if a later attempt has begun and holds it off until it ends. */
-  private void fenced(Step step) throws IOException, SQLException {
-    Session session = idle.poll();
-    if (session == null) {
-      session = replica.open(scope, "load");
-      session.execute("SET maintenance_work_mem = '256MB'");
-    }
+  private void execute(String script) throws SQLException {
+    Session session = beginFenced();
     try {
-      session.execute("BEGIN");
-      if (!session.holds("SELECT attempt = ? FROM tidemark_data.setup FOR SHARE", attempt)) {
-        throw Installation.overtaken();
-      }
-      step.run(session);
-      session.execute("COMMIT");
-    } catch (IOException | SQLException e) {
+      session.execute(script);
+    } catch (SQLException e) {
       session.connection().abort(Runnable::run);
       throw e;
     }
+    commit(session);
+  }
+
+  /** A transaction, which fails if a later attempt has begun and holds it off until it ends. */
+  private Session beginFenced() throws SQLException {
+    Session session = idle.poll();
+    if (session == null) {
+      session = new Database("replica", copy.uri()).open(scope, "load");
+      session.execute("SET maintenance_work_mem = '256MB'");
+    }
+    session.execute("BEGIN");
+    if (!session.holds("SELECT attempt = ? FROM tidemark_data.setup FOR SHARE", attempt)) {
+      throw Installation.overtaken();
+    }
+    return session;
+  }
+
+  private void commit(Session session) throws SQLException {
+    session.execute("COMMIT");
     idle.add(session);
   }
 }

@@ -18,11 +18,15 @@ public final class PublishSession {
           "array_agg(frames ORDER BY channel) AS frames, array_agg(bytes ORDER BY channel) AS bytes");
 
   /** The consistent LSN, and how many frames and bytes each channel has durably finished. */
-  public record Checkpoint(Moment consistent, List<Long> frames, List<Long> bytes) {}
+  public record Checkpoint(Moment consistent, List<Long> frames, List<Long> bytes) {
+    public long totalBytes() {
+      return bytes.stream().mapToLong(Long::longValue).sum();
+    }
+  }
 
   private final Session session;
 
-  public PublishSession(Scope scope, Replica replica) throws SQLException {
+  public PublishSession(Scope scope, Replica replica) throws SQLException, UnbuiltException {
     session = replica.openForKeys(scope, "publish");
   }
 
@@ -43,6 +47,16 @@ public final class PublishSession {
         "DELETE FROM tidemark.serving; INSERT INTO tidemark.serving SELECT pg_postmaster_start_time()");
   }
 
+  /** Makes the copy refuse heads of earlier turns. Returns the fence, which may be higher still. */
+  public long fence(long epoch) throws SQLException {
+    return session
+        .first(
+            "UPDATE tidemark_data.shard SET fence = greatest(fence, ?) RETURNING fence",
+            row -> row.getLong(1),
+            epoch)
+        .orElseThrow();
+  }
+
   public void ping() throws SQLException {
     session.call("SELECT");
   }
@@ -51,7 +65,7 @@ public final class PublishSession {
     return Sql.template(PublishSession.class, "publish.sql", Map.of("cursors", cursors));
   }
 
-  private static Moment consistent(ResultSet row) throws SQLException {
+  static Moment consistent(ResultSet row) throws SQLException {
     return new Moment(new Lsn(row.getLong(1)), row.getLong(2));
   }
 

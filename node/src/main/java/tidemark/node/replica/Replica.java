@@ -2,13 +2,14 @@ package tidemark.node.replica;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
-import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Copy;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.task.Scope;
 
-/** The replica database of one set-up. */
+/** One copy's database, as part of one set-up. */
 public final class Replica {
   private static final Duration SILENCE = Duration.ofMinutes(2);
 
@@ -21,31 +22,39 @@ public final class Replica {
       SET enable_nestloop = on; SET max_parallel_workers_per_gather = 0; SET work_mem = '32MB'
       """;
 
+  private final Copy copy;
   private final Database database;
   private final long queues;
+  private final boolean onlyCopy;
 
-  /** {@code queues} is the id of the queues that the replica's cursors must refer to. */
-  public Replica(DatabaseUri uri, long queues) {
-    database = new Database("replica", uri);
+  /** {@code queues} is the id of the queues that the copy's cursors must refer to. */
+  public Replica(Config config, Copy copy, long queues) {
+    this.copy = copy;
     this.queues = queues;
+    database = new Database("replica", copy.uri());
+    onlyCopy = config.copies().size() == 1;
   }
 
-  Session openForKeys(Scope scope, String purpose) throws SQLException {
+  Session openForKeys(Scope scope, String purpose) throws SQLException, UnbuiltException {
     Session session = open(scope, purpose).impatient(SILENCE);
     session.execute(PLANS);
     return session;
   }
 
-  Session open(Scope scope, String purpose) throws SQLException {
+  Session open(Scope scope, String purpose) throws SQLException, UnbuiltException {
     Session session = database.open(scope, purpose);
-    if (!Installation.exists(session)
-        || !session.holds("SELECT queues = ? FROM tidemark_data.setup", queues)) {
+    if (Installation.exists(session)
+        && session.holds(
+            "SELECT queues = ? AND place = ? FROM tidemark_data.setup", queues, copy.place())) {
+      return session;
+    }
+    if (onlyCopy) {
       throw new ConfigException(
           "the replica is not the one that these queues were feeding",
           database.uri() + " is empty, or has been set up or taken over by another Tidemark.",
           "Check the replica's URI. To start over, run \"tidemark destroy\" first.");
     }
-    return session;
+    throw new UnbuiltException(copy);
   }
 
   long queues() {

@@ -1,14 +1,21 @@
 package tidemark.node.setup;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.routing.Plan;
+import tidemark.core.routing.Router;
+import tidemark.core.routing.Shard;
+import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.cluster.Notes;
 import tidemark.node.replica.Loader;
@@ -22,28 +29,32 @@ final class InitialCopy {
   private static final int CONNECTIONS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
   private final Source.Snapshot snapshot;
-  private final Loader loader;
+  private final Router router;
+  private final Map<Shard, Loader> loaders;
   private final Notes notes;
   private final AtomicLong rows = new AtomicLong();
 
-  InitialCopy(Source.Snapshot snapshot, Loader loader, Notes notes) {
+  InitialCopy(Source.Snapshot snapshot, Plan plan, Map<Shard, Loader> loaders, Notes notes) {
     this.snapshot = snapshot;
-    this.loader = loader;
+    this.loaders = loaders;
     this.notes = notes;
+    router = new Router(snapshot.catalog(), plan);
   }
 
   void run(Scope scope) throws Exception {
     long started = System.nanoTime();
-    List<Table> tables = snapshot.catalog().tables();
-    LOG.info("copying {} tables as of {}", tables.size(), snapshot.lsn());
+    Catalog catalog = snapshot.catalog();
+    LOG.info("copying {} tables as of {}", catalog.tables().size(), snapshot.lsn());
     notes.obstacle("copying the existing rows");
-    loader.create(snapshot.catalog());
-    List<Task> loads = new ArrayList<>();
     List<Task> indexes = new ArrayList<>();
-    for (Table table : tables) {
+    for (Loader loader : loaders.values()) {
+      loader.create(catalog);
+      indexes.addAll(loader.indexTasks(catalog));
+    }
+    List<Task> loads = new ArrayList<>();
+    for (Table table : catalog.tables()) {
       IntStream.range(0, snapshot.pieces(table))
           .forEach(piece -> loads.add(() -> load(table, piece)));
-      indexes.add(() -> loader.index(table));
     }
     scope.runAll("copy", CONNECTIONS, loads);
     snapshot.verify();
@@ -56,7 +67,19 @@ final class InitialCopy {
   }
 
   private void load(Table table, int piece) throws IOException, SQLException {
-    long sofar = rows.addAndGet(loader.load(table, out -> snapshot.copy(table, piece, out)));
-    notes.obstacle("copying the existing rows: %,d so far".formatted(sofar));
+    List<Loader.Load> loads = new ArrayList<>();
+    Map<Shard, OutputStream> shards = new HashMap<>();
+    for (Map.Entry<Shard, Loader> shard : loaders.entrySet()) {
+      Loader.Load load = shard.getValue().begin(table);
+      loads.add(load);
+      shards.put(shard.getKey(), load.rows());
+    }
+    Router.Route route = router.route(table.id()).orElseThrow();
+    snapshot.copy(
+        table, piece, loads.size() == 1 ? loads.get(0).rows() : new RowDealer(route, shards));
+    for (Loader.Load load : loads) {
+      rows.addAndGet(load.finish());
+    }
+    notes.obstacle("copying the existing rows: %,d so far".formatted(rows.get()));
   }
 }

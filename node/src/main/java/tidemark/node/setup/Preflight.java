@@ -11,6 +11,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.node.Json;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
+import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.replica.Installation;
@@ -92,9 +93,24 @@ public final class Preflight {
       if (catalog.isPresent() && onReplica.isEmpty() && stored.isEmpty()) {
         problems.addAll(installation.typeProblems(catalog.get()));
       }
+      Preparation.firstCopies(config).stream().skip(1).forEach(copy -> checkShard(scope, copy));
     } catch (SQLException e) {
       checkSource(scope, true);
       failed(e, replica.cannotUse(e));
+    }
+  }
+
+  private void checkShard(Scope scope, Copy copy) {
+    Database database = new Database("copy " + copy.name(), copy.uri());
+    try {
+      for (Problem found :
+          new Installation(database.open(scope, "check")).problems(config.apply().connections())) {
+        problems.add(
+            new Problem(
+                "copy " + copy.name() + ": " + found.message(), found.detail(), found.hint()));
+      }
+    } catch (SQLException e) {
+      failed(e, database.cannotUse(e));
     }
   }
 

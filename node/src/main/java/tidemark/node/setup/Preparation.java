@@ -2,9 +2,14 @@ package tidemark.node.setup;
 
 import java.security.SecureRandom;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
@@ -12,12 +17,15 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Plan;
 import tidemark.core.routing.Planner;
+import tidemark.core.routing.Shard;
 import tidemark.node.Json;
 import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.DeposedException;
 import tidemark.node.cluster.Leadership;
 import tidemark.node.cluster.Notes;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
+import tidemark.node.config.Copy;
 import tidemark.node.postgres.Database;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.Loader;
@@ -41,7 +49,16 @@ public final class Preparation {
   }
 
   static Planner planner(Config config) {
-    return new Planner(config.channels().orElse(Config.DEFAULT_CHANNELS), config.plan());
+    return new Planner(
+        config.channels().orElse(Config.DEFAULT_CHANNELS), config.shards(), config.plan());
+  }
+
+  /**
+   * The copies that are filled from the source: one of each shard. The rest are built from them.
+   */
+  static List<Copy> firstCopies(Config config) {
+    Set<Shard> seen = new HashSet<>();
+    return config.copies().stream().filter(copy -> seen.add(copy.shard())).toList();
   }
 
   public Setup prepare(Scope parent, Coordinator coordinator, Leadership leadership)
@@ -72,15 +89,44 @@ public final class Preparation {
   private Setup copy(Scope scope, Installation installation) throws Exception {
     byte[] random = new byte[6];
     new SecureRandom().nextBytes(random);
-    Installation.Stored attempt = installation.beginCopy(HexFormat.of().formatHex(random));
+    String id =
+        installation.stored().map(Installation.Stored::id).orElse(HexFormat.of().formatHex(random));
+    List<Target> targets = new ArrayList<>();
+    Map<Shard, Loader> loaders = new LinkedHashMap<>();
+    for (Copy copy : firstCopies(config)) {
+      Installation target =
+          targets.isEmpty()
+              ? installation
+              : new Installation(new Database("replica", copy.uri()).open(scope, "setup"));
+      Optional<Installation.Stored> found = target.stored();
+      if (targets.isEmpty() && found.flatMap(Installation.Stored::setup).isPresent()) {
+        throw new DeposedException("capture"); // Another attempt has finished meanwhile.
+      }
+      Installation.Stored begun = target.beginCopy(id, copy, found);
+      // The first is attached last: once it is whole, all are.
+      targets.add(0, new Target(copy.shard(), target, begun));
+      loaders.put(copy.shard(), new Loader(scope, copy, begun.attempt()));
+    }
     notes.obstacle("creating the slot, which waits for the source's open transactions to end");
     LOG.info("creating a replication slot on {}", config.source());
-    Source.Snapshot snapshot = source.snapshot(scope, attempt.id(), attempt.attempt());
-    new InitialCopy(snapshot, new Loader(scope, replica, attempt.attempt()), notes).run(scope);
+    Source.Snapshot snapshot =
+        source.snapshot(scope, id, targets.get(targets.size() - 1).stored().attempt());
     Plan plan = planner(config).plan(snapshot.catalog().tables(), snapshot.lsn());
-    Setup copied =
-        new Setup(Setup.FORMAT, snapshot.slot(), snapshot.catalog(), List.of(plan), 0, Lsn.ZERO);
-    return attach(installation, attempt, copied.withNewQueues(snapshot.lsn()));
+    new InitialCopy(snapshot, plan, loaders, notes).run(scope);
+    Setup setup =
+        new Setup(
+                Setup.FORMAT,
+                snapshot.slot(),
+                snapshot.catalog(),
+                config.shards(),
+                List.of(plan),
+                0,
+                Lsn.ZERO)
+            .withNewQueues(snapshot.lsn());
+    for (Target target : targets) {
+      target.attach(setup);
+    }
+    return setup;
   }
 
   /** The replica is whole but the queues are gone. The source still has what they held. */
@@ -91,7 +137,23 @@ public final class Preparation {
     }
     Setup earlier = Json.read(stored.setup().orElseThrow(), Setup.class);
     Lsn released = source.released(scope, earlier.slot());
-    Lsn consistent = installation.consistent().orElseThrow();
+    List<Target> targets = new ArrayList<>();
+    Lsn consistent = Lsn.MAX;
+    for (Copy copy : firstCopies(config)) {
+      Installation each =
+          new Installation(new Database("replica", copy.uri()).open(scope, "setup"));
+      Installation.Stored whole =
+          each.stored()
+              .filter(found -> found.id().equals(stored.id()) && found.setup().isPresent())
+              .orElseThrow(
+                  () ->
+                      new ProblemException(
+                          "the queues are gone, and so is copy " + copy.name(),
+                          "",
+                          "List a copy that is whole as the first of its shard."));
+      targets.add(new Target(copy.shard(), each, whole));
+      consistent = consistent.min(each.consistent().orElseThrow());
+    }
     if (!consistent.covers(released)) {
       throw new ProblemException(
           "the queues are gone, and held changes that the replica has not",
@@ -101,12 +163,22 @@ public final class Preparation {
               + " start again with an empty replica.");
     }
     LOG.info("found a replica at {} but no queues; rebuilding them from the source", consistent);
-    return attach(installation, stored, earlier.withNewQueues(released));
+    Setup setup = earlier.withNewQueues(released);
+    for (Target target : targets) {
+      target.attach(setup);
+    }
+    return setup;
   }
 
-  private static Setup attach(Installation installation, Installation.Stored stored, Setup setup)
-      throws SQLException {
-    installation.attach(stored, Json.write(setup), setup.queues(), setup.channels(), setup.start());
-    return setup;
+  /** A copy that is being prepared, and the attempt that may do so. */
+  private record Target(Shard shard, Installation installation, Installation.Stored stored) {
+    void attach(Setup setup) throws SQLException {
+      installation.attach(
+          stored,
+          Json.write(setup),
+          setup.queues(),
+          shard.channels(setup.channels()),
+          setup.start());
+    }
   }
 }

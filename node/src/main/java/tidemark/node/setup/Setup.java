@@ -22,7 +22,13 @@ import tidemark.node.source.Source;
  * @param start the LSN from which these queues follow the log
  */
 public record Setup(
-    int format, Source.Slot slot, Catalog catalog, List<Plan> plans, long queues, Lsn start) {
+    int format,
+    Source.Slot slot,
+    Catalog catalog,
+    int shards,
+    List<Plan> plans,
+    long queues,
+    Lsn start) {
   static final int FORMAT = 1;
   static final String PATH = "/setup";
 
@@ -48,7 +54,7 @@ public record Setup(
   }
 
   Setup withNewQueues(Lsn from) {
-    return new Setup(format, slot, catalog, plans, new SecureRandom().nextLong(), from);
+    return new Setup(format, slot, catalog, shards, plans, new SecureRandom().nextLong(), from);
   }
 
   /** The plan decides what each queue holds, so the configuration cannot change it afterwards. */
@@ -61,6 +67,13 @@ public record Setup(
           new Problem(
               "the number of channels cannot change",
               "The replica was set up with " + channels() + ".",
+              hint));
+    }
+    if (config.shards() != shards && config.shards() != 1) {
+      problems.add(
+          new Problem(
+              "the number of shards cannot change",
+              "The replica was set up with " + shards + ".",
               hint));
     }
     for (Table table : catalog.tables()) {

@@ -3,7 +3,10 @@ CREATE SCHEMA tidemark_data;
 COMMENT ON SCHEMA tidemark_data IS 'Tidemark''s storage. Its tables hold unpublished rows: read the views instead.';
 
 -- One row. "setup" stays null until the first copy is whole; "attempt" fences those who prepare it.
-CREATE TABLE tidemark_data.setup (id text NOT NULL, attempt int NOT NULL, queues int8, setup text);
+CREATE TABLE tidemark_data.setup (id text NOT NULL, attempt int NOT NULL, place text, queues int8, setup text);
+
+-- One row, for heads: the LSN below which versions may be gone, and the turn of the one head that may read.
+CREATE TABLE tidemark_data.shard AS SELECT 0::int8 AS collected, 0::int8 AS fence;
 
 -- One row, from the first whole state on. Updating it reveals whole transactions on all channels at once.
 CREATE TABLE tidemark.consistent (lsn int8 NOT NULL, micros int8 NOT NULL) WITH (vacuum_truncate = off);
@@ -78,6 +81,13 @@ BEGIN
   IF done <> cardinality(progress) THEN
     RAISE 'another worker has moved this channel' USING ERRCODE = 'TM001';
   END IF;
+END $$;
+
+CREATE FUNCTION tidemark_data.refuse() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RAISE 'a shard cannot serve this snapshot' USING ERRCODE = '40001',
+    DETAIL = 'The shard is behind, the snapshot is older than the retention, or the head has been replaced.',
+    HINT = 'Try again. A transaction of several statements needs REPEATABLE READ.';
 END $$;
 
 CREATE FUNCTION tidemark_data.missing(name text, missing int8) RETURNS void LANGUAGE plpgsql AS $$

@@ -33,8 +33,16 @@ class MessageFuzzTest {
         new Message.StatusAnswer("{}"),
         new Message.Marks(moment, ends, troubles, "the queues are full"),
         new Message.Durable(moment.lsn(), List.of(0L, 1L << 33), 1L << 41),
-        new Message.Cleared(new Message.Placement(3, 998, 2, 16), moment, Moment.MAX, ends),
-        new Message.Reached(3, 200, List.of(moment, Moment.ZERO), troubles));
+        new Message.Clearances(
+            List.of(
+                new Message.Cleared(
+                    new Message.Placement("main/0/1", 3, List.of(998, 999), 16),
+                    moment,
+                    Moment.MAX,
+                    ends))),
+        new Message.Reaches(
+            List.of(
+                new Message.Reached("main/0/1", 3, 200, List.of(moment, Moment.ZERO), troubles))));
   }
 
   @Test

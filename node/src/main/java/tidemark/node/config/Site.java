@@ -1,0 +1,36 @@
+package tidemark.node.config;
+
+import java.util.ArrayList;
+import java.util.List;
+import tidemark.core.routing.Shard;
+
+/**
+ * A replica with a consistent LSN of its own: one server, or shards behind heads.
+ *
+ * @param heads none if it is one server, which readers then connect to directly
+ * @param copies every copy of every shard, shard by shard
+ */
+public record Site(String name, List<DatabaseUri> heads, List<Copy> copies) {
+  /** The name of the site that the top-level {@code replica} setting makes. */
+  public static final String DEFAULT = "replica";
+
+  static Site ofOneServer(String name, DatabaseUri uri) {
+    return new Site(name, List.of(), List.of(new Copy(name, Shard.WHOLE, 0, uri, false)));
+  }
+
+  static Site ofShards(String name, List<DatabaseUri> heads, List<List<DatabaseUri>> shards) {
+    List<Copy> copies = new ArrayList<>();
+    for (int shard = 0; shard < shards.size(); shard++) {
+      for (int index = 0; index < shards.get(shard).size(); index++) {
+        copies.add(
+            new Copy(
+                name, new Shard(shard, shards.size()), index, shards.get(shard).get(index), true));
+      }
+    }
+    return new Site(name, heads, copies);
+  }
+
+  public int shards() {
+    return copies.get(0).shard().count();
+  }
+}

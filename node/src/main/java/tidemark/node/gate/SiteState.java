@@ -1,0 +1,139 @@
+package tidemark.node.gate;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.node.config.Config;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Site;
+import tidemark.node.task.Signal;
+
+/** What the gate knows of one site: its copies, its consistent LSN, and what its head reads. */
+final class SiteState {
+  private record Sample(long nanos, Lsn consistent) {}
+
+  private static final long SAMPLE_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final Site site;
+  private final Config.Apply settings;
+  private final List<CopyState> copies;
+  private final Signal due = new Signal();
+  private final Deque<Sample> history = new ArrayDeque<>();
+  private final Map<Integer, CopyState> read = new ConcurrentHashMap<>();
+  private Lsn expired = Lsn.ZERO;
+  private volatile Moment consistent = Moment.ZERO;
+  private volatile long epoch;
+  private volatile Optional<DatabaseUri> head = Optional.empty();
+  private volatile String headFailure = "";
+
+  SiteState(Site site, Config.Apply settings, int channels) {
+    this.site = site;
+    this.settings = settings;
+    copies = site.copies().stream().map(copy -> new CopyState(copy, channels)).toList();
+    copies.forEach(copy -> read.putIfAbsent(copy.copy().shard().number(), copy));
+  }
+
+  Site site() {
+    return site;
+  }
+
+  List<CopyState> copies() {
+    return copies;
+  }
+
+  List<CopyState> copiesOf(int shard) {
+    return copies.stream().filter(copy -> copy.copy().shard().number() == shard).toList();
+  }
+
+  /** The copy that answers readers for the shard. */
+  CopyState read(int shard) {
+    return read.get(shard);
+  }
+
+  void readFrom(CopyState copy) {
+    read.put(copy.copy().shard().number(), copy);
+  }
+
+  /** Wakes the keeper of its head. */
+  Signal due() {
+    return due;
+  }
+
+  Moment consistent() {
+    return consistent;
+  }
+
+  /** Returns whether that moves the limit of in-step mode. */
+  boolean published(Moment now) {
+    Moment before = limit();
+    consistent = now;
+    return !limit().equals(before);
+  }
+
+  Moment limit() {
+    return settings.skew().limit(consistent);
+  }
+
+  /** The number of the active head's turn, which every copy is to take as its fence. */
+  long epoch() {
+    return epoch;
+  }
+
+  void beginTurn(DatabaseUri active, long number) {
+    head = Optional.of(active);
+    headFailure = "";
+    epoch = number;
+    copies.forEach(copy -> copy.due().raise());
+  }
+
+  void headFailed(String reason) {
+    head = Optional.empty();
+    headFailure = reason;
+  }
+
+  Optional<DatabaseUri> head() {
+    return head;
+  }
+
+  String headFailure() {
+    return headFailure;
+  }
+
+  /**
+   * Whether the queues need not keep frames for this copy: it has stood still for the limit, while
+   * another of its shard went on. The last copy of a shard is never given up.
+   */
+  boolean isGivenUp(CopyState copy) {
+    boolean overtaken =
+        copy.phase() != CopyState.Phase.BUILDING
+            && copiesOf(copy.copy().shard().number()).stream()
+                .anyMatch(
+                    other -> other.phase() == CopyState.Phase.FOLLOWING && other.isAheadOf(copy));
+    return overtaken && copy.isStuckFor(settings.giveUp());
+  }
+
+  /**
+   * How far old versions may be collected. On one server that is all that is published. A shard
+   * takes its snapshot after the head has read the LSN, so it keeps them for the retention.
+   */
+  synchronized Lsn collectable() {
+    if (site.heads().isEmpty()) {
+      return Lsn.MAX;
+    }
+    long now = System.nanoTime();
+    if (history.isEmpty() || now - history.getLast().nanos() > SAMPLE_NANOS) {
+      history.add(new Sample(now, consistent.lsn()));
+    }
+    while (!history.isEmpty()
+        && now - history.getFirst().nanos() > settings.retention().toNanos()) {
+      expired = history.removeFirst().consistent();
+    }
+    return expired;
+  }
+}

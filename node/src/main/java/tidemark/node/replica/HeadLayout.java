@@ -1,0 +1,123 @@
+package tidemark.node.replica;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tidemark.core.routing.PartitionHash;
+import tidemark.core.routing.Plan;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.config.Copy;
+import tidemark.node.config.Site;
+import tidemark.node.postgres.Sql;
+
+/**
+ * The SQL that makes an empty database a head. It holds no rows, so it can be made again at will.
+ */
+public record HeadLayout(Site site, Catalog catalog, Plan plan, long queues) {
+  private static final String GUARD_COLUMNS =
+      "_tm_from int8, _tm_to int8, _tm_lowest int8, _tm_highest int8, _tm_fence int8, _tm_refuse bool";
+  private static final List<String> SERVER_KEYWORDS =
+      List.of("host", "port", "dbname", "sslmode", "sslrootcert", "sslcert", "sslkey");
+
+  /**
+   * Estimates are asked of the shards, since the guard keeps a foreign table from being analyzed.
+   */
+  private static final String SERVER_OPTIONS =
+      "use_remote_estimate 'true', async_capable 'true', fetch_size '5000', updatable 'false',"
+          + " connect_timeout '2', tcp_user_timeout '3000', application_name 'tidemark reader'";
+
+  String install() {
+    String servers =
+        IntStream.range(0, site.shards())
+            .mapToObj(
+                shard ->
+                    "CREATE SERVER %s FOREIGN DATA WRAPPER postgres_fdw OPTIONS (%s);"
+                        .formatted(server(shard), SERVER_OPTIONS))
+            .collect(Collectors.joining("\n"));
+    List<String> script = new ArrayList<>();
+    script.add(
+        Sql.template(
+            HeadLayout.class,
+            "head.sql",
+            Map.of("queues", Long.toString(queues), "servers", servers)));
+    script.addAll(catalog.types());
+    catalog.tables().forEach(table -> script.add(table(new Layout(table))));
+    return String.join(";\n", script);
+  }
+
+  /** Points a shard's foreign server at a copy. {@code current} has the options that it has now. */
+  static String pointAt(Copy copy, Collection<String> current) {
+    String server = server(copy.shard().number());
+    Map<String, String> keywords = copy.uri().keywords();
+    List<String> changes = new ArrayList<>();
+    for (String keyword : SERVER_KEYWORDS) {
+      if (keywords.containsKey(keyword)) {
+        changes.add(
+            (current.contains(keyword) ? "SET " : "ADD ")
+                + keyword
+                + " "
+                + Sql.literal(keywords.get(keyword)));
+      } else if (current.contains(keyword)) {
+        changes.add("DROP " + keyword);
+      }
+    }
+    String password =
+        keywords.containsKey("password")
+            ? ", password " + Sql.literal(keywords.get("password"))
+            : "";
+    return ("ALTER SERVER %1$s OPTIONS (%2$s); DROP USER MAPPING IF EXISTS FOR CURRENT_USER SERVER %1$s;"
+            + " CREATE USER MAPPING FOR CURRENT_USER SERVER %1$s OPTIONS (user %3$s%4$s)")
+        .formatted(server, String.join(", ", changes), Sql.literal(copy.uri().user()), password);
+  }
+
+  static String server(int shard) {
+    return "tidemark_" + shard;
+  }
+
+  /**
+   * A sliced table is partitioned by the hash that routed its rows, so a key leads to one shard.
+   */
+  private String table(Layout layout) {
+    Table table = layout.table();
+    List<Integer> slices = plan.slices().get(table.id());
+    String columns = "(" + layout.definitions() + ", " + GUARD_COLUMNS + ")";
+    List<String> script = new ArrayList<>();
+    if (slices.size() == 1 || site.shards() == 1) {
+      script.add(
+          "CREATE FOREIGN TABLE "
+              + layout.versions()
+              + " "
+              + columns
+              + remote(layout, slices.get(0)));
+    } else {
+      String key =
+          Arrays.stream(PartitionHash.hashedColumns(table))
+              .mapToObj(position -> Sql.name(table.columns().get(position).name()))
+              .collect(Collectors.joining(", "));
+      script.add(
+          "CREATE TABLE %s %s PARTITION BY HASH (%s)".formatted(layout.versions(), columns, key));
+      for (int shard = 0; shard < site.shards(); shard++) {
+        script.add(
+            "CREATE FOREIGN TABLE %s PARTITION OF %s FOR VALUES WITH (MODULUS %d, REMAINDER %d)%s"
+                .formatted(
+                    layout.object("on" + shard),
+                    layout.versions(),
+                    site.shards(),
+                    shard,
+                    remote(layout, shard)));
+      }
+    }
+    script.add(layout.view(Sql.template(HeadLayout.class, "shard-guard.sql", Map.of())));
+    return String.join(";\n", script);
+  }
+
+  private String remote(Layout layout, int channel) {
+    return " SERVER %s OPTIONS (schema_name 'tidemark_data', table_name '%s')"
+        .formatted(server(channel % site.shards()), layout.name("shard"));
+  }
+}

@@ -1,0 +1,59 @@
+CREATE EXTENSION IF NOT EXISTS postgres_fdw SCHEMA pg_catalog;
+CREATE SCHEMA tidemark;
+CREATE SCHEMA tidemark_data;
+CREATE TABLE tidemark_data.head AS SELECT {queues}::int8 AS queues;
+
+-- One row. "epoch" is that of this head's last turn as the active one; the shards must agree with it.
+CREATE TABLE tidemark.consistent WITH (vacuum_truncate = off) AS SELECT 0::int8 AS lsn, 0::int8 AS micros, 0::int8 AS epoch;
+
+-- As on a copy, with a lease: a head that is cut off together with some copies cannot be fenced there.
+CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL, until timestamptz NOT NULL);
+
+{servers}
+
+CREATE FOREIGN TABLE tidemark.fence (fence int8) SERVER tidemark_0 OPTIONS (schema_name 'tidemark_data', table_name 'shard');
+CREATE VIEW tidemark.fenced AS
+SELECT (SELECT fence FROM tidemark.fence) IS DISTINCT FROM (SELECT epoch FROM tidemark.consistent) AS fenced;
+
+CREATE FUNCTION tidemark.guard() RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
+BEGIN
+  IF EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time() AND until >
+       CASE current_setting('transaction_isolation') WHEN 'read committed' THEN statement_timestamp() ELSE now() END) THEN
+    RETURN true;
+  END IF;
+  RAISE 'this head is not serving' USING ERRCODE = '40001',
+    DETAIL = 'Another head is the active one, or this one has not yet reached all that was published.',
+    HINT = 'Try again, on the next head. If this lasts, see "tidemark status".';
+END $$;
+
+CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
+BEGIN
+  PERFORM tidemark.guard();
+  IF (SELECT fenced FROM tidemark.fenced) THEN
+    RAISE 'this head has been replaced' USING ERRCODE = '40001', HINT = 'Try again, on the next head.';
+  END IF;
+  RETURN '0/0'::pg_lsn + (SELECT lsn FROM tidemark.consistent);
+END $$;
+
+-- Read-only sessions are how clients with target_session_attrs=read-write pass over a head that is not active.
+CREATE FUNCTION tidemark_data.stand_by(active_epoch int8) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM FROM tidemark.consistent WHERE epoch < active_epoch FOR UPDATE;
+  IF FOUND THEN
+    DELETE FROM tidemark.serving;
+    EXECUTE format('ALTER DATABASE %I SET default_transaction_read_only = on', current_database());
+  END IF;
+END $$;
+
+CREATE FUNCTION tidemark_data.serve(my_epoch int8, until timestamptz) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM FROM tidemark.consistent WHERE epoch = my_epoch FOR UPDATE;
+  IF NOT FOUND THEN
+    RAISE 'another gate has taken this head over';
+  END IF;
+  DELETE FROM tidemark.serving;
+  INSERT INTO tidemark.serving VALUES (pg_postmaster_start_time(), until);
+END $$;
+
+GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
+GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.fenced TO PUBLIC;
