@@ -19,6 +19,7 @@ import tidemark.lab.checker.LoadedSource;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.Site;
 import tidemark.lab.workload.Readers;
 import tidemark.lab.workload.Workload;
 import tidemark.node.Json;
@@ -55,7 +56,7 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Result fromBank() {
-    try (Stage stage = new Stage(options.version())) {
+    try (Stage stage = new Stage(options.version(), options.layout())) {
       stage.openBank(options.bankLoad());
       return tidemark(stage, Readers.DEFAULT);
     }
@@ -63,7 +64,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Result fromGenerator() {
     Workload workload = options.generatorWorkload();
-    try (Stage stage = new Stage(options.version())) {
+    try (Stage stage = new Stage(options.version(), options.layout())) {
       stage.startGenerator(workload);
       return tidemark(stage, workload.readers());
     }
@@ -72,13 +73,13 @@ public final class BenchCommand implements Callable<Integer> {
   private Result tidemark(Stage stage, Readers readers) {
     LoadedSource source = stage.source();
     LocalCluster.Builder cluster =
-        LocalCluster.between(source.uri(), stage.replica())
+        LocalCluster.between(source.uri(), stage.site())
             .shape(Shape.parse(options.cluster))
             .channels(options.channels)
             .plan(source.plan(options.channels));
     options.settings.forEach(cluster::set);
     try (Replicator replicator = new TidemarkCluster(cluster.start());
-        Checker checker = Checker.start(stage.replica().uri(), source.truth(), readers)) {
+        Checker checker = Checker.start(stage.site().uri(), source.truth(), readers)) {
       return new Trial("tidemark", stage, replicator, checker).run(options.phases());
     }
   }
@@ -89,7 +90,7 @@ public final class BenchCommand implements Callable<Integer> {
     // Its LSN moves within a transaction, so reads are single statements.
     Readers readers =
         new Readers(usual.connections(), usual.perSecond(), usual.mix(), 0, usual.scanTime());
-    try (Stage stage = new Stage(options.version())) {
+    try (Stage stage = new Stage(options.version(), Site.Layout.ONE_SERVER)) {
       Bank bank = stage.openBank(load);
       try (Replicator peer = Subscription.start(bank.database(), stage.replica(), load.accounts());
           Checker checker = Checker.start(stage.replica().uri(), bank.truthWithoutLsn(), readers)) {
@@ -108,6 +109,8 @@ public final class BenchCommand implements Callable<Integer> {
         options.channels,
         options.cluster,
         options.settings,
+        options.layout().servers() == 1 ? null : options.shards,
+        options.layout().servers() == 1 ? null : options.copies,
         options.postgres);
   }
 

@@ -12,6 +12,7 @@ import tidemark.lab.bank.BankLoad;
 import tidemark.lab.bench.Phases.Phase;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.Site;
 import tidemark.lab.workload.Workload;
 import tidemark.node.config.ConfigException;
 
@@ -88,6 +89,12 @@ final class BenchOptions {
   @Option(names = "--channels", paramLabel = "N", description = "Default: 40.")
   int channels = 40;
 
+  @Option(names = "--shards", paramLabel = "N", description = "Of the replica (default: 1).")
+  int shards = 1;
+
+  @Option(names = "--copies", paramLabel = "N", description = "Of each shard (default: 1).")
+  int copies = 1;
+
   @Option(
       names = "--cluster",
       paramLabel = "SHAPE",
@@ -130,6 +137,7 @@ final class BenchOptions {
       generatorWorkload();
       require(!runs(Peer.NATIVE), "--peers needs --source postgres");
     }
+    require(layout().shards() <= channels, "--shards must be at most --channels");
     Shape.parse(cluster);
     version();
   }
@@ -138,6 +146,10 @@ final class BenchOptions {
     return peers.isEmpty()
         ? source == Source.POSTGRES && peer == Peer.NATIVE
         : peers.contains(peer);
+  }
+
+  Site.Layout layout() {
+    return Site.Layout.of(shards, copies);
   }
 
   BankLoad bankLoad() {

@@ -19,6 +19,8 @@ record BenchReport(
 
   static final int FORMAT = 1;
 
+  /** Shards and copies are null, and left out of the JSON, if the replica is one server. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   record Setup(
       String source,
       String workload,
@@ -28,6 +30,8 @@ record BenchReport(
       int channels,
       String cluster,
       Map<String, String> settings,
+      Integer shards,
+      Integer copies,
       int postgres) {}
 
   record Machine(int cores, long memoryMb, String java, String fileSystem) {}

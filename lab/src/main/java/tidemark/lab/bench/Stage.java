@@ -14,6 +14,7 @@ import tidemark.lab.checker.LoadedSource;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.GeneratorProcess;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Usage;
 import tidemark.lab.workload.Workload;
 
@@ -22,18 +23,22 @@ final class Stage implements AutoCloseable {
   private final Postgres.Version version;
   private final List<Postgres> servers = new ArrayList<>();
   private final Deque<Runnable> closers = new ArrayDeque<>();
-  private final Database replica;
+  private final Site site;
   private LoadedSource source;
   private Supplier<Usage> sourceUsage;
 
   /** The stage is of no use until it has been given a source. */
-  Stage(Postgres.Version version) {
+  Stage(Postgres.Version version, Site.Layout layout) {
     this.version = version;
-    replica = startServer().createDatabase("bank");
+    site = Site.start(layout, () -> startServer(layout.shards() * layout.copies()));
+    closers.push(site::close);
+    site.servers().forEach(server -> servers.add(server.postgres()));
   }
 
   Bank openBank(BankLoad load) {
-    Postgres server = startServer();
+    Postgres server = startServer(1);
+    closers.push(server::close);
+    servers.add(server);
     Bank bank = Bank.open(server.createDatabase("bank"), load);
     closers.push(bank::close);
     source = bank;
@@ -48,17 +53,15 @@ final class Stage implements AutoCloseable {
     sourceUsage = generator.process()::usage;
   }
 
-  private Postgres startServer() {
+  /** The servers of a site share the memory that one would have. */
+  private Postgres startServer(int sharers) {
     Map<String, String> settings =
         Map.of(
-            "shared_buffers", Math.min(2048, memoryMb() / 16) + "MB",
+            "shared_buffers", Math.max(32, Math.min(2048, memoryMb() / 16) / sharers) + "MB",
             "max_wal_size", "8GB",
             // Otherwise an enabled subscription waits up to 5 s for its worker.
             "wal_retrieve_retry_interval", "100ms");
-    Postgres server = Postgres.start(version, settings);
-    closers.push(server::close);
-    servers.add(server);
-    return server;
+    return Postgres.start(version, settings);
   }
 
   static long memoryMb() {
@@ -70,8 +73,13 @@ final class Stage implements AutoCloseable {
     return source;
   }
 
+  Site site() {
+    return site;
+  }
+
+  /** For a peer, whose site is one server. */
   Database replica() {
-    return replica;
+    return site.heads().get(0).database();
   }
 
   Usage sourceUsage() {
@@ -79,7 +87,7 @@ final class Stage implements AutoCloseable {
   }
 
   Usage replicaUsage() {
-    return servers.get(0).usage();
+    return site.usage();
   }
 
   /** So that a phase does not pay for writing out what came before it. */

@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.CheckReport.Kind;
 import tidemark.lab.checker.Outsider.Answer;
@@ -43,7 +44,7 @@ public final class Checker implements AutoCloseable {
     this.readers = readers;
   }
 
-  /** The replica need not be readable yet. */
+  /** The replica need not be readable yet. The URI may list several heads, as libpq's do. */
   public static Checker start(String replicaUri, Truth truth, Readers readers) {
     Checker checker = new Checker(replicaUri, truth, readers);
     if (SHORT_READS.stream().anyMatch(kind -> readers.weight(kind) > 0)) {
@@ -60,6 +61,39 @@ public final class Checker implements AutoCloseable {
   /** Starts a probe whose reads also count here, for the LSN's order and for refusals. */
   public LagProbe probeLag(LoadedSource source) {
     return LagProbe.start(new Outsider(replicaUri, findings), source);
+  }
+
+  /** Adds a reader of key ranges, which need every shard, to see how long it goes unanswered. */
+  public Witness witness() {
+    return spawnWitness(new Outsider(replicaUri, findings), () -> ReadKind.RANGE);
+  }
+
+  /** Adds a reader that never leaves this head. What it is told must fit what the others were. */
+  public Witness stayOn(String headUri) {
+    return spawnWitness(Outsider.loyalTo(headUri, findings), this::drawKind);
+  }
+
+  private Witness spawnWitness(Outsider client, Supplier<ReadKind> kinds) {
+    Witness witness = new Witness();
+    spawn(
+        "witness",
+        client,
+        outsider -> {
+          while (reading && !witness.isClosed()) {
+            witness.note(check(outsider, choose(kinds.get())));
+            // The LSN alone takes another way through a head than rows do.
+            outsider.read(List.of(), false);
+            pause(RETRY_NANOS);
+          }
+        });
+    return witness;
+  }
+
+  /** Compares every row, while the load and the readers go on. */
+  public void compareEverything(Duration patience) {
+    try (Outsider outsider = new Outsider(replicaUri, findings)) {
+      compare(outsider, new ConcurrentLinkedQueue<>(truth.everything()), patience);
+    }
   }
 
   /** Whether a read covers the LSN in time. With {@link Lsn#ZERO}: whether any is answered. */
@@ -208,8 +242,11 @@ public final class Checker implements AutoCloseable {
     }
   }
 
-  private synchronized void spawn(String name, Consumer<Outsider> work) {
-    Outsider outsider = new Outsider(replicaUri, findings);
+  private void spawn(String name, Consumer<Outsider> work) {
+    spawn(name, new Outsider(replicaUri, findings), work);
+  }
+
+  private synchronized void spawn(String name, Outsider outsider, Consumer<Outsider> work) {
     Runnable task =
         () -> {
           try (outsider) {

@@ -1,22 +1,21 @@
 package tidemark.lab.checker;
 
-import java.net.URI;
+import java.net.SocketTimeoutException;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.Set;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.CheckReport.Kind;
 
-/** One ordinary client of the replica, which reconnects after any error. Owned by one thread. */
+/** One ordinary client, which reconnects after any error, to the next head. Owned by one thread. */
 final class Outsider implements AutoCloseable {
   private static final String LSN = "SELECT tidemark.consistent_lsn()::text";
   private static final Set<String> NO_SCHEMA_YET = Set.of("42P01", "3F000", "42883");
@@ -24,14 +23,26 @@ final class Outsider implements AutoCloseable {
   /** The state that a read saw. */
   record Answer(Lsn lsn, List<String> values) {}
 
-  private final URI replica;
+  private final Heads heads;
   private final Findings findings;
+  private final boolean loyal;
+  private boolean answeredHere;
   private volatile Connection connection;
   private volatile boolean closed;
 
   Outsider(String replicaUri, Findings findings) {
-    this.replica = URI.create(replicaUri);
+    this(replicaUri, findings, false);
+  }
+
+  private Outsider(String replicaUri, Findings findings, boolean loyal) {
+    this.heads = new Heads(replicaUri);
     this.findings = findings;
+    this.loyal = loyal;
+  }
+
+  /** A client that stays with one head, and in its session, however often it is refused. */
+  static Outsider loyalTo(String headUri, Findings findings) {
+    return new Outsider(headUri, findings, true);
   }
 
   /** Empty if the read failed, which is then among the findings. */
@@ -42,15 +53,40 @@ final class Outsider implements AutoCloseable {
     try {
       connect();
       Answer answer = asTransaction ? inOneTransaction(queries) : inOneStatement(queries);
+      answeredHere = true;
+      heads.answeredAfter(Duration.ofNanos(System.nanoTime() - began));
       findings.answered(answer.lsn(), floor, began);
       return Optional.of(answer);
     } catch (SQLException failure) {
       if (!closed) {
         record(failure, schemaExists, queries);
       }
-      disconnect();
+      recoverFrom(failure);
       return Optional.empty();
     }
+  }
+
+  private void recoverFrom(SQLException failure) {
+    if (loyal && "40001".equals(failure.getSQLState())) {
+      try {
+        execute("ROLLBACK");
+        return;
+      } catch (SQLException lost) {
+        // Then it needs a new session after all.
+      }
+    }
+    if (failure.getCause() instanceof SocketTimeoutException) {
+      heads.hung();
+    }
+    disconnect();
+    heads.moveOn();
+  }
+
+  /** A head that returns empty has no schema to refuse with. That is no excuse for a shard. */
+  private boolean mayBeAnEmptyHead(SQLException failure) {
+    return (loyal || heads.areSeveral())
+        && !answeredHere
+        && !String.valueOf(failure.getMessage()).contains("remote SQL command");
   }
 
   private void record(SQLException failure, boolean schemaExists, List<String> queries) {
@@ -60,8 +96,10 @@ final class Outsider implements AutoCloseable {
         || state.startsWith("08")
         || state.startsWith("57")
         || state.equals("53300")
-        || (!schemaExists && NO_SCHEMA_YET.contains(state))) {
-      findings.refused();
+        || (NO_SCHEMA_YET.contains(state) && (!schemaExists || mayBeAnEmptyHead(failure)))) {
+      if (!loyal) {
+        findings.refused();
+      }
     } else {
       findings.violated(Kind.FAILED_READ, "%s %s in %s".formatted(state, failure, queries));
     }
@@ -117,20 +155,12 @@ final class Outsider implements AutoCloseable {
 
   private void connect() throws SQLException {
     if (connection != null && !connection.isClosed()) {
+      connection.setNetworkTimeout(Runnable::run, heads.patienceMillis());
       return;
     }
-    Properties properties = new Properties();
-    properties.setProperty("ApplicationName", "tidemark checker");
-    properties.setProperty("loginTimeout", "5");
-    if (replica.getUserInfo() != null) {
-      String[] login = replica.getUserInfo().split(":", 2);
-      properties.setProperty("user", login[0]);
-      properties.setProperty("password", login.length > 1 ? login[1] : "");
-    }
-    int port = replica.getPort() < 0 ? 5432 : replica.getPort();
-    String options = replica.getRawQuery() == null ? "" : "?" + replica.getRawQuery();
-    String url = "jdbc:postgresql://" + replica.getHost() + ":" + port + replica.getRawPath();
-    connection = DriverManager.getConnection(url + options, properties);
+    answeredHere = false;
+    connection = heads.connect();
+    connection.setNetworkTimeout(Runnable::run, heads.patienceMillis());
     // A scan keeps to one core, so that checking leaves the machine to what is being checked.
     execute("SET TimeZone = 'UTC'; SET max_parallel_workers_per_gather = 0");
   }

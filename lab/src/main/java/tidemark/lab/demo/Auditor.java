@@ -4,20 +4,25 @@ import java.util.Optional;
 import tidemark.core.ProblemException;
 import tidemark.lab.bank.Books;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Site;
 
 /** Adds up the replica's books, as the bank's risk dashboard would. */
 final class Auditor {
   record Audit(String lsn, Books books) {}
 
-  private final Database replica;
+  private final Site site;
   private long imbalances;
 
-  Auditor(Database replica) {
-    this.replica = replica;
+  Auditor(Site site) {
+    this.site = site;
   }
 
   /** Empty if the read failed. Whether a failure was allowed is for the checker to say. */
   Optional<Audit> audit() {
+    return site.heads().stream().flatMap(head -> audit(head.database()).stream()).findFirst();
+  }
+
+  private Optional<Audit> audit(Database replica) {
     String[] answer;
     try {
       answer =

@@ -14,16 +14,16 @@ import tidemark.lab.checker.Checker;
 import tidemark.lab.checker.LagProbe;
 import tidemark.lab.checker.LagReport;
 import tidemark.lab.rig.Child;
-import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
 import tidemark.lab.workload.Readers;
 
 /** One run of the demo, from starting the servers to the verdict. */
 final class Demo {
-  private static final int CHANNELS = 40;
+  static final int CHANNELS = 40;
   private static final int ACCOUNTS = 20_000;
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final Duration WARM_UP = Duration.ofSeconds(3);
@@ -41,27 +41,26 @@ final class Demo {
       long seed) {}
 
   private final Screen screen;
+  private final Site.Layout layout;
   private final int cores = Runtime.getRuntime().availableProcessors();
-  private final BankLoad load =
-      BankLoad.of(
-          ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE),
-          ACCOUNTS,
-          BankLoad.Keys.SKEWED,
-          Math.min(5000, 200 * cores));
+  private final BankLoad load;
 
-  Demo(Screen screen) {
+  Demo(Screen screen, Site.Layout layout) {
     this.screen = screen;
+    this.layout = layout;
+    // Each copy does all the work again, on the same cores.
+    double rate = (double) Math.min(5000, 200 * cores) / layout.copies();
+    int seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+    load = BankLoad.of(seed, ACCOUNTS, BankLoad.Keys.SKEWED, rate);
   }
 
   Outcome run(Duration length) {
     screen.heading("Tidewater Savings, replicated by Tidemark");
-    screen.say("Starting two PostgreSQL servers ...");
-    CompletableFuture<Postgres> second = CompletableFuture.supplyAsync(Postgres::start);
+    CompletableFuture<Site> starting = CompletableFuture.supplyAsync(this::startSite);
     Outcome outcome;
     try (Postgres sourceServer = Postgres.start();
-        Postgres replicaServer = second.join();
+        Site replica = starting.join();
         Bank bank = Bank.open(sourceServer.createDatabase("bank"), load)) {
-      Database replica = replicaServer.createDatabase("bank");
       try (LocalCluster cluster = startCluster(bank, replica);
           Checker checker = Checker.start(replica.uri(), bank.truth(), readers())) {
         outcome = watch(bank, cluster, checker, new Auditor(replica), length);
@@ -71,7 +70,18 @@ final class Demo {
     return outcome;
   }
 
-  private LocalCluster startCluster(Bank bank, Database replica) {
+  private Site startSite() {
+    if (layout.servers() == 1) {
+      screen.say("Starting two PostgreSQL servers ...");
+      return Site.start(layout, Postgres::start);
+    }
+    screen.say(
+        "Starting %d PostgreSQL servers: the source, %d x %d for shards and their copies, %d for heads ...",
+        1 + layout.servers(), layout.shards(), layout.copies(), layout.heads());
+    return Site.start(layout, Site::smallServer);
+  }
+
+  private LocalCluster startCluster(Bank bank, Site replica) {
     LocalCluster cluster =
         LocalCluster.between(bank.uri(), replica)
             .shape(cores >= 8 ? Shape.FULL : Shape.SMALL)
@@ -87,7 +97,9 @@ final class Demo {
     screen.say("Copied %,d accounts. Look for yourself, from another terminal:%n", ACCOUNTS);
     screen.say(
         "  psql %s -c 'SELECT tidemark.consistent_lsn(), count(*), sum(amount) FROM postings'%n",
-        replica.uri());
+        layout.heads() > 1
+            ? "'" + replica.uri() + "?target_session_attrs=read-write'"
+            : replica.uri());
     return cluster;
   }
 

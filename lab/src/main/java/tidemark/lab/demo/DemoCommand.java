@@ -5,6 +5,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tidemark.lab.rig.Scratch;
+import tidemark.lab.rig.Site;
 import tidemark.node.Json;
 import tidemark.node.config.ConfigException;
 
@@ -17,6 +18,12 @@ public final class DemoCommand implements Callable<Integer> {
   @Option(names = "--seconds", paramLabel = "N", description = "How long the bank is open.")
   private int seconds = 60;
 
+  @Option(names = "--shards", paramLabel = "N", description = "Spreads the replica over servers.")
+  private int shards = 1;
+
+  @Option(names = "--copies", paramLabel = "N", description = "Servers for each shard.")
+  private int copies = 1;
+
   @Option(names = "--json", description = "End with one line of JSON.")
   private boolean json;
 
@@ -25,10 +32,14 @@ public final class DemoCommand implements Callable<Integer> {
     if (seconds < 1) {
       throw new ConfigException("--seconds must be at least 1", "", "");
     }
+    Site.Layout layout = Site.Layout.of(shards, copies);
+    if (shards > Demo.CHANNELS) {
+      throw new ConfigException("--shards must be at most " + Demo.CHANNELS, "", "");
+    }
     return Scratch.exitCodeOf(
         () -> {
           Screen screen = Screen.ofStandardOutput();
-          Demo.Outcome outcome = new Demo(screen).run(Duration.ofSeconds(seconds));
+          Demo.Outcome outcome = new Demo(screen, layout).run(Duration.ofSeconds(seconds));
           if (json) {
             screen.say(Json.write(outcome));
           }

@@ -17,7 +17,8 @@ final class ClusterFile {
     tables.put("", new StringBuilder());
     settings.forEach(
         (name, value) -> {
-          int dot = name.indexOf('.', name.startsWith("nodes.") ? "nodes.".length() : 0);
+          int dot =
+              name.indexOf('.', name.matches("(nodes|sites)\\..*") ? name.indexOf('.') + 1 : 0);
           String table = name.substring(0, Math.max(0, dot));
           String key = name.substring(dot + 1);
           tables

@@ -31,23 +31,28 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Scratch scratch;
   private final Shape shape;
-  private final Database replica;
+  private final List<Database> heads;
   private final Map<String, Child> nodes = new LinkedHashMap<>();
   private final Map<String, String> settings;
   private final AtomicInteger commands = new AtomicInteger();
 
   /** What a cluster is to be like. Unless told otherwise it is {@link Shape#SMALL}. */
   public static final class Builder {
-    private final Database replica;
+    private final List<Database> heads;
     private final Map<String, String> settings = new LinkedHashMap<>();
     private final Map<String, String> mainClasses = new HashMap<>();
     private final List<String> jvmOptions = new ArrayList<>();
     private Shape shape = Shape.SMALL;
 
-    private Builder(String sourceUri, Database replica) {
-      this.replica = replica;
+    private Builder(String sourceUri, List<Database> heads) {
+      this.heads = heads;
       settings.put("source", sourceUri);
-      settings.put("replica", replica.uri());
+    }
+
+    /** Adds another site. Waiting for an LSN is still about the first. */
+    public Builder site(Site site) {
+      settings.putAll(site.settings());
+      return this;
     }
 
     public Builder shape(Shape shape) {
@@ -99,13 +104,18 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public static Builder between(String sourceUri, Database replica) {
-    return new Builder(sourceUri, replica);
+    return new Builder(sourceUri, List.of(replica)).set("replica", replica.uri());
+  }
+
+  public static Builder between(String sourceUri, Site site) {
+    List<Database> heads = site.heads().stream().map(Site.Server::database).toList();
+    return new Builder(sourceUri, heads).site(site);
   }
 
   private LocalCluster(Scratch scratch, Builder wanted) {
     this.scratch = scratch;
     shape = wanted.shape;
-    replica = wanted.replica;
+    heads = wanted.heads;
     settings = shape.equals(Shape.RUN) ? new LinkedHashMap<>() : members();
     settings.putAll(wanted.settings);
     writeConfigFile();
@@ -188,7 +198,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** What an outside reader sees now; empty while reads are refused. */
   public Optional<Lsn> consistentLsn() {
-    try (Connection connection = replica.connect();
+    return heads.stream().flatMap(head -> consistentLsn(head).stream()).findFirst();
+  }
+
+  private static Optional<Lsn> consistentLsn(Database head) {
+    try (Connection connection = head.connect();
         Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery("SELECT tidemark.consistent_lsn()")) {
       result.next();

@@ -37,15 +37,16 @@ public final class Postgres implements AutoCloseable {
 
   private final Scratch scratch;
   private final int port;
+  private final Path binaries;
+  private final Map<String, String> settings;
   private final Child server;
 
   private Postgres(Scratch scratch, Version version, Map<String, String> settings) {
     this.scratch = scratch;
     port = scratch.reservePorts();
-    Path binaries = PostgresBinaries.of(version.artifact);
-    initialize(binaries);
-    configure(defaults());
-    configure(settings);
+    binaries = PostgresBinaries.of(version.artifact);
+    this.settings = settings;
+    initialize();
     List<String> command = List.of(binaries + "/postgres", "-D", dataFolder().toString());
     server = new Child(scratch, "postgres", Host.unprivileged(command), SIGNALS);
     awaitStatus("ready");
@@ -70,7 +71,7 @@ public final class Postgres implements AutoCloseable {
     }
   }
 
-  private void initialize(Path binaries) {
+  private void initialize() {
     try {
       Host.handOver(Files.createDirectory(dataFolder()));
     } catch (IOException e) {
@@ -90,6 +91,8 @@ public final class Postgres implements AutoCloseable {
     if (initdb.awaitExit(PATIENCE) != 0) {
       throw initdb.failure("failed");
     }
+    configure(defaults());
+    configure(settings);
   }
 
   private Map<String, String> defaults() {
@@ -144,6 +147,30 @@ public final class Postgres implements AutoCloseable {
   /** {@code kill -9} of all the server's processes. */
   public void kill() {
     server.kill();
+  }
+
+  /** Ends it without a checkpoint, as a crash does, but gives its shared memory back. */
+  public void halt() {
+    server.signal("QUIT");
+    server.awaitExit(PATIENCE);
+  }
+
+  /** Replaces the disk of a server that is down with a new one, which has one empty database. */
+  public void wipe(String database) {
+    new Disk(dataFolder()).erase();
+    initialize();
+    // Made before the server listens, so that no client meets it without.
+    String script = "echo \"CREATE DATABASE $2\" | \"$0/postgres\" --single -D \"$1\" postgres";
+    List<String> command =
+        List.of("sh", "-c", script, binaries.toString(), dataFolder().toString(), database);
+    Child single = Child.start(scratch, "single", Host.unprivileged(command));
+    if (single.awaitExit(PATIENCE) != 0) {
+      throw single.failure("failed");
+    }
+  }
+
+  public boolean isAlive() {
+    return server.isAlive();
   }
 
   public void pause() {

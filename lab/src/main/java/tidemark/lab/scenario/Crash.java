@@ -23,13 +23,13 @@ import tidemark.node.monitor.Status;
 
 /** Processes die, freeze and return, and none of it may show in what readers get. */
 final class Crash {
-  private enum Fault {
+  private enum Harm {
     KILL,
     STOP,
     PAUSE
   }
 
-  private record Blow(Fault fault, Victim victim) {
+  private record Blow(Harm fault, Victim victim) {
     void strike() {
       switch (fault) {
         case KILL -> victim.kill().run();
@@ -39,7 +39,7 @@ final class Crash {
     }
 
     void undo() {
-      (fault == Fault.PAUSE ? victim.freezer().resume() : victim.start()).run();
+      (fault == Harm.PAUSE ? victim.freezer().resume() : victim.start()).run();
     }
 
     @Override
@@ -70,7 +70,7 @@ final class Crash {
     victims.add(run.source().victim());
     victims.add(run.stage().replicaAsVictim());
     List<Blow> deck = new ArrayList<>();
-    for (Fault fault : Fault.values()) {
+    for (Harm fault : Harm.values()) {
       victims.forEach(victim -> deck.add(new Blow(fault, victim)));
     }
     Collections.shuffle(deck, random);
@@ -87,8 +87,8 @@ final class Crash {
     }
     run.sheet().promise("progress after each of the faults", true, blows + " of them");
     run.sheet().figure("longest wait for what was committed during a round", slowest, "s");
-    allAtOnce(run, Fault.PAUSE, victims);
-    allAtOnce(run, Fault.KILL, victims);
+    allAtOnce(run, Harm.PAUSE, victims);
+    allAtOnce(run, Harm.KILL, victims);
     run.sheet().proof("readers felt it", run.checks().readsRefused() > 0, "reads were refused");
     run.sheet().figure("longest refusal of reads", run.checks().longestRefusalMs() / 1000, "s");
   }
@@ -115,11 +115,11 @@ final class Crash {
     };
   }
 
-  private static void allAtOnce(Run run, Fault fault, List<Victim> victims) {
+  private static void allAtOnce(Run run, Harm fault, List<Victim> victims) {
     String name = fault.name().toLowerCase(Locale.ROOT) + " of everything";
     List<Blow> blows = victims.stream().map(victim -> new Blow(fault, victim)).toList();
     together(blows.stream().<Runnable>map(blow -> blow::strike).toList());
-    run.hold(run.event(name), Duration.ofSeconds(fault == Fault.PAUSE ? 5 : 1));
+    run.hold(run.event(name), Duration.ofSeconds(fault == Harm.PAUSE ? 5 : 1));
     double back = run.event("everything returns");
     together(blows.stream().<Runnable>map(blow -> blow::undo).toList());
     run.sheet().figure(name + ": lag is under 1 s again after", run.recover(back), "s");

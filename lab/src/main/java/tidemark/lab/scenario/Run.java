@@ -4,8 +4,12 @@ import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -25,7 +29,15 @@ import tidemark.node.monitor.Status;
 /** One variant being played: the load, the checker, and the steps that scripts have in common. */
 final class Run implements AutoCloseable {
   /** Anything may take as long as it needs on a slow machine, but not stand still for this long. */
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  static final Readers FEW =
+      new Readers(
+          2,
+          50,
+          Readers.DEFAULT.mix(),
+          Readers.DEFAULT.repeatableRead(),
+          Readers.DEFAULT.scanTime());
 
   private static final Duration FIRST_COPY_PATIENCE = Duration.ofMinutes(10);
   private static final Duration RECOVERY_PATIENCE = Duration.ofSeconds(45);
@@ -34,6 +46,8 @@ final class Run implements AutoCloseable {
   private final Stage stage;
   private final Scenario.Choices choices;
   private final Sheet sheet = new Sheet();
+  private final Set<String> down = new HashSet<>();
+  private final Map<String, Integer> logLengthAtStart = new HashMap<>();
   private final Memory memory;
   private final Checker checker;
   private final LagProbe probe;
@@ -44,11 +58,9 @@ final class Run implements AutoCloseable {
     this.stage = stage;
     this.choices = choices;
     LoadedSource source = stage.source().loaded();
-    Readers usual = Readers.DEFAULT;
-    Readers few = new Readers(2, 50, usual.mix(), usual.repeatableRead(), usual.scanTime());
     stage.cluster().awaitReadable(FIRST_COPY_PATIENCE);
     stage.replica().execute("CHECKPOINT");
-    checker = Checker.start(stage.replica().uri(), source.truth(), scale().pick(usual, few));
+    checker = Checker.start(stage.site().uri(), source.truth(), scale().pick(Readers.DEFAULT, FEW));
     stage.status(); // The first takes long, which must not count as time to name a cause.
     stage.source().startLoad();
     Wait.sleep(scale().warmUp());
@@ -118,6 +130,31 @@ final class Run implements AutoCloseable {
     return checker.highestLsn();
   }
 
+  Checker checker() {
+    return checker;
+  }
+
+  void compareEverything() {
+    checker.compareEverything(PATIENCE);
+  }
+
+  /** Ends a node on purpose, so that waiting does not take it for one that ended by itself. */
+  void takeDown(Child node, Runnable how) {
+    how.run();
+    down.add(node.name());
+  }
+
+  void bringUp(Child node) {
+    logLengthAtStart.put(node.name(), node.log().length());
+    node.restart();
+    down.remove(node.name());
+  }
+
+  boolean hasStarted(String node) {
+    String log = stage.cluster().node(node).log();
+    return log.indexOf("has started as", logLengthAtStart.getOrDefault(node, 0)) >= 0;
+  }
+
   CheckReport checks() {
     return checker.report();
   }
@@ -143,7 +180,9 @@ final class Run implements AutoCloseable {
         Wait.until(
             PATIENCE,
             () -> {
-              stage.cluster().nodes().forEach(Child::requireAlive);
+              stage.cluster().nodes().stream()
+                  .filter(node -> !down.contains(node.name()))
+                  .forEach(Child::requireAlive);
               return condition.getAsBoolean();
             });
     if (!holds) {

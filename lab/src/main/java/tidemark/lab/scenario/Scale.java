@@ -52,6 +52,11 @@ record Scale(Size size, double rate, double stretch) {
     return seconds(15, 2);
   }
 
+  /** The least time for which a lost machine stays away: longer than a lease. */
+  Duration outage() {
+    return seconds(10, 4);
+  }
+
   Duration stall() {
     return Duration.ofMillis((long) (pick(30_000, 3_000) * stretch));
   }

@@ -11,7 +11,8 @@ enum Scenario {
   BATCH,
   IN_STEP,
   THROTTLE,
-  CRASH;
+  CRASH,
+  FAILOVER;
 
   /** What the user chooses, besides the scenario and its variant. */
   record Choices(Source.Kind source, Scale scale, long seed) {}
@@ -24,6 +25,7 @@ enum Scenario {
       case IN_STEP -> InStep.variants();
       case THROTTLE -> Throttle.variants();
       case CRASH -> Crash.variants();
+      case FAILOVER -> Failover.variants();
     };
   }
 

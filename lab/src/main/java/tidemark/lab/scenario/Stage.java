@@ -5,22 +5,33 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import tidemark.core.ProblemException;
+import tidemark.lab.rig.Child;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.Site;
 import tidemark.lab.rig.SmallDisk;
+import tidemark.lab.rig.Wire;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
+import tidemark.node.config.Member;
 import tidemark.node.monitor.Status;
 import tidemark.node.monitor.StatusClient;
 
 /** A fresh source, an empty replica, and Tidemark between them. */
 final class Stage implements AutoCloseable {
+  /** It sorts after the first site's name, so the top of the status stays about that one. */
+  static final String SECOND_SITE = "second";
+
   private final Deque<Runnable> closers = new ArrayDeque<>();
-  private final Postgres replicaServer;
-  private final Database replica;
+  private final Site site;
+  private final Optional<Site> secondSite;
+  private final Map<String, Wire> queueWires = new HashMap<>();
+  private final CompletableFuture<Config> started = new CompletableFuture<>();
   private final Source source;
   private final QueueProxy proxy = new QueueProxy();
   private final Optional<SmallDisk> disk;
@@ -30,8 +41,12 @@ final class Stage implements AutoCloseable {
   private Stage(Staging staging, Source.Kind kind, long seed) {
     try {
       closers.push(proxy::close);
-      replicaServer = startServer(staging.scale, Map.of());
-      replica = replicaServer.createDatabase("bank");
+      site = Site.start(staging.site, servers(staging.scale, staging.site));
+      closers.push(site::close);
+      secondSite =
+          staging.secondSite.map(
+              layout -> Site.start(SECOND_SITE, layout, servers(staging.scale, layout)));
+      secondSite.ifPresent(second -> closers.push(second::close));
       source =
           kind == Source.Kind.GENERATOR
               ? GeneratedSource.open(staging, seed)
@@ -42,6 +57,7 @@ final class Stage implements AutoCloseable {
       cluster = builder(staging).start();
       closers.push(cluster::close);
       config = ConfigFile.read(Optional.of(cluster.configFile()), ConfigFile.Flags.NONE);
+      started.complete(config);
       config.members().forEach(member -> proxy.connect(member.name(), member.queuePort()));
     } catch (RuntimeException e) {
       close();
@@ -51,6 +67,13 @@ final class Stage implements AutoCloseable {
 
   static Stage open(Staging staging, Source.Kind kind, long seed) {
     return new Stage(staging, kind, seed);
+  }
+
+  private static Supplier<Postgres> servers(Scale scale, Site.Layout layout) {
+    String buffers =
+        layout.servers() == 1 ? scale.pick("2GB", "128MB") : scale.pick("512MB", "32MB");
+    return () ->
+        Postgres.start(Map.of("shared_buffers", buffers, "max_wal_size", scale.pick("8GB", "1GB")));
   }
 
   private Postgres startServer(Scale scale, Map<String, String> more) {
@@ -64,10 +87,11 @@ final class Stage implements AutoCloseable {
 
   private LocalCluster.Builder builder(Staging staging) {
     LocalCluster.Builder builder =
-        LocalCluster.between(source.loaded().uri(), replica)
+        LocalCluster.between(source.loaded().uri(), site)
             .shape(staging.shape)
             .channels(staging.scale.channels())
             .jvmOption(Memory.JVM_OPTION);
+    secondSite.ifPresent(builder::site);
     staging.settings.forEach(builder::set);
     if (staging.hasStatements && source.database().isPresent()) {
       builder.set("plan.public.batches", "0");
@@ -78,6 +102,12 @@ final class Stage implements AutoCloseable {
         String prefix = "nodes." + node.name() + ".";
         if (staging.proxied) {
           builder.set(prefix + "queue-address", proxy.listen(node.name()));
+        }
+        if (staging.queueWires) {
+          Wire wire = new Wire(() -> member(node.name()).queuePort());
+          closers.push(wire::close);
+          queueWires.put(node.name(), wire);
+          builder.set(prefix + "queue-address", "127.0.0.1:" + wire.port());
         }
         disk.map(small -> small.folder().resolve(node.name()).toString())
             .ifPresent(folder -> builder.set(prefix + "data-dir", folder));
@@ -90,12 +120,32 @@ final class Stage implements AutoCloseable {
     return source;
   }
 
+  Site site() {
+    return site;
+  }
+
+  Site secondSite() {
+    return secondSite.orElseThrow();
+  }
+
+  /** For scripts whose site is one server. */
   Database replica() {
-    return replica;
+    return site.heads().get(0).database();
+  }
+
+  Member member(String node) {
+    return started.join().members().stream()
+        .filter(member -> member.name().equals(node))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  Optional<Wire> queueWire(Child node) {
+    return Optional.ofNullable(queueWires.get(node.name()));
   }
 
   Victim replicaAsVictim() {
-    return Victim.of("replica", replicaServer);
+    return Victim.of("replica", site.heads().get(0).postgres());
   }
 
   LocalCluster cluster() {
@@ -122,15 +172,18 @@ final class Stage implements AutoCloseable {
 
   /** Where the replica keeps a table's current rows. */
   String storageOf(String table) {
-    return replica.value(
-        "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^current_%s_[0-9]+$'"
-            .formatted(table));
+    return replica()
+        .value(
+            "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^current_%s_[0-9]+$'"
+                .formatted(table));
   }
 
   /** The size of the chunks that the replica holds of transactions that it has not applied. */
   long stagedBytes() {
-    return Long.parseLong(
-        replica.value("SELECT coalesce(sum(octet_length(changes)), 0) FROM tidemark_data.stage"));
+    String sql = "SELECT coalesce(sum(octet_length(changes)), 0) FROM tidemark_data.stage";
+    return site.copies().stream()
+        .mapToLong(copy -> Long.parseLong(copy.database().value(sql)))
+        .sum();
   }
 
   @Override

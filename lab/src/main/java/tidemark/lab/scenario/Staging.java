@@ -3,7 +3,9 @@ package tidemark.lab.scenario;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.Site;
 import tidemark.lab.rig.SmallDisk;
 import tidemark.lab.workload.Batch;
 import tidemark.node.Json;
@@ -17,7 +19,10 @@ final class Staging {
   double rate;
   boolean hasStatements;
   List<Batch> batches = List.of();
+  Site.Layout site = Site.Layout.ONE_SERVER;
+  Optional<Site.Layout> secondSite = Optional.empty();
   boolean proxied;
+  boolean queueWires;
   long diskRoomBytes;
   boolean busyElsewhere;
 
@@ -41,6 +46,22 @@ final class Staging {
 
   Staging shape(Shape other) {
     shape = other;
+    return this;
+  }
+
+  Staging site(Site.Layout layout) {
+    site = layout;
+    return this;
+  }
+
+  Staging secondSite(Site.Layout layout) {
+    secondSite = Optional.of(layout);
+    return this;
+  }
+
+  /** Puts a wire in front of each node's queue. */
+  Staging queueWires() {
+    queueWires = true;
     return this;
   }
 

@@ -41,10 +41,11 @@ class ScenarioTest {
     // The longest come last in the list, and should start first.
     for (Scenario scenario :
         Stream.of(Scenario.values()).sorted(Comparator.reverseOrder()).toList()) {
-      for (Variant variant : scenario.variants()) {
+      boolean tours = scenario == Scenario.FAILOVER;
+      for (Variant variant : tours ? Failover.tours() : scenario.variants()) {
         List<Source.Kind> sources = variant.sources().stream().sorted().toList();
         for (Source.Kind source :
-            CORES >= 16 ? sources : List.of(sources.get(turn++ % sources.size()))) {
+            CORES >= 16 && !tours ? sources : List.of(sources.get(turn++ % sources.size()))) {
           var run = CompletableFuture.supplyAsync(() -> play(scenario, variant, source), RUNS);
           tests.add(
               dynamicTest(

@@ -1,0 +1,175 @@
+package tidemark.lab.scenario;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import tidemark.core.log.Lsn;
+import tidemark.lab.checker.LagReport;
+import tidemark.lab.checker.Witness;
+import tidemark.lab.rig.Wire;
+
+/** One fault of one role, from a whole cluster to a whole cluster. */
+final class Episode {
+  private static final double REFUSAL_GOAL_SECONDS = 5;
+  private static final Duration AFTERMATH = Duration.ofSeconds(2);
+
+  private final Run run;
+  private final String name;
+  private final Crew crew;
+  private final Fault fault;
+
+  Episode(Run run, String name, Crew crew, Fault fault) {
+    this.run = run;
+    this.name = name;
+    this.crew = crew;
+    this.fault = fault;
+  }
+
+  void play(double lagGoalSeconds) {
+    crew.machines().forEach(crew::awaitReady);
+    if (fault == Fault.ROLLING) {
+      measure(run, name, lagGoalSeconds, this::restartEach);
+      return;
+    }
+    Machine machine = oneAtWork();
+    if (fault == Fault.OLD_DISK) {
+      ageImage(machine);
+    }
+    if (crew instanceof SiteHeads heads) {
+      measure(run, name, lagGoalSeconds, () -> loseHead(heads, machine));
+    } else {
+      measure(run, name, lagGoalSeconds, () -> lose(machine));
+    }
+    if (fault.losesData()) {
+      relyOn(machine);
+    }
+  }
+
+  /** Reports what readers suffered from a fault and from the return that ends it. */
+  static void measure(Run run, String name, double lagGoalSeconds, Runnable faultAndReturn) {
+    run.recover(run.now());
+    // Lag is kept by the whole second, so the fault begins in one that nothing else has touched.
+    double from = Math.ceil(run.now());
+    run.hold(from, Duration.ofMillis(100));
+    try (Witness reader = run.checker().witness()) {
+      faultAndReturn.run();
+      run.hold(run.now(), AFTERMATH);
+      double to = run.now();
+      run.recover(from);
+      double worstMs =
+          run.lagBetween(from, to).stream().mapToDouble(LagReport.Second::maxMs).max().orElse(0);
+      run.sheet().atMost(name + ": worst lag", worstMs / 1000, lagGoalSeconds, "s");
+      run.sheet()
+          .atMost(
+              name + ": longest refusal", reader.longestGapSeconds(), REFUSAL_GOAL_SECONDS, "s");
+    }
+  }
+
+  private Machine oneAtWork() {
+    List<Machine> machines = new ArrayList<>(crew.machines());
+    Collections.shuffle(machines, new Random(run.seed() + name.hashCode()));
+    List<Machine> found = new ArrayList<>();
+    run.await(
+        "one of them to be at work",
+        () -> found.addAll(machines.stream().filter(crew::isAtWork).limit(1).toList()));
+    return found.get(0);
+  }
+
+  private void ageImage(Machine machine) {
+    machine.keepImage();
+    Lsn then = run.source().end();
+    run.hold(run.event("an image is made of the disk of " + machine.name()), outage());
+    crew.awaitReady(machine);
+    run.awaitLsn(run.source().end());
+    run.sheet()
+        .proof(
+            name + ": the image lacks what readers have seen",
+            !then.covers(run.consistent()),
+            "it ends before %s, and they are at %s".formatted(then, run.consistent()));
+  }
+
+  private void lose(Machine machine) {
+    long withheld = machine.wire().map(Wire::withheld).orElse(0L);
+    double struck = run.event(fault + " " + machine.name());
+    fault.strike(machine);
+    goOnWithout(machine);
+    run.hold(struck, outage());
+    if (fault.isCut()) {
+      long times = machine.wire().orElseThrow().withheld() - withheld;
+      run.sheet().proof(name + ": the cut held up traffic", times > 0, times + " times");
+    }
+    if (fault == Fault.GIVEN_UP && crew instanceof Copies copies) {
+      copies.awaitGivenUp(machine);
+      run.sheet()
+          .proof(name + ": it is given up", true, "after %.1f s".formatted(run.now() - struck));
+      run.hold(run.event(machine.name() + " is given up"), outage());
+    }
+    double returned = run.event(machine.name() + " returns");
+    fault.undo(machine);
+    crew.awaitReady(machine);
+    run.sheet().figure(name + ": ready again after", run.now() - returned, "s");
+  }
+
+  private void goOnWithout(Machine machine) {
+    // Twice, since the first end may have been reached by what was on its way already.
+    run.awaitLsn(run.source().end());
+    run.await("another to take over from " + machine.name(), () -> crew.isReplaced(machine));
+    run.awaitLsn(run.source().end());
+    run.sheet()
+        .proof(name + ": " + machine.name() + " was at work, and others took over", true, "");
+    run.sheet().promise(name + ": the consistent LSN goes on without it", true, "");
+  }
+
+  /** The checker holds whatever the old head says against what the new one has said before. */
+  private void loseHead(SiteHeads heads, Machine head) {
+    try (Witness loyal = run.checker().stayOn(heads.server(head).database().uri())) {
+      run.await("the old head to be read", () -> loyal.answered() > 0);
+      long before = loyal.refused();
+      lose(head);
+      run.await("the old head to refuse", () -> loyal.refused() > before);
+      run.await("a driver to find the active head", () -> heads.driverFindsTheActiveOne(head));
+      run.hold(run.now(), AFTERMATH);
+      run.sheet()
+          .proof(
+              name + ": a reader kept asking the old head",
+              true,
+              "%d answers, %d refusals".formatted(loyal.answered(), loyal.refused()));
+      run.sheet().promise(name + ": targetServerType=primary finds the active head", true, "");
+    }
+  }
+
+  private void restartEach() {
+    for (Machine machine : crew.machines()) {
+      run.event("restart " + machine.name());
+      fault.strike(machine);
+      fault.undo(machine);
+      crew.awaitReady(machine);
+      run.awaitLsn(run.source().end());
+    }
+    run.sheet().promise(name + ": progress after each", true, crew.machines().size() + " restarts");
+  }
+
+  /** A machine that came back wrong would go unnoticed for as long as nothing depends on it. */
+  private void relyOn(Machine returned) {
+    Machine other =
+        crew.machines().stream()
+            .filter(each -> !each.name().equals(returned.name()))
+            .findFirst()
+            .orElseThrow();
+    run.event("kill %s, so that %s is needed".formatted(other.name(), returned.name()));
+    Fault.KILL.strike(other);
+    run.await(returned.name() + " to be at work", () -> crew.isAtWork(returned));
+    run.awaitLsn(run.source().end());
+    run.compareEverything();
+    run.sheet().promise(name + ": it can then stand in for " + other.name(), true, "");
+    run.event(other.name() + " returns");
+    Fault.KILL.undo(other);
+    crew.awaitReady(other);
+  }
+
+  private Duration outage() {
+    return run.scale().outage();
+  }
+}

@@ -1,0 +1,59 @@
+package tidemark.lab.scenario;
+
+import tidemark.core.log.Lsn;
+import tidemark.lab.checker.CheckReport;
+import tidemark.lab.checker.Checker;
+import tidemark.lab.rig.Site;
+
+/** The second site is lost. The first must not notice, and the second must catch up. */
+final class SecondSite {
+  private final Run run;
+  private final String name;
+  private final Fault fault;
+  private final Site site;
+
+  SecondSite(Run run, String name, Fault fault) {
+    this.run = run;
+    this.name = name;
+    this.fault = fault;
+    site = run.stage().secondSite();
+  }
+
+  void play(double lagGoalSeconds) {
+    try (Checker remote = Checker.start(site.uri(), run.source().loaded().truth(), Run.FEW)) {
+      catchUp(remote);
+      Episode.measure(run, name, lagGoalSeconds, () -> lose(remote));
+      remote.compareEverything(Run.PATIENCE);
+      CheckReport checks = remote.stop();
+      run.sheet()
+          .promise(
+              name + ": P1-P3 hold at the second site",
+              checks.violations() == 0 && checks.readsChecked() > 0,
+              checks.readsChecked() + " checked " + checks.details());
+    }
+  }
+
+  private void lose(Checker remote) {
+    double struck = run.event(fault + " the second site");
+    site.servers().forEach(server -> fault.strike(Machine.of(server)));
+    Lsn bound = run.source().end();
+    run.hold(struck, run.scale().outage());
+    Lsn end = run.source().end();
+    run.awaitLsn(end);
+    run.sheet().promise(name + ": the first site goes on", true, "to " + run.consistent());
+    run.sheet()
+        .proof(
+            name + ": the second site stood still",
+            bound.covers(remote.highestLsn()) && !bound.covers(end),
+            "at " + remote.highestLsn());
+    double returned = run.event("the second site returns");
+    site.servers().forEach(server -> fault.undo(Machine.of(server)));
+    catchUp(remote);
+    run.sheet().figure(name + ": caught up after", run.now() - returned, "s");
+  }
+
+  private void catchUp(Checker remote) {
+    Lsn end = run.source().end();
+    run.await("the second site to reach " + end, () -> remote.highestLsn().covers(end));
+  }
+}
