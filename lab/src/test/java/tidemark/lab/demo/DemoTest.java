@@ -28,6 +28,17 @@ class DemoTest {
   }
 
   @Test
+  void replicatesTheBankToShardsWithCopies() throws IOException {
+    try (LabRun demo = LabRun.of("demo --shards 3 --copies 2 --seconds 3 --json")) {
+      JsonNode outcome = demo.json();
+
+      assertThat(outcome.get("violations").asLong()).isZero();
+      assertThat(outcome.get("reads_checked").asLong()).isPositive();
+      assertThat(demo.process().log()).contains("9 PostgreSQL servers", "target_session_attrs");
+    }
+  }
+
+  @Test
   void ctrlCLeavesNothingBehind() throws IOException {
     try (LabRun demo = LabRun.of("demo --seconds 600")) {
       await()

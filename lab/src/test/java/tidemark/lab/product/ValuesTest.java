@@ -18,7 +18,7 @@ import tidemark.lab.rig.Postgres;
 
 /** Whatever a table is called, is keyed by or holds, it arrives unchanged, by copy and by log. */
 class ValuesTest {
-  private static final String KEYED =
+  static final String KEYED =
       """
       CREATE EXTENSION citext;
       CREATE TYPE colour AS ENUM ('1', '2', '3', '4', '5', '6');
