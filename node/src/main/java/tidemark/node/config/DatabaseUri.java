@@ -36,15 +36,26 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
           Map.entry("sslrootcert", "PGSSLROOTCERT"),
           Map.entry("sslcert", "PGSSLCERT"),
           Map.entry("sslkey", "PGSSLKEY"),
+          Map.entry("channel_binding", "PGCHANNELBINDING"),
           Map.entry("options", "PGOPTIONS"),
           Map.entry("connect_timeout", "PGCONNECT_TIMEOUT"),
           Map.entry("application_name", "PGAPPNAME"));
+
+  private static final List<String> SSL_MODES =
+      List.of("disable", "allow", "prefer", "require", "verify-ca", "verify-full");
 
   public static DatabaseUri parse(String text) {
     Matcher uri = FORM.matcher(text);
     if (!uri.matches()) {
       throw new IllegalArgumentException(
           "It does not have the form postgresql://user@host:5432/database.");
+    }
+    if (uri.group("user") == null
+        && uri.group("port") != null
+        && Objects.toString(uri.group("dbname"), "").contains("@")) {
+      // Read as it stands, the password would be shown as a port and a database's name.
+      throw new IllegalArgumentException(
+          "Write a / in a password as %2F, or an @ in a name as %40.");
     }
     Map<String, String> keywords = new HashMap<>();
     VARIABLES.forEach((keyword, variable) -> put(keywords, keyword, System.getenv(variable)));
@@ -67,6 +78,9 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
     if (!keywords.get("port").matches("[1-9]\\d{0,4}")
         || Integer.parseInt(keywords.get("port")) > 65535) {
       throw new IllegalArgumentException("Its port is not a number from 1 to 65535.");
+    }
+    if (!SSL_MODES.contains(keywords.getOrDefault("sslmode", "prefer"))) {
+      throw new IllegalArgumentException("Its sslmode is not one of " + SSL_MODES + ".");
     }
     if (keywords.get("host").startsWith("/")) {
       throw new IllegalArgumentException("Unix sockets are not supported; name a host.");

@@ -61,6 +61,8 @@ public final class Database {
     properties.put("tcpKeepAlive", "true");
     properties.put("prepareThreshold", "1");
     properties.put("logServerErrorDetail", "false");
+    properties.put("socketFactory", AbortableSockets.class.getName());
+    properties.put("channelBinding", uri.keywords().getOrDefault("channel_binding", "prefer"));
     properties.putAll(driverSettings);
     String url =
         "jdbc:postgresql://" + uri.address() + "/" + URLEncoder.encode(uri.database(), UTF_8);
@@ -94,7 +96,11 @@ public final class Database {
               "Check the name, or run: CREATE DATABASE %s;".formatted(Sql.name(uri.database()));
           case "0A000" -> "Tidemark needs PostgreSQL " + OLDEST_VERSION + " or newer.";
           case "42501" -> "Connect as a user with more rights.";
-          default -> "Check the host and port, and that the server is running.";
+          default ->
+              failure.getMessage() != null
+                      && failure.getMessage().matches("(?s).*(SSL|ertificate|PgjdbcHostname).*")
+                  ? "Check sslmode and sslrootcert, and that the server's certificate names this host."
+                  : "Check the host and port, and that the server is running.";
         };
     return new Problem("cannot use the " + role + " at " + uri, failure.getMessage(), hint);
   }

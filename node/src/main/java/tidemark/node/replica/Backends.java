@@ -18,6 +18,8 @@ public final class Backends {
   public void endZombies(long epoch) throws SQLException {
     session.call(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
+            // Anyone can take our name, and trying to end another role's process would fail.
+            + " AND pg_has_role(usesysid, 'USAGE')"
             + " AND substring(application_name FROM '^tidemark apply (\\d{1,18})$')::int8 < ?",
         epoch);
   }

@@ -109,7 +109,8 @@ public final class Installation {
     }
     session.execute(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
-            + " WHERE datname = current_database() AND application_name = 'tidemark load'");
+            + " WHERE datname = current_database() AND application_name = 'tidemark load'"
+            + " AND pg_has_role(usesysid, 'USAGE')");
     return session
         .first(
             "UPDATE tidemark_data.setup SET attempt = attempt + 1 WHERE setup IS NULL"

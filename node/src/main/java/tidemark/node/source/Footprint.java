@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import tidemark.core.Problem;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
@@ -27,16 +28,39 @@ public final class Footprint {
   /** Installs all but the slot, which must come last so that its snapshot sees the rest. */
   static void install(Session session, String name, SourceCatalog catalog, DatabaseUri replica)
       throws SQLException {
+    if (isSuperuser(session)) {
+      session.execute("BEGIN;\n" + script(name, purpose(replica), catalog) + "\nCOMMIT");
+    } else {
+      delegation(session, catalog).install(session, name, purpose(replica));
+    }
+  }
+
+  /** Why this session could not install a footprint and read the tables. */
+  static List<Problem> missingRights(Session session, SourceCatalog catalog) throws SQLException {
+    return isSuperuser(session)
+        ? List.of()
+        : session.problems(
+            catalog.query("check-role.sql", Map.of()), delegation(session, catalog).schema());
+  }
+
+  private static Delegation delegation(Session session, SourceCatalog catalog) throws SQLException {
+    return new Delegation(session.text("SELECT current_user"), catalog);
+  }
+
+  private static boolean isSuperuser(Session session) throws SQLException {
+    return session.holds("SELECT current_setting('is_superuser')::bool");
+  }
+
+  static String script(String name, String purpose, SourceCatalog catalog) {
     Map<String, String> named = Map.of("name", name);
-    session.execute(
-        catalog.query(
-            "install.sql",
-            Map.of(
-                "name", name,
-                "purpose", Sql.literal(purpose(replica)),
-                "fingerprint", Sql.literal(catalog.query("fingerprint.sql", named)),
-                "watch", Sql.literal(catalog.query("watch.sql", named)),
-                "publish", Sql.literal(catalog.query("publish.sql", named)))));
+    return catalog.query(
+        "install.sql",
+        Map.of(
+            "name", name,
+            "purpose", Sql.literal(purpose),
+            "fingerprint", Sql.literal(catalog.query("fingerprint.sql", named)),
+            "watch", Sql.literal(catalog.query("watch.sql", named)),
+            "publish", Sql.literal(catalog.query("publish.sql", named))));
   }
 
   static boolean isWatching(Session session, String name) throws SQLException {
@@ -74,8 +98,12 @@ public final class Footprint {
     session.call(
         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
         name);
-    session.execute(
-        "DROP SCHEMA IF EXISTS %1$s CASCADE; DROP PUBLICATION IF EXISTS %1$s".formatted(name));
+    if (isSuperuser(session)) {
+      session.execute(
+          "DROP SCHEMA IF EXISTS %1$s CASCADE; DROP PUBLICATION IF EXISTS %1$s".formatted(name));
+    } else {
+      Delegation.remove(session, name);
+    }
   }
 
   /** Ends the walsender that holds the slot: a dead or paused reader's would linger. */

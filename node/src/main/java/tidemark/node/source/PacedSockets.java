@@ -8,7 +8,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
-import javax.net.SocketFactory;
+import tidemark.node.postgres.AbortableSockets;
 
 /**
  * Sockets that read a busy walsender on the same machine in bulk.
@@ -20,7 +20,7 @@ import javax.net.SocketFactory;
  *
  * <p>Public because the driver makes it by name.
  */
-public final class PacedSockets extends SocketFactory {
+public final class PacedSockets extends AbortableSockets {
   private static final int WINDOW_BYTES = 8 << 10;
   private static final long PAUSE_NANOS = Duration.ofMillis(4).toNanos();
 
@@ -29,7 +29,7 @@ public final class PacedSockets extends SocketFactory {
 
   @Override
   public Socket createSocket() {
-    return new Socket() {
+    return new Abortable() {
       @Override
       public void connect(java.net.SocketAddress address, int timeout) throws IOException {
         if (address instanceof InetSocketAddress inet
@@ -76,29 +76,5 @@ public final class PacedSockets extends SocketFactory {
       periodBytes += read;
       return read;
     }
-  }
-
-  @Override
-  public Socket createSocket(String host, int port) {
-    throw unconnectedOnly();
-  }
-
-  @Override
-  public Socket createSocket(String host, int port, InetAddress local, int localPort) {
-    throw unconnectedOnly();
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port) {
-    throw unconnectedOnly();
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port, InetAddress local, int localPort) {
-    throw unconnectedOnly();
-  }
-
-  private static UnsupportedOperationException unconnectedOnly() {
-    return new UnsupportedOperationException("the driver connects its sockets itself");
   }
 }

@@ -39,6 +39,7 @@ final class PostgresSource implements Source {
     List<Problem> problems =
         new ArrayList<>(
             session.problems(Sql.template(getClass(), "check-server.sql", Map.of()), mayHaveSlot));
+    problems.addAll(Footprint.missingRights(session, catalog));
     if (problems.isEmpty()) {
       database.open(scope, "check", REPLICATION);
     }

@@ -1,9 +1,9 @@
-BEGIN;
 -- Waiting longer would queue the source's own DDL behind us. It is tried again.
 SET LOCAL lock_timeout = '5s';
 
 CREATE SCHEMA {name};
 COMMENT ON SCHEMA {name} IS {purpose};
+GRANT USAGE ON SCHEMA {name} TO PUBLIC;
 
 CREATE FUNCTION {name}.fingerprint() RETURNS text LANGUAGE sql STABLE
   SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET jit = off SET standard_conforming_strings = on
@@ -21,4 +21,3 @@ CREATE EVENT TRIGGER {name}_rewrite ON table_rewrite EXECUTE FUNCTION {name}.wat
 ALTER EVENT TRIGGER {name}_end ENABLE ALWAYS;
 ALTER EVENT TRIGGER {name}_drop ENABLE ALWAYS;
 ALTER EVENT TRIGGER {name}_rewrite ENABLE ALWAYS;
-COMMIT;

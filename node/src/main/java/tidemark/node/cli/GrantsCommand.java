@@ -1,0 +1,36 @@
+package tidemark.node.cli;
+
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigException;
+import tidemark.node.config.ConfigFile;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.source.Delegation;
+
+@Command(
+    name = "grants",
+    description = "Print the SQL by which a superuser lets a plain role replicate the source.",
+    footer = {"%nExample:", "  tidemark grants --config cluster.toml | psql -U postgres ledger"})
+final class GrantsCommand implements Callable<Integer> {
+  @Option(names = "--source", paramLabel = "URI", description = "With the role as its user.")
+  private Optional<String> source = Optional.empty();
+
+  @Option(names = "--config", paramLabel = "FILE", description = "For the source, and \"exclude\".")
+  private Optional<Path> file = Optional.empty();
+
+  @Override
+  public Integer call() {
+    Optional<String> anyReplica = Optional.of("postgresql://");
+    Config config =
+        ConfigFile.read(file, new ConfigFile.Flags(source, anyReplica, Optional.empty()));
+    if (!(config.source() instanceof DatabaseUri uri)) {
+      throw new ConfigException("a generator has no roles", "", "Name a PostgreSQL source.");
+    }
+    System.out.print(Delegation.script(uri.user(), config.exclude()));
+    return 0;
+  }
+}

@@ -1,0 +1,9 @@
+-- For the first copy.
+DECLARE
+  each_table record;
+BEGIN
+  FOR each_table IN {tables} LOOP
+    EXECUTE format('GRANT USAGE ON SCHEMA %1$I TO %3$I; GRANT SELECT ON %1$I.%2$I TO %3$I',
+      each_table.nspname, each_table.relname, {role});
+  END LOOP;
+END

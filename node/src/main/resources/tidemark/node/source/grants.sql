@@ -1,0 +1,36 @@
+-- Lets {role} replicate this database. Run it there as a superuser; it may be run again.
+BEGIN;
+SET LOCAL search_path = pg_catalog, pg_temp;
+SET LOCAL standard_conforming_strings = on;
+
+ALTER ROLE {role} REPLICATION;
+DO {reading};
+
+-- Only a superuser can create event triggers, or publish the tables of others. These two functions
+-- do that for the role. Their arguments are a name of a fixed form and a comment.
+DROP SCHEMA IF EXISTS {schema} CASCADE;
+CREATE SCHEMA {schema};
+
+CREATE FUNCTION {schema}.remove(footprint text) RETURNS void LANGUAGE plpgsql STRICT SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp AS $function$
+BEGIN
+  IF footprint COLLATE "C" !~ '^tidemark_[0-9a-f]{12}_[0-9]{1,9}$' THEN
+    RAISE 'that is not a name of Tidemark''s' USING ERRCODE = '42501';
+  END IF;
+  EXECUTE format('DROP SCHEMA IF EXISTS %1$I CASCADE; DROP PUBLICATION IF EXISTS %1$I', footprint);
+END $function$;
+
+CREATE FUNCTION {schema}.install(footprint text, purpose text) RETURNS void LANGUAGE plpgsql STRICT SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $function$
+BEGIN
+  IF footprint COLLATE "C" !~ '^tidemark_[0-9a-f]{12}_[0-9]{1,9}$' THEN
+    RAISE 'that is not a name of Tidemark''s' USING ERRCODE = '42501';
+  END IF;
+  EXECUTE replace({installation}, '@footprint@', footprint);
+  EXECUTE format('COMMENT ON SCHEMA %I IS %L', footprint, purpose);
+END $function$;
+
+REVOKE ALL ON ALL FUNCTIONS IN SCHEMA {schema} FROM PUBLIC;
+GRANT USAGE ON SCHEMA {schema} TO {role};
+GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA {schema} TO {role};
+COMMIT;
