@@ -32,7 +32,8 @@ final class DataDir implements AutoCloseable {
       DatabaseUri sourceDatabase,
       SourceUri.Generator sourceGenerator,
       DatabaseUri replica,
-      int port) {}
+      int port,
+      String tls) {}
 
   private final Path path;
   private final FileChannel lock;
@@ -78,7 +79,8 @@ final class DataDir implements AutoCloseable {
             config.source() instanceof DatabaseUri database ? database : null,
             config.source() instanceof SourceUri.Generator generator ? generator : null,
             config.replica(),
-            config.members().get(0).port());
+            config.members().get(0).port(),
+            config.tls().map(Path::toString).orElse(null));
     Path draft = path.resolve(RUN + ".new");
     Files.deleteIfExists(draft);
     // It may hold passwords.
@@ -95,6 +97,7 @@ final class DataDir implements AutoCloseable {
       SourceUri source =
           run.sourceDatabase() == null ? run.sourceGenerator() : run.sourceDatabase();
       return ConfigFile.defaults(source, run.replica())
+          .withTls(Optional.ofNullable(run.tls()).map(Path::of))
           .withMembers(List.of(member(path, run.port())));
     } catch (IOException e) {
       throw new ConfigException(

@@ -5,6 +5,8 @@ import java.util.Optional;
 import picocli.CommandLine.Option;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
+import tidemark.node.security.CertificateFolder;
+import tidemark.node.security.Identity;
 
 /** The options by which a command finds a replicator. */
 final class Locator {
@@ -21,9 +23,16 @@ final class Locator {
   @Option(names = "--json", description = "Print JSON.")
   boolean json;
 
+  /** Also takes on a certificate, if the replicator's nodes ask for one. */
   Config config() {
-    return file.map(path -> ConfigFile.read(file, ConfigFile.Flags.NONE))
-        .filter(config -> !config.members().isEmpty())
-        .orElseGet(() -> DataDir.recall(dataDir));
+    Config config =
+        file.map(path -> ConfigFile.read(file, ConfigFile.Flags.NONE))
+            .filter(read -> !read.members().isEmpty())
+            .orElseGet(() -> DataDir.recall(dataDir));
+    config
+        .tls()
+        .map(CertificateFolder::new)
+        .ifPresent(folder -> Identity.assume(folder, folder.forCommand(config.members())));
+    return config;
   }
 }

@@ -32,6 +32,7 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     Config config = ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
     Member self = config.member(name);
+    listen.secure(config, self);
     try (DataDir folder = new DataDir(self.dataDir())) {
       Node.run(config, self, listen.address());
     }

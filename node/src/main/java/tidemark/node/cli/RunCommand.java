@@ -57,6 +57,7 @@ final class RunCommand implements Callable<Integer> {
           "Start each with \"tidemark node\".");
     }
     Optional<InetSocketAddress> address = listen.address();
+    listen.secure(given, DataDir.member(dataDir, 0));
     boolean resuming = DataDir.wasUsed(dataDir);
     if (!resuming) {
       Preflight.check(given, false);

@@ -12,7 +12,14 @@ import tidemark.node.config.ConfigException;
     name = "tidemark",
     version = "tidemark 0.1.0",
     description = "Copies a PostgreSQL database over many channels, whole transactions only.",
-    subcommands = {RunCommand.class, NodeCommand.class, StatusCommand.class, DestroyCommand.class},
+    subcommands = {
+      RunCommand.class,
+      NodeCommand.class,
+      StatusCommand.class,
+      DestroyCommand.class,
+      CertsCommand.class,
+      GrantsCommand.class
+    },
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT)
 public final class Tidemark {
@@ -42,7 +49,7 @@ public final class Tidemark {
               known.problems().forEach(problem -> command.getErr().println("ERROR: " + problem));
               return failure instanceof ConfigException ? 2 : 1;
             })
-        .execute(arguments);
+        .execute(Secrets.restore(arguments));
   }
 
   /** The parser quotes what it does not understand, which may be a URI. */

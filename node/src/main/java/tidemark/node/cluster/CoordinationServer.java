@@ -13,6 +13,8 @@ import org.apache.zookeeper.server.embedded.ExitHandler;
 import org.apache.zookeeper.server.embedded.ZooKeeperServerEmbedded;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
+import tidemark.node.security.CoordinationDoor;
+import tidemark.node.security.GuardedPeer;
 import tidemark.node.task.Scope;
 
 /** The coordination role: a ZooKeeper server in this process. */
@@ -24,8 +26,7 @@ public final class CoordinationServer {
     Path files = Files.createDirectories(folder.resolve("data").resolve("version-2"));
     Properties settings = new Properties();
     settings.put("dataDir", files.getParent().toString());
-    settings.put("clientPortAddress", self.host());
-    settings.put("clientPort", Integer.toString(self.coordinationPort()));
+    CoordinationDoor.configure(settings, self);
     settings.putAll(
         Map.of(
             "tickTime", "250",
@@ -44,15 +45,17 @@ public final class CoordinationServer {
             peer.host() + ":" + peer.quorumPort() + ":" + peer.electionPort());
       }
       Files.writeString(files.resolveSibling("myid"), quorum.indexOf(self) + 1 + "\n");
+      GuardedPeer.start(scope, settings);
+    } else {
+      scope
+          .own(
+              ZooKeeperServerEmbedded.builder()
+                  .baseDir(folder)
+                  .configuration(settings)
+                  .exitHandler(ExitHandler.LOG_ONLY)
+                  .build())
+          .start(Duration.ofMinutes(1).toMillis());
     }
-    scope
-        .own(
-            ZooKeeperServerEmbedded.builder()
-                .baseDir(folder)
-                .configuration(settings)
-                .exitHandler(ExitHandler.LOG_ONLY)
-                .build())
-        .start(Duration.ofMinutes(1).toMillis());
     syncSnapshots(files);
   }
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
 import tidemark.node.config.Member;
+import tidemark.node.security.Identity;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Signal;
 
@@ -22,23 +23,30 @@ public final class Link {
   private static final int SILENCE_MILLIS = 2000;
   private static final long REPEAT_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MAX_MESSAGE_BYTES = 4 << 20;
+  private static final int MAX_HELLO_BYTES = 4 << 10;
 
   private final Socket socket;
   private final DataInputStream in;
   private final DataOutputStream out;
 
-  public Link(Socket socket) throws IOException {
+  private Link(Socket socket, boolean accepted) throws IOException {
     this.socket = socket;
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(SILENCE_MILLIS);
-    in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-    out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 1 << 16));
+    Optional<Identity> identity = Identity.current();
+    Socket wire = identity.isPresent() ? identity.get().secure(socket, accepted) : socket;
+    in = new DataInputStream(new BufferedInputStream(wire.getInputStream()));
+    out = new DataOutputStream(new BufferedOutputStream(wire.getOutputStream(), 1 << 16));
+  }
+
+  public static Link accept(Socket socket) throws IOException {
+    return new Link(socket, true);
   }
 
   public static Link connect(Scope scope, InetSocketAddress address) throws IOException {
     Socket socket = scope.own(new Socket());
     socket.connect(address, SILENCE_MILLIS);
-    return new Link(socket);
+    return new Link(socket, false);
   }
 
   /** Connects to whichever node leads the gate, waiting for there to be one. */
@@ -69,10 +77,19 @@ public final class Link {
     }
   }
 
+  /** The first message, which may come from anyone and so must be small. */
+  public Message receiveHello() throws IOException {
+    return receive(Message.class, MAX_HELLO_BYTES);
+  }
+
   public <T extends Message> T receive(Class<T> expected) throws IOException {
+    return receive(expected, MAX_MESSAGE_BYTES);
+  }
+
+  private <T extends Message> T receive(Class<T> expected, int maxBytes) throws IOException {
     try {
       int length = in.readInt();
-      if (length < 0 || length > MAX_MESSAGE_BYTES) {
+      if (length < 0 || length > maxBytes) {
         throw new IOException(this + " does not speak Tidemark's protocol");
       }
       Message message = Message.decode(in.readNBytes(length));

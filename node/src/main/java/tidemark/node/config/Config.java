@@ -1,8 +1,10 @@
 package tidemark.node.config;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import tidemark.core.gate.Skew;
 
@@ -13,6 +15,7 @@ import tidemark.core.gate.Skew;
  * @param plan the channels of some tables, by qualified name
  * @param exclude tables that are not replicated, by qualified name
  * @param tick the shortest time between two cuts
+ * @param tls the folder of certificates, if the links between nodes use TLS
  */
 public record Config(
     SourceUri source,
@@ -23,6 +26,7 @@ public record Config(
     Duration tick,
     Queue queue,
     Apply apply,
+    Optional<Path> tls,
     List<Member> members) {
   public static final int DEFAULT_CHANNELS = 40;
 
@@ -65,6 +69,11 @@ public record Config(
   }
 
   public Config withMembers(List<Member> others) {
-    return new Config(source, replica, channels, plan, exclude, tick, queue, apply, others);
+    return new Config(source, replica, channels, plan, exclude, tick, queue, apply, tls, others);
+  }
+
+  public Config withTls(Optional<Path> folder) {
+    return new Config(
+        source, replica, channels, plan, exclude, tick, queue, apply, folder, members);
   }
 }

@@ -87,6 +87,7 @@ public final class ConfigFile {
             .orElse(Duration.ofMillis(3));
     Config.Queue queue = queue(root.section("queue"), members);
     Config.Apply apply = apply(root.section("apply"));
+    Optional<Path> tls = tls(root.section("tls"));
     root.refuseUnknownKeys();
     if (!problems.isEmpty()) {
       throw new ConfigException(problems);
@@ -101,7 +102,14 @@ public final class ConfigFile {
         tick,
         queue,
         apply,
+        tls,
         members);
+  }
+
+  private Optional<Path> tls(Section section) {
+    Path certificates = folder.resolve(section.get("dir", Section::text).orElse("certs"));
+    section.refuseUnknownKeys();
+    return root.has("tls") ? Optional.of(certificates) : Optional.empty();
   }
 
   private <T> Optional<T> uri(String key, Optional<String> flag, Function<String, T> parser) {

@@ -20,6 +20,7 @@ import tidemark.node.config.Member;
 import tidemark.node.monitor.Status;
 import tidemark.node.replica.Collector;
 import tidemark.node.replica.Replica;
+import tidemark.node.security.Lobby;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -33,6 +34,7 @@ public final class GateRole {
   private final Config config;
   private final Member self;
   private final Coordinator coordinator;
+  private final Lobby lobby = new Lobby(256);
   private volatile Optional<Hub> hub = Optional.empty();
   private volatile Notes.Page notes = Notes.Page.BLANK;
 
@@ -81,23 +83,27 @@ public final class GateRole {
     while (true) {
       room.acquire();
       Socket socket = server.accept();
+      lobby.enter(socket);
       term.spawn(
           "link",
           () -> {
             try (Scope scope = new Scope()) {
               scope.own(socket);
-              scope.runAll("link", 1, List.of(() -> serve(scope, new Link(socket))));
+              scope.runAll("link", 1, List.of(() -> serve(scope, socket)));
             } catch (IOException | ProblemException e) {
               LOG.debug("a link has ended", e); // A node reconnects; a stranger is turned away.
             } finally {
+              lobby.leave(socket);
               room.release();
             }
           });
     }
   }
 
-  private void serve(Scope scope, Link link) throws Exception {
-    Message hello = link.receive(Message.class);
+  private void serve(Scope scope, Socket socket) throws Exception {
+    Link link = Link.accept(socket);
+    Message hello = link.receiveHello();
+    lobby.leave(socket);
     if (hello instanceof Message.StatusRequest) {
       Status status =
           hub.map(ready -> ready.status(notes)).orElseGet(() -> Status.preparing(notes.obstacle()));

@@ -11,6 +11,7 @@ import org.apache.bookkeeper.conf.ClientConfiguration;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
+import tidemark.node.security.QueueTls;
 
 /** A node's BookKeeper client. It connects when it is first needed. */
 public final class Ledgers implements AutoCloseable {
@@ -111,6 +112,7 @@ public final class Ledgers implements AutoCloseable {
     settings.setBookieAddressResolverEnabled(config.isAlone());
     settings.setFirstSpeculativeReadTimeout(50).setMaxSpeculativeReadTimeout(400);
     settings.setReorderReadSequenceEnabled(true).setReorderThresholdPendingRequests(20);
+    QueueTls.secure(settings);
     return settings;
   }
 

@@ -1,7 +1,6 @@
 package tidemark.node.queue;
 
 import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
@@ -13,6 +12,7 @@ import org.apache.bookkeeper.server.conf.BookieConfiguration;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
+import tidemark.node.security.QueueTls;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
@@ -67,10 +67,9 @@ public final class QueueServer {
         .setAdvertisedAddress(self.host())
         .setBookiePort(self.queuePort())
         .setAllowLoopback(true);
-    var device = java.net.NetworkInterface.getByInetAddress(InetAddress.getByName(self.host()));
-    if (device != null) {
-      settings.setListeningInterface(device.getName()); // Otherwise it listens on all of them.
-    }
+    // With any name here it listens on the advertised address; with none, on every address.
+    settings.setListeningInterface("default");
+    QueueTls.secure(settings);
     settings.setServerNumIOThreads(2).setNumAddWorkerThreads(0).setNumReadWorkerThreads(2);
     settings.setNumHighPriorityWorkerThreads(2);
 

@@ -1,0 +1,59 @@
+package tidemark.node.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigException;
+import tidemark.node.config.ConfigFile;
+import tidemark.node.config.Member;
+import tidemark.node.security.Authority;
+import tidemark.node.security.CertificateFolder;
+
+@Command(
+    name = "certs",
+    description = "Make the certificates that a cluster lacks, and renew those that end soon.")
+final class CertsCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      required = true,
+      description = "The cluster file, with a [tls] section.")
+  private Path file;
+
+  @Override
+  public Integer call() {
+    // The file of a "run" need not name its databases, and they do not matter here.
+    Optional<String> any = Optional.of("postgresql://");
+    Config config =
+        ConfigFile.read(Optional.of(file), new ConfigFile.Flags(any, any, Optional.empty()));
+    Path folder =
+        config
+            .tls()
+            .orElseThrow(
+                () ->
+                    new ConfigException(
+                        file + " has no [tls] section",
+                        "Its nodes would not use the certificates.",
+                        "Add a line that says [tls]."));
+    List<Member> members =
+        config.members().isEmpty() ? List.of(DataDir.member(folder, 0)) : config.members();
+    try {
+      List<Path> written = Authority.complete(new CertificateFolder(folder), members);
+      written.forEach(path -> System.out.println("wrote " + path));
+      System.out.println(
+          written.isEmpty()
+              ? "All certificates in " + folder + " are there and current."
+              : "Give each machine ca.pem and its own node's file. Keep ca.key to yourself.");
+      return 0;
+    } catch (IOException | GeneralSecurityException e) {
+      throw new ConfigException(
+          "cannot make certificates in " + folder, e.toString(), "Check \"dir\" under [tls].");
+    }
+  }
+}
