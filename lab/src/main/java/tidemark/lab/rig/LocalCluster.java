@@ -109,6 +109,9 @@ public final class LocalCluster implements AutoCloseable {
     settings = shape.equals(Shape.RUN) ? new LinkedHashMap<>() : members();
     settings.putAll(wanted.settings);
     writeConfigFile();
+    if (settings.containsKey("tls.dir")) {
+      makeCertificates();
+    }
     for (Shape.Node node : shape.nodes()) {
       String mainClass = wanted.mainClasses.getOrDefault(node.name(), MAIN_CLASS);
       List<String> command = Child.javaCommand(wanted.jvmOptions, mainClass, arguments(node));
@@ -127,6 +130,14 @@ public final class LocalCluster implements AutoCloseable {
       Files.writeString(configFile(), ClusterFile.text(settings));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void makeCertificates() {
+    Child certs =
+        Child.java(scratch, "certs", MAIN_CLASS, List.of("certs", "--config=" + configFile()));
+    if (certs.awaitExit(COMMAND_PATIENCE) != 0) {
+      throw certs.failure("failed");
     }
   }
 

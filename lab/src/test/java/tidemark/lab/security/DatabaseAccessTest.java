@@ -1,0 +1,304 @@
+package tidemark.lab.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import tidemark.lab.bank.Bank;
+import tidemark.lab.bank.BankLoad;
+import tidemark.lab.checker.CheckReport;
+import tidemark.lab.checker.Checker;
+import tidemark.lab.rig.Child;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Scratch;
+import tidemark.lab.workload.Workload;
+import tidemark.node.config.ConfigFile;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.postgres.Session;
+import tidemark.node.security.Authority;
+import tidemark.node.security.CertificateFolder;
+import tidemark.node.source.Delegation;
+import tidemark.node.source.Source;
+import tidemark.node.task.Scope;
+
+/** The roles of {@code docs/security.md}, on a server that asks them for TLS and SCRAM. */
+class DatabaseAccessTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final String SECRET = "xyzzy-s3cret";
+
+  private static Scratch scratch;
+  private static Postgres server;
+  private static CertificateFolder certs;
+  private static String verified;
+
+  @BeforeAll
+  static void startServer() throws Exception {
+    scratch = Scratch.create("access");
+    certs = new CertificateFolder(scratch.folder().resolve("server-certs"));
+    Authority.complete(certs, List.of());
+    verified = "sslmode=verify-full&channel_binding=require&sslrootcert=" + certs.trusted();
+    server = Postgres.start();
+    Path key = server.dataFolder().resolve("server.pem");
+    Files.copy(certs.operator(), key, StandardCopyOption.COPY_ATTRIBUTES);
+    Files.setOwner(key, Files.getOwner(server.dataFolder()));
+    Files.writeString(
+        server.dataFolder().resolve("pg_hba.conf"),
+        """
+        host all postgres all trust
+        hostssl all all all scram-sha-256
+        hostnossl either all all scram-sha-256
+        """);
+    server.configure(
+        Map.of(
+            "ssl",
+            "on",
+            "ssl_cert_file",
+            key.toString(),
+            "ssl_key_file",
+            key.toString(),
+            "listen_addresses",
+            "127.0.0.1,127.0.0.2"));
+    server.stop();
+    server.restart();
+    runDocumented(0, server.database("postgres"));
+    runDocumented(1, server.database("postgres"));
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+    scratch.close();
+  }
+
+  @Test
+  void theDocumentedRolesAreEnoughAndNoPasswordShows() throws Exception {
+    Launcher tidemark = new Launcher(scratch);
+    Database ledger = server.createDatabase("ledger");
+    String source = uri("tidemark_source", "ledger", verified);
+    String replica = uri("tidemark_replica", "replica", verified);
+    try (Bank bank = Bank.open(ledger, BankLoad.of(5, 200, BankLoad.Keys.SKEWED, 200));
+        Scope scope = new Scope()) {
+      Child early =
+          tidemark.start(
+              "run", "--source", source, "--replica", replica + "&password=" + SECRET + "x");
+      assertThat(finish(early, 2)).contains("tidemark grants", "right password");
+      ledger.execute(finish(tidemark.start("grants", "--source", source), 0));
+
+      bank.startLoad();
+      Child run = tidemark.start("run", "--source", source, "--replica=" + replica, "--channels=4");
+      awaitReadable(run);
+      runDocumented(2, server.database("replica"));
+      Session reader = open(scope, uri("reader", "replica", verified));
+      assertThat(Files.readString(Path.of("/proc/" + run.pid() + "/cmdline")))
+          .contains("tidemark.lab.Lab")
+          .doesNotContain(SECRET);
+
+      // A restart has to end the connections of its predecessor, and this one poses as one.
+      reader.execute("SET application_name = 'tidemark apply 0'");
+      run.restart();
+      try (Checker checker =
+          Checker.start(
+              uri("reader", "replica", verified), bank.truth(), Workload.load("bank").readers())) {
+        bank.stopLoad();
+        CheckReport report = checker.finish(bank.buildBacklog(100), PATIENCE);
+        assertThat(report.details()).as(run::log).isEmpty();
+        assertThat(report.readsChecked()).isPositive();
+      }
+      checkReader(reader);
+      checkSourceRole(open(scope, source));
+
+      ledger.execute("ALTER TABLE accounts ADD note text");
+      await().atMost(PATIENCE).until(() -> run.log().contains("ALTER TABLE"));
+      finish(tidemark.start("status", "--json"), 0);
+      run.stop();
+      finish(tidemark.start("destroy", "--yes"), 0);
+      assertThat(ledger.rows("TABLE pg_event_trigger")).isEmpty();
+      assertThat(tidemark.output()).doesNotContain(SECRET, "command line");
+    }
+  }
+
+  private static void awaitReadable(Child run) {
+    await()
+        .atMost(PATIENCE)
+        .failFast(() -> run.requireAlive())
+        .ignoreExceptions()
+        .until(
+            () -> !server.database("replica").rows("SELECT tidemark.consistent_lsn()").isEmpty());
+  }
+
+  private static void checkReader(Session reader) throws SQLException {
+    assertThat(reader.text("SELECT count(*) FROM public.accounts")).isEqualTo("200");
+    assertThat(reader.texts("SELECT channel FROM tidemark.progress")).hasSize(4);
+    List<String> storage =
+        server
+            .database("replica")
+            .rows(
+                """
+                SELECT 'TABLE ' || oid::regclass FROM pg_class
+                WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r'
+                UNION ALL
+                SELECT format('SELECT %s(%s)', oid::regproc, rtrim(repeat('NULL,', pronargs), ','))
+                FROM pg_proc WHERE pronamespace = 'tidemark_data'::regnamespace
+                """);
+    assertThat(storage)
+        .anyMatch(sql -> sql.contains("undo_"))
+        .anyMatch(sql -> sql.contains("apply_"));
+    storage.forEach(sql -> assertDenied(reader, sql));
+    assertDenied(reader, "UPDATE tidemark.consistent SET lsn = 0");
+    assertDenied(reader, "DELETE FROM tidemark.serving");
+    assertDenied(reader, "LOCK tidemark.consistent");
+    assertDenied(reader, "CREATE TABLE tidemark.planted ()");
+    assertDenied(reader, "DROP VIEW public.accounts");
+    assertThatThrownBy(() -> reader.execute("DELETE FROM public.accounts"))
+        .isInstanceOf(SQLException.class);
+  }
+
+  private static void checkSourceRole(Session role) throws SQLException {
+    String schema =
+        role.text("SELECT nspname FROM pg_namespace WHERE nspname ~ '^tidemark_grants'");
+    assertDenied(role, "DELETE FROM public.accounts");
+    assertDenied(role, "SELECT " + schema + ".remove('public')");
+    assertDenied(role, "SELECT " + schema + ".install('tidemark_0123456789ab_1; SELECT', '')");
+    try (Scope scope = new Scope()) {
+      Session other = open(scope, uri("reader", "ledger", verified));
+      assertDenied(other, "SELECT " + schema + ".install('tidemark_0123456789ab_1', '')");
+    }
+  }
+
+  @Test
+  void theReplicationConnectionHonoursEverySslMode() throws Exception {
+    Database either = server.createDatabase("either");
+    either.execute(
+        "CREATE TABLE t (id int PRIMARY KEY)", Delegation.script("tidemark_source", List.of()));
+    Map<String, String> encrypted =
+        Map.of(
+            "disable",
+            "f",
+            "allow",
+            "f",
+            "prefer",
+            "t",
+            "require",
+            "t",
+            "verify-ca",
+            "t",
+            "verify-full",
+            "t");
+    int attempt = 0;
+    for (String mode : encrypted.keySet()) {
+      Source source =
+          source(
+              uri(
+                  "tidemark_source",
+                  "either",
+                  "sslmode=" + mode + "&sslrootcert=" + certs.trusted()));
+      try (Scope scope = new Scope()) {
+        Source.Snapshot snapshot = source.snapshot(scope, "0123456789ab", ++attempt);
+        Source.Stream stream = source.stream(scope, snapshot.slot(), snapshot.lsn());
+        either.execute("INSERT INTO t VALUES (" + attempt + ")");
+        await().atMost(PATIENCE).until(() -> stream.next()[0] == 'w');
+        assertThat(
+                either.rows(
+                    "SELECT ssl FROM pg_stat_ssl JOIN pg_replication_slots ON pid = active_pid"
+                        + " WHERE database = 'either'"))
+            .as(mode)
+            .containsExactly(encrypted.get(mode));
+      }
+    }
+  }
+
+  @Test
+  void aServerThatCannotProveItselfIsRefused() throws Exception {
+    CertificateFolder other = new CertificateFolder(scratch.folder().resolve("other"));
+    Authority.complete(other, List.of());
+    String right = uri("tidemark_source", "postgres", verified);
+    String otherHost = right.replace("127.0.0.1", "127.0.0.2");
+    try (Scope scope = new Scope()) {
+      open(scope, otherHost + "&sslmode=verify-ca");
+      for (String wrong :
+          List.of(otherHost, right + "&sslmode=verify-ca&sslrootcert=" + other.trusted())) {
+        Source source = source(wrong);
+        assertThatThrownBy(() -> source.inspect(scope, true))
+            .isInstanceOfSatisfying(
+                SQLException.class,
+                e -> assertThat(source.cannotUse(e).toString()).contains("sslrootcert"));
+      }
+    }
+  }
+
+  @Test
+  void aTlsConnectionCanBeGivenUpWhileItsWriteIsBlocked() throws Exception {
+    Scope scope = new Scope();
+    Session session = open(scope, uri("tidemark_replica", "postgres", verified));
+    server.pause();
+    try {
+      Thread writer =
+          new Thread(
+              () ->
+                  assertThatThrownBy(() -> session.call("SELECT ?", (Object) new byte[64 << 20])));
+      writer.start();
+      await()
+          .during(Duration.ofMillis(500))
+          .atMost(PATIENCE)
+          .until(() -> java.util.Arrays.toString(writer.getStackTrace()).contains("implWrite"));
+      assertTimeoutPreemptively(Duration.ofSeconds(20), scope::close);
+    } finally {
+      server.resume();
+    }
+  }
+
+  private static void runDocumented(int block, Database database) throws IOException {
+    String script =
+        Pattern.compile("(?s)```sql\n(.*?)\n```")
+            .matcher(Files.readString(Launcher.PROJECT.resolve("docs/security.md")))
+            .results()
+            .toList()
+            .get(block)
+            .group(1);
+    database.execute(script.replace("change me", SECRET).lines().toArray(String[]::new));
+  }
+
+  private static String uri(String user, String database, String query) {
+    return "postgresql://%s:%s@127.0.0.1:%d/%s?%s"
+        .formatted(user, SECRET, server.port(), database, query);
+  }
+
+  private static Source source(String uri) {
+    return Source.of(
+        ConfigFile.defaults(DatabaseUri.parse(uri), DatabaseUri.parse("postgresql://nowhere")));
+  }
+
+  private static Session open(Scope scope, String uri) throws SQLException {
+    return new tidemark.node.postgres.Database("test", DatabaseUri.parse(uri)).open(scope, "test");
+  }
+
+  private static void assertDenied(Session session, String sql) {
+    assertThatThrownBy(() -> session.execute("BEGIN; " + sql), sql.replace("%", "%%"))
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).as(sql).isEqualTo("42501"));
+    try {
+      session.execute("ROLLBACK");
+    } catch (SQLException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static String finish(Child command, int exitCode) {
+    assertThat(command.awaitExit(PATIENCE)).as(command::log).isEqualTo(exitCode);
+    return command.log();
+  }
+}
