@@ -56,7 +56,7 @@ final class Stage implements AutoCloseable {
   private Postgres startServer(Scale scale, Map<String, String> more) {
     Map<String, String> settings = new HashMap<>(more);
     settings.put("shared_buffers", scale.pick("2GB", "128MB"));
-    settings.put("max_wal_size", scale.pick("8GB", "1GB"));
+    settings.put("max_wal_size", scale.pick("3GB", "1GB"));
     Postgres server = Postgres.start(settings);
     closers.push(server::close);
     return server;
