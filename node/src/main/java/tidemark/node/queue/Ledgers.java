@@ -1,5 +1,9 @@
 package tidemark.node.queue;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +22,14 @@ public final class Ledgers implements AutoCloseable {
   private static final BookKeeper.DigestType DIGEST = BookKeeper.DigestType.CRC32C;
   private static final byte[] NO_PASSWORD = {};
   private static final int TIMEOUT_SECONDS = 5;
+
+  private static final int THREADS =
+      Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+
+  /** Java's own sockets: the native ones can receive into direct buffers only. */
+  private final EventLoopGroup sockets =
+      new MultiThreadIoEventLoopGroup(
+          THREADS, new DefaultThreadFactory("queue-io", true), NioIoHandler.newFactory());
 
   private final Config config;
   private final Coordinator coordinator;
@@ -93,16 +105,20 @@ public final class Ledgers implements AutoCloseable {
   private synchronized BookKeeper client() throws Exception {
     if (client.get() == null) {
       coordinator.awaitPath("/ledgers/INSTANCEID");
-      client.set(new BookKeeper(settings()));
+      client.set(
+          BookKeeper.forConfig(settings())
+              .eventLoopGroup(sockets)
+              .allocator(new HeapBuffers())
+              .build());
     }
     return client.get();
   }
 
   private ClientConfiguration settings() {
-    int threads = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+
     ClientConfiguration settings = new ClientConfiguration();
     settings.setMetadataServiceUri(metadataUri(config)).setZkTimeout(Coordinator.PATIENT_MILLIS);
-    settings.setUseV2WireProtocol(true).setNumWorkerThreads(threads).setNumIOThreads(threads);
+    settings.setUseV2WireProtocol(true).setNumWorkerThreads(THREADS);
     settings.setThrottleValue(0);
     settings.setAddEntryTimeout(TIMEOUT_SECONDS).setReadEntryTimeout(TIMEOUT_SECONDS);
     settings.setClientConnectTimeoutMillis(2000);
@@ -124,6 +140,8 @@ public final class Ledgers implements AutoCloseable {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } finally {
+      var unused = sockets.shutdownGracefully();
     }
   }
 }

@@ -23,6 +23,9 @@ public final class QueueReader implements AutoCloseable {
   private Chain chain = Chain.EMPTY;
   private volatile Optional<LedgerHandle> ledger = Optional.empty();
 
+  /** After a lost connection, BookKeeper reads entry by entry and ignores the bound in bytes. */
+  private volatile long mostFrames = 16;
+
   public QueueReader(Ledgers ledgers, int queue) {
     this.ledgers = ledgers;
     this.queue = queue;
@@ -44,8 +47,14 @@ public final class QueueReader implements AutoCloseable {
     return ledger
         .orElseThrow()
         .batchReadUnconfirmedAsync(
-            from - segment.start().frames(), (int) Math.min(available, MAX_FRAMES), maxBytes)
-        .thenApply(QueueReader::frames);
+            from - segment.start().frames(), (int) Math.min(available, mostFrames), maxBytes)
+        .thenApply(entries -> learnSizes(frames(entries), maxBytes));
+  }
+
+  private List<Frame> learnSizes(List<Frame> frames, long maxBytes) {
+    double average = frames.stream().mapToInt(Frame::sizeBytes).average().orElseThrow();
+    mostFrames = (long) Math.min(MAX_FRAMES, 1 + 2 * maxBytes / average);
+    return frames;
   }
 
   private static List<Frame> frames(LedgerEntries entries) {
