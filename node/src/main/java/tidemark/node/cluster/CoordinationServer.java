@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Properties;
 import org.apache.zookeeper.server.embedded.ExitHandler;
 import org.apache.zookeeper.server.embedded.ZooKeeperServerEmbedded;
+import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.security.CoordinationDoor;
@@ -45,7 +46,9 @@ public final class CoordinationServer {
             peer.host() + ":" + peer.quorumPort() + ":" + peer.electionPort());
       }
       Files.writeString(files.resolveSibling("myid"), quorum.indexOf(self) + 1 + "\n");
-      GuardedPeer.start(scope, settings);
+      // Otherwise a member that has waited long for the others repeats its vote once a minute.
+      System.setProperty(FastLeaderElection.MAX_NOTIFICATION_INTERVAL, "800");
+      GuardedPeer.start(scope, settings, WaryPeer::new);
     } else {
       scope
           .own(

@@ -26,17 +26,23 @@ import tidemark.node.task.Scope;
  * <p>ZooKeeper greets the connections to its election port one after the other, so a few that say
  * nothing keep every voter out, with or without TLS. Here each is greeted on its own thread.
  */
-public final class GuardedPeer extends QuorumPeer {
+public class GuardedPeer extends QuorumPeer {
   private static final int ROOM = 32;
 
   private final CompletableFuture<Void> started;
 
-  private GuardedPeer(CompletableFuture<Void> started) throws SaslException {
+  /** A subclass's constructor. */
+  @FunctionalInterface
+  public interface Maker {
+    GuardedPeer make(CompletableFuture<Void> started) throws SaslException;
+  }
+
+  protected GuardedPeer(CompletableFuture<Void> started) throws SaslException {
     this.started = started;
   }
 
   /** Returns once the peer has loaded its data and listens. It stops with the scope. */
-  public static void start(Scope scope, Properties settings) throws Exception {
+  public static void start(Scope scope, Properties settings, Maker maker) throws Exception {
     QuorumPeerConfig config = new QuorumPeerConfig();
     config.parseProperties(settings);
     ServiceUtils.setSystemExitProcedure(ServiceUtils.LOG_ONLY);
@@ -45,7 +51,7 @@ public final class GuardedPeer extends QuorumPeer {
         new QuorumPeerMain() {
           @Override
           protected QuorumPeer getQuorumPeer() throws SaslException {
-            return new GuardedPeer(started);
+            return maker.make(started);
           }
         };
     DatadirCleanupManager purging =
