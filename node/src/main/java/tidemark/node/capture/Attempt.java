@@ -1,11 +1,13 @@
 package tidemark.node.capture;
 
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.IntStream;
+import tidemark.core.ProblemException;
 import tidemark.core.capture.Capture;
 import tidemark.core.capture.Marks;
 import tidemark.core.log.Frame;
@@ -17,10 +19,13 @@ import tidemark.node.cluster.Link;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
+import tidemark.node.postgres.Database;
 import tidemark.node.queue.Ledgers;
 import tidemark.node.queue.QueueEnd;
 import tidemark.node.queue.QueueReader;
 import tidemark.node.queue.QueueWriter;
+import tidemark.node.queue.RollCall;
+import tidemark.node.replica.Installation;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -52,12 +57,19 @@ final class Attempt {
     this.number = number;
     ScheduledExecutorService background = Executors.newScheduledThreadPool(PARALLELISM);
     scope.own(background::shutdownNow);
+    RollCall nodes = new RollCall();
+    if (config.queue().copies() > 1) {
+      scope.keep(new Retry("watching the queue nodes"), unused -> nodes.run(ledgers));
+    }
     writers =
         takeOver(
             scope,
             config.queue(),
-            new QueueWriter.Shared(ledgers, number, background, inflow::add, scope::fail));
+            new QueueWriter.Shared(ledgers, nodes, number, background, inflow::add, scope::fail));
     List<Offset> ends = writers.stream().map(QueueWriter::end).toList();
+    if (config.queue().copies() == 1) {
+      checkNotRolledBack(scope, config, ends);
+    }
     Capture capture =
         new Capture(
             new Capture.Settings(
@@ -74,6 +86,7 @@ final class Attempt {
     pacer = new Pacer(capture, inflow, config.tick());
     scope.spawn("pacer", pacer::run);
     scope.keep(new Retry("trimming the queues"), unused -> keepTrimming());
+    scope.keep(new Retry("sweeping the queues"), unused -> ledgers.sweep(number, writers));
   }
 
   Pacer pacer() {
@@ -123,6 +136,26 @@ final class Attempt {
     }
     scope.runAll("recover", PARALLELISM, tasks);
     return List.of(taken);
+  }
+
+  /**
+   * A lone copy has no other to catch up from. Were it to go on from an old end, new frames would
+   * take the numbers of ones that the replica has had, and be passed over.
+   */
+  private static void checkNotRolledBack(Scope parent, Config config, List<Offset> ends)
+      throws SQLException {
+    try (Scope scope = parent.own(new Scope())) {
+      List<Long> taken =
+          new Installation(new Database("replica", config.replica()).open(scope, "check"))
+              .framesTaken();
+      if (IntStream.range(0, taken.size()).anyMatch(i -> taken.get(i) > ends.get(i).frames())) {
+        throw new ProblemException(
+            "the queues are an old copy",
+            "They end before frames that the replica has applied.",
+            "Stop all nodes and remove their data directories. The queues are then rebuilt from"
+                + " the source, and the replica is kept.");
+      }
+    }
   }
 
   private Marks recoverMarks(Ledgers ledgers, List<Offset> ends) throws Exception {

@@ -1,8 +1,10 @@
 package tidemark.node.queue;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,12 +25,27 @@ final class Cookies {
    * Clears what a first start left if it was cut short. Only for a bookie that is not registered.
    */
   static void removeIfUnused(Path folder) throws IOException {
+    if (isUnused(folder)) {
+      FileUtils.cleanDirectory(folder.toFile());
+    }
+  }
+
+  static boolean isUnused(Path folder) throws IOException {
     try (Stream<Path> all = Files.walk(folder)) {
-      if (!all.filter(Files::isRegularFile).allMatch(file -> file.endsWith(NAME))) {
-        return;
+      return all.filter(Files::isRegularFile).allMatch(file -> file.endsWith(NAME));
+    }
+  }
+
+  /** BookKeeper does not sync them, so a power loss could leave a node that it does not know. */
+  static void sync(Path folder) throws IOException {
+    for (String part : List.of("journal", "ledgers")) {
+      Path cookie = folder.resolve(part).resolve("current").resolve(NAME);
+      for (Path path = cookie; path.startsWith(folder.getParent()); path = path.getParent()) {
+        try (FileChannel channel = FileChannel.open(path)) {
+          channel.force(true);
+        }
       }
     }
-    FileUtils.cleanDirectory(folder.toFile());
   }
 
   static void checkNotMoved(Path folder) throws IOException {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.client.LedgerHandle;
 import org.apache.bookkeeper.client.api.LedgerEntries;
 import org.apache.bookkeeper.client.api.LedgerEntry;
@@ -17,11 +18,13 @@ import tidemark.core.log.Frame;
  */
 public final class QueueReader implements AutoCloseable {
   private static final int MAX_FRAMES = 2000;
+  private static final int GIVE_UP_SECONDS = 20;
 
   private final Ledgers ledgers;
   private final int queue;
   private Chain chain = Chain.EMPTY;
   private volatile Optional<LedgerHandle> ledger = Optional.empty();
+  private int copies;
 
   /** After a lost connection, BookKeeper reads entry by entry and ignores the bound in bytes. */
   private volatile long mostFrames = 16;
@@ -39,22 +42,31 @@ public final class QueueReader implements AutoCloseable {
       Invariant.check(chain.lastNumber() >= end.segment(), "a chain is stored before it is used");
     }
     Chain.Segment segment = chain.holding(from).orElseThrow(() -> trimmed(from));
-    if (ledger.filter(handle -> handle.getId() == segment.ledger()).isEmpty()) {
+    if (ledger
+        .filter(handle -> handle.getId() == segment.ledger() && !hasWidened(handle))
+        .isEmpty()) {
       close();
       ledger = Optional.of(ledgers.open(segment.ledger()));
+      copies = ledger.get().getLedgerMetadata().getEnsembleSize();
     }
     long available = Math.min(end.tail().frames(), chain.endOf(segment)) - from;
     return ledger
         .orElseThrow()
         .batchReadUnconfirmedAsync(
             from - segment.start().frames(), (int) Math.min(available, mostFrames), maxBytes)
-        .thenApply(entries -> learnSizes(frames(entries), maxBytes));
+        .thenApply(entries -> learnSizes(frames(entries), maxBytes))
+        .orTimeout(GIVE_UP_SECONDS, TimeUnit.SECONDS);
   }
 
   private List<Frame> learnSizes(List<Frame> frames, long maxBytes) {
     double average = frames.stream().mapToInt(Frame::sizeBytes).average().orElseThrow();
     mostFrames = (long) Math.min(MAX_FRAMES, 1 + 2 * maxBytes / average);
     return frames;
+  }
+
+  /** A handle learns of a copy that {@link Repair} has added, but cannot read from it. */
+  private boolean hasWidened(LedgerHandle handle) {
+    return handle.getLedgerMetadata().getEnsembleSize() != copies;
   }
 
   private static List<Frame> frames(LedgerEntries entries) {

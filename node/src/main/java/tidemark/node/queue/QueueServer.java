@@ -7,8 +7,12 @@ import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
 import org.apache.bookkeeper.common.component.LifecycleComponentStack;
 import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.server.EmbeddedServer;
 import org.apache.bookkeeper.server.conf.BookieConfiguration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ProblemException;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
@@ -18,6 +22,7 @@ import tidemark.node.task.Scope;
 
 /** The queue role: a BookKeeper storage node (a bookie) in this process. */
 public final class QueueServer {
+  private static final Logger LOG = LoggerFactory.getLogger(QueueServer.class);
   private static final int FILE_MEGABYTES = 64;
 
   private final Config config;
@@ -44,18 +49,46 @@ public final class QueueServer {
     if (!coordinator.hasPath("/ledgers/INSTANCEID")) {
       BookKeeperAdmin.initNewCluster(settings);
     }
-    if (!coordinator.hasPath("/ledgers/cookies/" + settings.getBookieId())) {
-      Cookies.removeIfUnused(folder);
-    }
-    Cookies.checkNotMoved(folder);
+    checkFolder(folder, "/ledgers/cookies/" + settings.getBookieId());
     EmbeddedServer server = EmbeddedServer.builder(new BookieConfiguration(settings)).build();
     LifecycleComponentStack components = scope.own(server.getLifecycleComponentStack());
     components.setExceptionHandler((thread, cause) -> scope.fail(new IOException(cause)));
-    components.start();
+    Cookies.sync(folder);
+    if (config.queue().copies() > 1) {
+      Repair repair =
+          new Repair(
+              scope.own(new Ledgers(config, coordinator)),
+              server.getBookieService().getServer().getBookie(),
+              BookieId.parse(settings.getBookieId()));
+      components.start();
+      scope.keep(new Retry("repairing the queues"), unused -> repair.run());
+    } else {
+      components.start();
+    }
     while (server.getBookieService().getServer().isBookieRunning()) {
       Thread.sleep(500);
     }
     throw new IOException("the storage server has stopped");
+  }
+
+  /** BookKeeper refuses a node that it knows, if that comes back with an empty disk. */
+  private void checkFolder(Path folder, String registeredCookie) throws Exception {
+    if (coordinator.hasPath(registeredCookie) && Cookies.isUnused(folder)) {
+      if (config.queue().copies() > 1) {
+        LOG.warn("queue: this node's disk is empty; it will be filled from the others");
+      } else if (coordinator.hasPath("/ledgers/idgen")) {
+        throw new ProblemException(
+            "the only copy of the queues is gone",
+            folder + " is empty, but coordination remembers frames in it.",
+            "Stop all nodes and remove their data directories. The queues are then rebuilt from"
+                + " the source, and the replica is kept.");
+      }
+      coordinator.deletePath(registeredCookie);
+    }
+    if (!coordinator.hasPath(registeredCookie)) {
+      Cookies.removeIfUnused(folder);
+    }
+    Cookies.checkNotMoved(folder);
   }
 
   private ServerConfiguration settings(Path folder) throws IOException {
@@ -81,7 +114,7 @@ public final class QueueServer {
     settings.setMaxJournalSizeMB(FILE_MEGABYTES).setMaxBackupJournals(0);
 
     settings.setLedgerDirNames(new String[] {folder.resolve("ledgers").toString()});
-    settings.setLedgerStorageClass(DbLedgerStorage.class.getName()).setFlushInterval(1000);
+    settings.setLedgerStorageClass(LimboStorage.class.getName()).setFlushInterval(1000);
     settings.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 64);
     settings.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 16);
     settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);

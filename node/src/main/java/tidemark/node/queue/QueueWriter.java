@@ -28,6 +28,9 @@ public final class QueueWriter {
 
   private static final long TINY_BYTES = 64 << 10;
 
+  /** How many times its size a ledger may reach while the time is bad for leaving it. */
+  private static final int OVERSIZE = 4;
+
   /**
    * What all writers of one attempt share.
    *
@@ -37,6 +40,7 @@ public final class QueueWriter {
    */
   public record Shared(
       Ledgers ledgers,
+      RollCall nodes,
       long attempt,
       ScheduledExecutorService background,
       Consumer<Frame> acknowledged,
@@ -53,6 +57,7 @@ public final class QueueWriter {
   private Optional<LedgerHandle> ledger = Optional.empty();
   private long ledgerStartBytes;
   private long ledgerStartNanos;
+  private long nodeChangesSeen;
   private volatile long segment;
   private boolean rolling;
 
@@ -84,6 +89,10 @@ public final class QueueWriter {
     return segment;
   }
 
+  List<Long> ledgers() {
+    return chain.chain().segments().stream().map(Chain.Segment::ledger).toList();
+  }
+
   public synchronized void append(Frame frame) {
     if (unacknowledged.isEmpty()) {
       waitingSinceNanos = System.nanoTime();
@@ -95,9 +104,11 @@ public final class QueueWriter {
   /** Deletes the ledgers whose end is {@code finished}, and leaves an old one so that it can go. */
   public void trim(Predicate<Offset> finished) throws Exception {
     synchronized (this) {
-      if (ledger.isPresent()
-          && System.nanoTime() - ledgerStartNanos > AGE_NANOS
-          && durable.bytes() - ledgerStartBytes > TINY_BYTES) {
+      boolean old =
+          System.nanoTime() - ledgerStartNanos > AGE_NANOS
+              && durable.bytes() - ledgerStartBytes > TINY_BYTES;
+      boolean misplaced = nodeChangesSeen != shared.nodes().changes();
+      if (ledger.isPresent() && (old || misplaced) && shared.nodes().isCalm()) {
         rollOver(0);
       }
     }
@@ -129,14 +140,16 @@ public final class QueueWriter {
     if (code != BKException.Code.OK) {
       failure = BKException.getMessage(code);
       leaveLedger();
-      rollOver(durable.bytes() == ledgerStartBytes ? RETRY_MILLIS : 0);
+      long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ledgerStartNanos);
+      rollOver(durable.bytes() == ledgerStartBytes ? Math.max(0, RETRY_MILLIS - ageMillis) : 0);
       return;
     }
     durable = unacknowledged.removeFirst().end();
     waitingSinceNanos = System.nanoTime();
     failure = "";
     shared.acknowledged().accept(frame);
-    if (durable.bytes() - ledgerStartBytes >= rolloverBytes) {
+    long size = durable.bytes() - ledgerStartBytes;
+    if (size >= rolloverBytes && (shared.nodes().isCalm() || size >= OVERSIZE * rolloverBytes)) {
       rollOver(0);
     }
   }
@@ -150,6 +163,7 @@ public final class QueueWriter {
   private void rollOver(long delayMillis) {
     if (!rolling) {
       rolling = true;
+      nodeChangesSeen = shared.nodes().changes();
       inBackground(delayMillis, this::openNextLedger);
     }
   }
@@ -160,7 +174,8 @@ public final class QueueWriter {
    */
   private void openNextLedger() {
     try {
-      LedgerHandle next = spare.isPresent() ? spare.get() : shared.ledgers().create();
+      LedgerHandle next =
+          spare.isPresent() ? spare.get() : shared.ledgers().create(shared.attempt());
       spare = Optional.of(next);
       Offset start;
       Optional<LedgerHandle> old;

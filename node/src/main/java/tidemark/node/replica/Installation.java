@@ -153,6 +153,15 @@ public final class Installation {
         : session.first("SELECT lsn FROM tidemark.consistent", row -> new Lsn(row.getLong(1)));
   }
 
+  /** How many frames of each channel's queue the replica has taken in, wholly or in part. */
+  public List<Long> framesTaken() throws SQLException {
+    return session
+        .texts("SELECT frames + (item > 0)::int FROM tidemark_data.channel ORDER BY channel")
+        .stream()
+        .map(Long::valueOf)
+        .toList();
+  }
+
   static SQLException overtaken() {
     return new SQLException("another node has taken over preparing the replica", "40001");
   }
