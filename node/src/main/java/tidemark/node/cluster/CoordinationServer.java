@@ -11,8 +11,11 @@ import java.util.Map;
 import java.util.Properties;
 import org.apache.zookeeper.server.embedded.ExitHandler;
 import org.apache.zookeeper.server.embedded.ZooKeeperServerEmbedded;
+import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
+import tidemark.node.security.CoordinationDoor;
+import tidemark.node.security.GuardedPeer;
 import tidemark.node.task.Scope;
 
 /** The coordination role: a ZooKeeper server in this process. */
@@ -24,8 +27,7 @@ public final class CoordinationServer {
     Path files = Files.createDirectories(folder.resolve("data").resolve("version-2"));
     Properties settings = new Properties();
     settings.put("dataDir", files.getParent().toString());
-    settings.put("clientPortAddress", self.host());
-    settings.put("clientPort", Integer.toString(self.coordinationPort()));
+    CoordinationDoor.configure(settings, self);
     settings.putAll(
         Map.of(
             "tickTime", "250",
@@ -44,15 +46,19 @@ public final class CoordinationServer {
             peer.host() + ":" + peer.quorumPort() + ":" + peer.electionPort());
       }
       Files.writeString(files.resolveSibling("myid"), quorum.indexOf(self) + 1 + "\n");
+      // Otherwise a member that has waited long for the others repeats its vote once a minute.
+      System.setProperty(FastLeaderElection.MAX_NOTIFICATION_INTERVAL, "800");
+      GuardedPeer.start(scope, settings, WaryPeer::new);
+    } else {
+      scope
+          .own(
+              ZooKeeperServerEmbedded.builder()
+                  .baseDir(folder)
+                  .configuration(settings)
+                  .exitHandler(ExitHandler.LOG_ONLY)
+                  .build())
+          .start(Duration.ofMinutes(1).toMillis());
     }
-    scope
-        .own(
-            ZooKeeperServerEmbedded.builder()
-                .baseDir(folder)
-                .configuration(settings)
-                .exitHandler(ExitHandler.LOG_ONLY)
-                .build())
-        .start(Duration.ofMinutes(1).toMillis());
     syncSnapshots(files);
   }
 

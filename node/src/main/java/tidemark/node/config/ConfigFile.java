@@ -87,13 +87,20 @@ public final class ConfigFile {
     checkSites(members, sites);
     Config.Queue queue = queue(root.section("queue"), members);
     Config.Apply apply = apply(root.section("apply"));
+    Optional<Path> tls = tls(root.section("tls"));
     root.refuseUnknownKeys();
     if (!problems.isEmpty()) {
       throw new ConfigException(problems);
     }
     OptionalInt chosen = channels.map(OptionalInt::of).orElse(OptionalInt.empty());
     return new Config(
-        source.orElseThrow(), sites, chosen, plan, exclude, tick, queue, apply, members);
+        source.orElseThrow(), sites, chosen, plan, exclude, tick, queue, apply, tls, members);
+  }
+
+  private Optional<Path> tls(Section section) {
+    Path certificates = folder.resolve(section.get("dir", Section::text).orElse("certs"));
+    section.refuseUnknownKeys();
+    return root.has("tls") ? Optional.of(certificates) : Optional.empty();
   }
 
   private <T> Optional<T> uri(String key, Optional<String> flag, Function<String, T> parser) {

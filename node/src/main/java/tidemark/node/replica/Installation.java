@@ -121,7 +121,7 @@ public final class Installation {
       throw new ProblemException(
           copy.uri() + " belongs to another Tidemark", "", "Give the copy a new, empty database.");
     }
-    endSessions("application_name ~ '^tidemark (load|apply)'");
+    endSessions("application_name ~ '^tidemark (load|apply)' AND pg_has_role(usesysid, 'USAGE')");
     Stored begun = new Stored(id, found.map(Stored::attempt).orElse(0) + 1, Optional.empty());
     session.execute("BEGIN");
     if (!session.holds(
@@ -136,7 +136,7 @@ public final class Installation {
         DELETE FROM tidemark_data.stage; DELETE FROM tidemark_data.handover; DELETE FROM tidemark_data.inserted;
         COMMIT
         """);
-    if (found.isPresent() && (copy.behindHead() || found.get().setup().isPresent())) {
+    if (found.isPresent()) {
       // An older snapshot would still see the consistent LSN, and the new tables empty.
       endSessions("backend_xmin IS NOT NULL");
     }
@@ -187,6 +187,15 @@ public final class Installation {
     return !exists(session)
         ? Optional.empty()
         : session.first("SELECT lsn FROM tidemark.consistent", row -> new Lsn(row.getLong(1)));
+  }
+
+  /** How many frames of each channel's queue the replica has taken in, wholly or in part. */
+  public List<Long> framesTaken() throws SQLException {
+    return session
+        .texts("SELECT frames + (item > 0)::int FROM tidemark_data.channel ORDER BY channel")
+        .stream()
+        .map(Long::valueOf)
+        .toList();
   }
 
   static SQLException overtaken() {
