@@ -11,6 +11,7 @@ import tidemark.core.log.Item;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
+import tidemark.core.log.Tail;
 import tidemark.core.log.Tuple;
 
 /** Applies one channel: in order, once, and only what the gate has cleared. */
@@ -83,7 +84,11 @@ public final class Worker {
 
   /** How far this channel is known to have nothing left to apply, within the gate. */
   private Moment clear(Clearance clearance) {
-    if (inbox.isEmpty() && received().frames() >= clearance.tail().frames()) {
+    // Exactly the tail: a worker that is beyond it may be hearing of queues that were rolled back.
+    Tail tail = clearance.tail();
+    if (inbox.isEmpty()
+        && received().frames() == tail.frames()
+        && received().bytes() == tail.bytes()) {
       return clearance.gate();
     }
     Moment known = nextPart().map(part -> part.commit().justBefore()).orElse(inbox.frame().mark());

@@ -139,6 +139,17 @@ class WorkerTest {
         .hasMessageContaining("do not form a chain");
   }
 
+  @Test
+  void aWorkerBeyondTheEndOfARolledBackQueueDoesNotFollowItsGate() {
+    receive(10, change(INSERT, "1", "a", "x"));
+    receive(20, change(INSERT, "2", "b", "y"));
+    fill(20);
+
+    Clearance regrown = new Clearance(at(90), Moment.MAX, new Tail(1, 5000, at(90)));
+
+    assertThat(worker.fill(batch, regrown, NOTHING_STAGED, BATCH_BYTES).reach()).isEqualTo(at(20));
+  }
+
   private static Change change(Change.Kind kind, String... columns) {
     return new Change(kind, TABLE, 0, 0, row(columns));
   }

@@ -67,7 +67,7 @@ final class Attempt {
             config.queue(),
             new QueueWriter.Shared(ledgers, nodes, number, background, inflow::add, scope::fail));
     List<Offset> ends = writers.stream().map(QueueWriter::end).toList();
-    if (config.queue().copies() == 1) {
+    if (config.queue().copies() == 1 && config.copies().size() == 1) {
       checkNotRolledBack(scope, config, ends);
     }
     Capture capture =
@@ -139,11 +139,10 @@ final class Attempt {
   }
 
   /**
-   * A lone copy has no other to catch up from. Were it to go on from an old end, new frames would
-   * take the numbers of ones that the replica has had, and be passed over.
+   * A lone queue node has no other to catch up from. If it went on from an old end, the workers
+   * would stop at frames that do not fit their cursors. This says so sooner, and says what to do.
    */
-  private static void checkNotRolledBack(Scope parent, Config config, List<Offset> ends)
-      throws SQLException {
+  private static void checkNotRolledBack(Scope parent, Config config, List<Offset> ends) {
     try (Scope scope = parent.own(new Scope())) {
       List<Long> taken =
           new Installation(new Database("replica", config.replica()).open(scope, "check"))
@@ -155,6 +154,8 @@ final class Attempt {
             "Stop all nodes and remove their data directories. The queues are then rebuilt from"
                 + " the source, and the replica is kept.");
       }
+    } catch (SQLException e) {
+      // The queues can fill while the replica is away.
     }
   }
 

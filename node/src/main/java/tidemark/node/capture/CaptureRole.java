@@ -31,6 +31,12 @@ public final class CaptureRole {
   }
 
   private void lead(Scope term) throws Exception {
+    term.keep(
+        new Retry("connecting to the queues"),
+        scope -> {
+          coordinator.awaitConnection();
+          ledgers.connect();
+        });
     Leadership leadership = coordinator.lead(term, Member.Role.CAPTURE, self);
     Notes notes = new Notes();
     term.keep(new Retry("capture's notes"), scope -> notes.keepWriting(coordinator));

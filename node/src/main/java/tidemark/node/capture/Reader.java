@@ -48,6 +48,7 @@ final class Reader {
           LOG.info(
               "following the source's log from {} on {} channels", pacer.read(), setup.channels());
           notes.obstacle("");
+          attempt.spawn("watching the source", this::watchSource);
           try {
             Problem obstacle = follow(stream, new Release(queuesAreRedundant));
             LOG.error("{}", obstacle);
@@ -56,7 +57,6 @@ final class Reader {
             attempt.fail(e); // Open transactions will be sent again, so they must be forgotten.
           }
         });
-    attempt.spawn("retention", this::watchRetention);
   }
 
   /** Returns only at a transaction that cannot be replicated. */
@@ -95,14 +95,18 @@ final class Reader {
     }
   }
 
-  private void watchRetention() throws InterruptedException {
+  /**
+   * Also ends the attempt if the event trigger has been disabled, which leaves no trace in the log.
+   */
+  private void watchSource() throws InterruptedException {
     while (true) {
       Thread.sleep(RETENTION_CHECK_MILLIS);
       try (Scope scope = new Scope()) {
+        source.released(scope, setup.slot());
         Optional<Problem> risk = source.retentionRisk(scope, setup.slot());
         notes.warning(risk.map(Problem::toString).orElse(""));
         risk.ifPresent(problem -> retention.warn(problem.message(), problem.toString()));
-      } catch (SQLException e) {
+      } catch (IOException | SQLException e) {
         // The reader reports a source that is away.
       }
     }

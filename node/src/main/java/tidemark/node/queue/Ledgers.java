@@ -203,6 +203,11 @@ public final class Ledgers implements AutoCloseable {
     handle.asyncClose((code, closed, context) -> {}, null);
   }
 
+  /** Connects ahead of need, so that a spare node takes over sooner. */
+  public void connect() throws Exception {
+    client();
+  }
+
   private synchronized BookKeeper client() throws Exception {
     if (client.get() == null) {
       coordinator.awaitPath("/ledgers/INSTANCEID");

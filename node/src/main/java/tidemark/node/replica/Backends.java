@@ -24,9 +24,12 @@ public final class Backends {
         epoch);
   }
 
-  /** The processes whose locks this one is waiting for. */
+  /** The processes whose locks this one is waiting for, but for other lanes, which soon let go. */
   public List<String> blockers(int pid) throws SQLException {
-    return session.texts("SELECT unnest(pg_blocking_pids(?))::text", pid);
+    return session.texts(
+        "SELECT pid::text FROM unnest(pg_blocking_pids(?)) pid LEFT JOIN pg_stat_activity USING (pid) WHERE application_name IS DISTINCT FROM (SELECT application_name FROM pg_stat_activity WHERE pid = ?)",
+        pid,
+        pid);
   }
 
   /** Fails if the server has restarted, which may have taken back the latest commits. */

@@ -118,6 +118,7 @@ public final class Preparation {
                 Setup.FORMAT,
                 snapshot.slot(),
                 snapshot.catalog(),
+                config.exclude(),
                 config.shards(),
                 List.of(plan),
                 0,

@@ -3,6 +3,7 @@ package tidemark.node.setup;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Plan;
@@ -25,6 +26,7 @@ public record Setup(
     int format,
     Source.Slot slot,
     Catalog catalog,
+    List<String> excluded,
     int shards,
     List<Plan> plans,
     long queues,
@@ -54,7 +56,8 @@ public record Setup(
   }
 
   Setup withNewQueues(Lsn from) {
-    return new Setup(format, slot, catalog, shards, plans, new SecureRandom().nextLong(), from);
+    return new Setup(
+        format, slot, catalog, excluded, shards, plans, new SecureRandom().nextLong(), from);
   }
 
   /** The plan decides what each queue holds, so the configuration cannot change it afterwards. */
@@ -76,10 +79,16 @@ public record Setup(
               "The replica was set up with " + shards + ".",
               hint));
     }
+    if (!Set.copyOf(config.exclude()).equals(Set.copyOf(excluded))) {
+      problems.add(
+          new Problem(
+              "the excluded tables cannot change",
+              "The replica was set up without " + excluded + ".",
+              hint));
+    }
     for (Table table : catalog.tables()) {
       List<Integer> stored = plan().slices().get(table.id());
-      if (!config.plan().getOrDefault(table.qualifiedName(), stored).equals(stored)
-          || config.exclude().contains(table.qualifiedName())) {
+      if (!config.plan().getOrDefault(table.qualifiedName(), stored).equals(stored)) {
         problems.add(
             new Problem(
                 "the plan for " + table.qualifiedName() + " cannot change",

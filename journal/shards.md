@@ -1,0 +1,46 @@
+# Shards, copies and heads
+
+## The problem
+One replica server is a limit and a single point of failure. With several, three things that one server gave for free are gone:
+a single row that reveals everything at once, a snapshot in which that row and the data agree, and one place to ask.
+
+## The choice
+**Every copy is a whole replica of its channels.** It has its own workers, cursors and consistent LSN, and knows of no other. A lone
+server is the case of one shard, one copy and no head, in the same code. A second site is only more copies.
+
+**A head holds no rows.** It has one row with the site's LSN, the lowest of the copies that it reads, and views over `postgres_fdw`
+that send that LSN along. The shard tests it against what it has applied and what it has collected, and refuses if it is outside.
+So *any* copy is safe to read from, and choosing one is a matter of speed, not of correctness.
+
+**Channel c is on shard c mod S,** and a table's slices go round the shards. Then the hash modulo S names the shard, and the head
+can be a table partitioned by PostgreSQL's own hash. One foreign table for each *slice* was the first idea; slices on one shard
+share a table there, so each row would have come back several times.
+
+**A copy is built from a peer's snapshot, cursors included.** It then reads the queues from where the peer stood. All but the first
+copy of a shard are made this way at the first start too, so the path is in everyday use. Building from the source, when no peer is
+left, is not done yet.
+
+## One head at a time
+| Option | What goes wrong |
+|---|---|
+| All heads active | Their commits are not simultaneous, so a client that moves sees the LSN go back |
+| A fence on the copies | A head that is cut off *with* a copy keeps answering from it |
+| A fence on a majority of copies | A look-up touches one copy, and two copies have no majority to spare |
+| A lease on the head | Trusts the head's clock not to step back |
+| **Fence and lease** | Chosen: both must fail at once |
+
+A new turn raises the fence. If every copy takes it, nothing is waited for; otherwise the old lease is, 2.2 s. The lease is counted
+from a time that the head has already reported, because a renewal can lie in a paused head's socket and run when it wakes.
+
+What remains: a head that is cut off together with a copy *and* whose clock is set back, or that is renewed once by a deposed gate
+waking from a pause, can give a whole but stale answer. The cost: with two heads, reads stop 2 s after the gate does.
+
+## Giving up
+A copy that stands still for `give-up`, while another of its shard goes on, stops holding the queues. That is not stored; a new gate
+simply waits again. Nor does it trigger anything: a copy is rebuilt only when it is stuck and the chain shows that its frames are
+gone, which also covers an old disk. The last copy of a site's shard is never given up, so a site that is cut off fills the queues to
+their cap, and then throttles capture.
+
+## Not measured
+The options above were reasoned about, not built. A look-up through a head took 2.5 ms on a busy machine, against 0.3 on one server;
+part of that is a second round trip, for the planner's estimate.
