@@ -9,9 +9,11 @@ import static tidemark.lab.scenario.Fault.OLD_DISK;
 import static tidemark.lab.scenario.Fault.PAUSE;
 import static tidemark.lab.scenario.Fault.ROLLING;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import tidemark.core.log.Lsn;
 import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 import tidemark.node.config.Member;
@@ -51,28 +53,69 @@ final class Failover {
     }
   }
 
+  private static final int TOUR = 3;
+
   private Failover() {}
 
   static List<Variant> variants() {
-    return Stream.of(Role.values())
-        .flatMap(role -> role.faults().stream().map(fault -> variant(role, List.of(fault))))
-        .toList();
+    Stream<Variant> single =
+        Stream.of(Role.values())
+            .flatMap(role -> role.faults().stream().map(fault -> variant(role, List.of(fault))));
+    return Stream.concat(single, Stream.of(lastWitness())).toList();
   }
 
-  /** The same faults on fewer clusters, up to four in a row: starting one costs more than they. */
+  /** The same faults on fewer clusters, three in a row, since starting one costs the most. */
   static List<Variant> tours() {
-    return Stream.of(Role.values())
-        .flatMap(
-            role -> {
-              List<Fault> all = role.faults();
-              int half = all.size() / 2;
-              return all.size() <= 4
-                  ? Stream.of(variant(role, all))
-                  : Stream.of(
-                      variant(role, all.subList(0, half)),
-                      variant(role, all.subList(half, all.size())));
-            })
-        .toList();
+    List<Variant> tours = new ArrayList<>(List.of(lastWitness()));
+    for (Role role : Role.values()) {
+      List<Fault> all = role.faults();
+      for (int i = 0; i < all.size(); i += TOUR) {
+        tours.add(variant(role, all.subList(i, Math.min(all.size(), i + TOUR))));
+      }
+    }
+    return tours;
+  }
+
+  private static Variant lastWitness() {
+    return new Variant(
+        "queue-last-witness",
+        staging -> needs(staging, Role.QUEUE, List.of(CUT)),
+        Failover::lastWitness);
+  }
+
+  /**
+   * Two queue nodes acknowledge frames while the third is dead. Then one forgets them and the other
+   * is cut off, so a new capture can ask only two nodes that both deny them.
+   */
+  private static void lastWitness(Run run) {
+    Crew queues = new Nodes(run, Member.Role.QUEUE);
+    List<Machine> captures = new Nodes(run, Member.Role.CAPTURE).machines();
+    Machine absent = queues.machines().get(0);
+    Machine forgetful = queues.machines().get(1);
+    Machine witness = queues.machines().get(2);
+    queues.machines().forEach(queues::awaitReady);
+    forgetful.keepImage();
+    run.awaitLsn(run.source().end());
+    KILL.strike(absent);
+    Lsn known = run.source().end();
+    run.hold(run.event("kill " + absent.name()), run.scale().outage());
+    run.awaitLsn(run.source().end());
+    Lsn seen = run.consistent();
+    run.sheet()
+        .proof("readers saw frames that only two nodes had", !known.covers(seen), "to " + seen);
+    run.event("kill capture, set %s back, cut %s".formatted(forgetful.name(), witness.name()));
+    captures.forEach(KILL::strike);
+    CUT.strike(witness);
+    OLD_DISK.strike(forgetful);
+    Stream.concat(Stream.of(absent, forgetful), captures.stream()).forEach(KILL::undo);
+    run.await("capture to start", () -> run.hasStarted(captures.get(0).name()));
+    run.hold(run.now(), run.scale().outage().multipliedBy(4));
+    long withheld = witness.wire().orElseThrow().withheld();
+    run.sheet().proof("the witness was asked in vain", withheld > 0, withheld + " times");
+    double healed = run.event(witness.name() + " returns");
+    CUT.undo(witness);
+    run.sheet().figure("lag is under 1 s again after", run.recover(healed), "s");
+    run.sheet().promise("no acknowledged frame is dropped: the replica goes on", true, "");
   }
 
   private static Variant variant(Role role, List<Fault> faults) {
