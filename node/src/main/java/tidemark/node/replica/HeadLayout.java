@@ -23,6 +23,7 @@ public record HeadLayout(Site site, Catalog catalog, Plan plan, long queues) {
       "_tm_from int8, _tm_to int8, _tm_lowest int8, _tm_highest int8, _tm_fence int8, _tm_refuse bool";
   private static final List<String> SERVER_KEYWORDS =
       List.of("host", "port", "dbname", "sslmode", "sslrootcert", "sslcert", "sslkey");
+  private static final List<String> LOGIN_KEYWORDS = List.of("user", "password");
 
   /**
    * Estimates are asked of the shards, since the guard keeps a foreign table from being analyzed.
@@ -36,7 +37,8 @@ public record HeadLayout(Site site, Catalog catalog, Plan plan, long queues) {
         IntStream.range(0, site.shards())
             .mapToObj(
                 shard ->
-                    "CREATE SERVER %s FOREIGN DATA WRAPPER postgres_fdw OPTIONS (%s);"
+                    ("CREATE SERVER %1$s FOREIGN DATA WRAPPER postgres_fdw OPTIONS (%2$s);"
+                            + " CREATE USER MAPPING FOR CURRENT_USER SERVER %1$s;")
                         .formatted(server(shard), SERVER_OPTIONS))
             .collect(Collectors.joining("\n"));
     List<String> script = new ArrayList<>();
@@ -58,25 +60,29 @@ public record HeadLayout(Site site, Catalog catalog, Plan plan, long queues) {
   static String pointAt(Copy copy, Collection<String> current) {
     String server = server(copy.shard().number());
     Map<String, String> keywords = copy.uri().keywords();
+    // The mapping is changed in place: a reader that has just looked it up would miss a new one.
+    return "ALTER SERVER %1$s OPTIONS (%2$s); ALTER USER MAPPING FOR CURRENT_USER SERVER %1$s OPTIONS (%3$s)"
+        .formatted(
+            server,
+            changes(SERVER_KEYWORDS, keywords, current),
+            changes(LOGIN_KEYWORDS, keywords, current));
+  }
+
+  private static String changes(
+      List<String> names, Map<String, String> wanted, Collection<String> current) {
     List<String> changes = new ArrayList<>();
-    for (String keyword : SERVER_KEYWORDS) {
-      if (keywords.containsKey(keyword)) {
+    for (String name : names) {
+      if (wanted.containsKey(name)) {
         changes.add(
-            (current.contains(keyword) ? "SET " : "ADD ")
-                + keyword
+            (current.contains(name) ? "SET " : "ADD ")
+                + name
                 + " "
-                + Sql.literal(keywords.get(keyword)));
-      } else if (current.contains(keyword)) {
-        changes.add("DROP " + keyword);
+                + Sql.literal(wanted.get(name)));
+      } else if (current.contains(name)) {
+        changes.add("DROP " + name);
       }
     }
-    String password =
-        keywords.containsKey("password")
-            ? ", password " + Sql.literal(keywords.get("password"))
-            : "";
-    return ("ALTER SERVER %1$s OPTIONS (%2$s); DROP USER MAPPING IF EXISTS FOR CURRENT_USER SERVER %1$s;"
-            + " CREATE USER MAPPING FOR CURRENT_USER SERVER %1$s OPTIONS (user %3$s%4$s)")
-        .formatted(server, String.join(", ", changes), Sql.literal(copy.uri().user()), password);
+    return String.join(", ", changes);
   }
 
   static String server(int shard) {

@@ -68,7 +68,8 @@ public final class HeadSession {
   public void readFrom(Copy copy) throws SQLException {
     List<String> options =
         session.texts(
-            "SELECT option_name FROM pg_foreign_server, pg_options_to_table(srvoptions) WHERE srvname = ?",
+            "SELECT option_name FROM pg_foreign_server JOIN pg_user_mappings USING (srvname),"
+                + " pg_options_to_table(srvoptions || umoptions) WHERE srvname = ? AND usename = current_user",
             HeadLayout.server(copy.shard().number()));
     session.execute("BEGIN; " + HeadLayout.pointAt(copy, options) + "; COMMIT");
   }
