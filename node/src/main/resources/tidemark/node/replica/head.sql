@@ -3,6 +3,12 @@ CREATE SCHEMA tidemark;
 CREATE SCHEMA tidemark_data;
 CREATE TABLE tidemark_data.head AS SELECT {queues}::int8 AS queues;
 
+-- Planning asks the shards for estimates, which fixes their snapshots. Under READ COMMITTED the head
+-- would then take a newer one to run the statement, with an LSN that the shards' do not reach.
+DO $$ BEGIN
+  EXECUTE format('ALTER DATABASE %I SET default_transaction_isolation = %L', current_database(), 'repeatable read');
+END $$;
+
 -- One row. "epoch" is that of this head's last turn as the active one; the shards must agree with it.
 CREATE TABLE tidemark.consistent WITH (vacuum_truncate = off) AS SELECT 0::int8 AS lsn, 0::int8 AS micros, 0::int8 AS epoch;
 
