@@ -47,10 +47,6 @@ public record HeadLayout(Site site, Catalog catalog, Plan plan, long queues) {
             HeadLayout.class,
             "head.sql",
             Map.of("queues", Long.toString(queues), "servers", servers)));
-    // Even a head that only refuses has to plan the query first, and asks the shards to.
-    site.copies().stream()
-        .filter(copy -> copy.index() == 0)
-        .forEach(copy -> script.add(pointAt(copy, List.of())));
     script.addAll(catalog.types());
     catalog.tables().forEach(table -> script.add(table(new Layout(table))));
     return String.join(";\n", script);

@@ -32,6 +32,13 @@ BEGIN
     HINT = 'Try again, on the next head. If this lasts, see "tidemark status".';
 END $$;
 
+-- Not truly IMMUTABLE: that makes the planner call it before it asks any shard. So a spare head refuses
+-- at once, whatever has become of the copies that it points at. The views call guard() again as they run.
+CREATE FUNCTION tidemark.guard_planning() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN tidemark.guard();
+END $$;
+
 CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
 BEGIN
   PERFORM tidemark.guard();
