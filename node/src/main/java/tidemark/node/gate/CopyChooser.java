@@ -12,8 +12,11 @@ import tidemark.node.replica.HeadSession;
 
 /** Picks, for one head's turn, the copy of each shard that it reads from. */
 final class CopyChooser {
-  /** How long a copy may trail another before readers move. Each move costs them a reconnect. */
-  private static final long PATIENCE_NANOS = Duration.ofMillis(200).toNanos();
+  /** How long a copy may stand still behind another. Each move costs readers a reconnect. */
+  private static final long STANDSTILL_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** How far one that keeps moving may trail. On a busy machine, copies take turns to lead. */
+  private static final long TRAILING_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** How long after that the readers still waiting for a silent copy are ended. */
   private static final Duration GRACE = Duration.ofSeconds(1);
@@ -25,6 +28,7 @@ final class CopyChooser {
   private final SiteState site;
   private final HeadSession head;
   private final Map<Integer, Goal> goals = new HashMap<>();
+  private final Map<Integer, Goal> lastSteps = new HashMap<>();
   private final Map<CopyState, Left> left = new HashMap<>();
 
   CopyChooser(SiteState site, HeadSession head) throws SQLException {
@@ -48,7 +52,13 @@ final class CopyChooser {
     long now = System.nanoTime();
     Goal goal = goals.getOrDefault(shard, new Goal(Moment.ZERO, now));
     boolean onTime = current.consistent().covers(goal.lsn());
-    boolean late = !onTime && now - goal.setNanos() > PATIENCE_NANOS;
+    Goal step =
+        lastSteps.merge(
+            shard,
+            new Goal(current.consistent(), now),
+            (old, next) -> old.lsn().equals(next.lsn()) ? old : next);
+    long patience = now - step.setNanos() > STANDSTILL_NANOS ? STANDSTILL_NANOS : TRAILING_NANOS;
+    boolean late = !onTime && now - goal.setNanos() > patience;
     if ((late || !isReady(current)) && !best.get().equals(current)) {
       head.readFrom(best.get().copy());
       site.readFrom(best.get());
