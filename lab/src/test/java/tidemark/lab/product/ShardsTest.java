@@ -36,7 +36,7 @@ class ShardsTest {
       CREATE TABLE customers (id int PRIMARY KEY, name text, region int);
       CREATE TABLE orders (id int8, line int2, customer int, amount numeric, PRIMARY KEY (id, line));
       CREATE TABLE regions (id int PRIMARY KEY, name text);
-      CREATE TABLE notes (customer int, note text);
+      CREATE TABLE notes (customer int, note text, id uuid PRIMARY KEY DEFAULT gen_random_uuid());
       CREATE INDEX ON orders (customer);
       INSERT INTO regions SELECT r, 'r' || r FROM generate_series(0, 5) r;
       INSERT INTO customers SELECT c, 'c' || c, nullif(c % 7, 3) FROM generate_series(1, 200) c;
