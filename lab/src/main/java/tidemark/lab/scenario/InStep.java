@@ -96,11 +96,11 @@ final class InStep {
   }
 
   private static void catchUp(Run run) {
-    double free = drain(run, "with no skew");
+    double free = drain(run, "with no skew", () -> {});
     run.stage().cluster().set("apply.skew", "1s");
-    run.source().startLoad();
     try (SkewGauge gauge = new SkewGauge(run.stage().replica(), SkewGauge.Measure.TIME)) {
-      double inStep = drain(run, "with a skew of 1 s");
+      // The load resumes only once the gate that knows no skew is down.
+      double inStep = drain(run, "with a skew of 1 s", run.source()::startLoad);
       run.sheet()
           .promise(
               "P4, applied positions stay within the skew",
@@ -114,10 +114,12 @@ final class InStep {
    * Returns rows a second. The backlog builds up in real time, since one that is made at once spans
    * no source time; and behind a stopped gate, which leaves the workers warm and reads the skew.
    */
-  private static double drain(Run run, String how) {
+  private static double drain(Run run, String how, Runnable alsoOnceDown) {
     LoadedSource source = run.source().loaded();
     Victim gate = Victim.of(run.stage().cluster().nodesWith("gate").get(0));
     gate.kill().run();
+
+    alsoOnceDown.run();
     long rows = source.counts().rows();
     run.hold(run.event("the gate is down, and a backlog builds up"), run.scale().stall());
     Lsn end = source.stopLoad();
