@@ -39,7 +39,10 @@ final class Attempt {
   private static final long CUT_BYTES = 1 << 20;
 
   /** Enough for one channel of the forty to be cut off for minutes before the others must wait. */
-  private static final long UNACKNOWLEDGED_BYTES = 96 << 20;
+  private static final long UNACKNOWLEDGED_BYTES = 160 << 20;
+
+  /** How much of that is on its way at a time, in equal shares for the channels. */
+  private static final long WINDOW_BYTES = 40 << 20;
 
   /** The manifests that have not been trimmed are read at each start, so keep them few. */
   private static final long MANIFEST_ROLLOVER_BYTES = 512 << 10;
@@ -65,7 +68,14 @@ final class Attempt {
         takeOver(
             scope,
             config.queue(),
-            new QueueWriter.Shared(ledgers, nodes, number, background, inflow::add, scope::fail));
+            new QueueWriter.Shared(
+                ledgers,
+                nodes,
+                number,
+                background,
+                inflow::add,
+                scope::fail,
+                WINDOW_BYTES / setup.channels()));
     List<Offset> ends = writers.stream().map(QueueWriter::end).toList();
     if (config.queue().copies() == 1) {
       checkNotRolledBack(scope, config, ends);

@@ -37,6 +37,7 @@ public final class QueueWriter {
    * @param background runs the slow steps
    * @param acknowledged hears each durable frame, in its queue's order; it must not block
    * @param deposed hears that another attempt has taken the queues
+   * @param windowBytes what each writer may have on its way. BookKeeper makes two copies of that
    */
   public record Shared(
       Ledgers ledgers,
@@ -44,12 +45,17 @@ public final class QueueWriter {
       long attempt,
       ScheduledExecutorService background,
       Consumer<Frame> acknowledged,
-      Consumer<Exception> deposed) {}
+      Consumer<Exception> deposed,
+      long windowBytes) {}
 
   private final Shared shared;
   private final OwnedChain chain;
   private final long rolloverBytes;
   private final Deque<Frame> unacknowledged = new ArrayDeque<>();
+
+  /** The end of {@link #unacknowledged}, which the present ledger has not been sent yet. */
+  private final Deque<Frame> unsent = new ArrayDeque<>();
+
   private Offset durable;
   private long waitingSinceNanos;
   private String failure = "";
@@ -98,7 +104,8 @@ public final class QueueWriter {
       waitingSinceNanos = System.nanoTime();
     }
     unacknowledged.add(frame);
-    ledger.ifPresent(handle -> send(handle, frame));
+    unsent.add(frame);
+    sendMore();
   }
 
   /** Deletes the ledgers whose end is {@code finished}, and leaves an old one so that it can go. */
@@ -128,6 +135,14 @@ public final class QueueWriter {
             .formatted(what, waited / 1e9, failure.isEmpty() ? "" : " (" + failure + ")"));
   }
 
+  private void sendMore() {
+    while (ledger.isPresent()
+        && !unsent.isEmpty()
+        && unsent.getFirst().start().bytes() - durable.bytes() < shared.windowBytes()) {
+      send(ledger.get(), unsent.removeFirst());
+    }
+  }
+
   private void send(LedgerHandle handle, Frame frame) {
     handle.asyncAddEntry(
         frame.encode(), (code, same, entry, context) -> answered(handle, frame, code), null);
@@ -148,6 +163,7 @@ public final class QueueWriter {
     waitingSinceNanos = System.nanoTime();
     failure = "";
     shared.acknowledged().accept(frame);
+    sendMore();
     long size = durable.bytes() - ledgerStartBytes;
     if (size >= rolloverBytes && (shared.nodes().isCalm() || size >= OVERSIZE * rolloverBytes)) {
       rollOver(0);
@@ -207,7 +223,9 @@ public final class QueueWriter {
     ledgerStartBytes = durable.bytes();
     ledgerStartNanos = System.nanoTime();
     rolling = false;
-    List.copyOf(unacknowledged).forEach(frame -> send(next, frame));
+    unsent.clear();
+    unsent.addAll(unacknowledged);
+    sendMore();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The steps handle their own failures.
