@@ -11,6 +11,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import org.apache.commons.io.file.PathUtils;
 import tidemark.node.Json;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
@@ -119,7 +120,7 @@ final class DataDir implements AutoCloseable {
   void clear() throws IOException {
     for (String name : OURS) {
       if (Files.exists(path.resolve(name))) {
-        org.apache.commons.io.file.PathUtils.delete(path.resolve(name));
+        PathUtils.delete(path.resolve(name));
       }
     }
   }

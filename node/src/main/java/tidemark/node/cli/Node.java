@@ -1,5 +1,6 @@
 package tidemark.node.cli;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
@@ -84,8 +85,7 @@ final class Node {
             });
     closer.setDaemon(true);
     closer.start();
-    com.google.common.util.concurrent.Uninterruptibles.joinUninterruptibly(
-        closer, STOP_MILLIS, TimeUnit.MILLISECONDS);
+    Uninterruptibles.joinUninterruptibly(closer, STOP_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private static void checkPorts(Member self) {

@@ -8,6 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -99,7 +100,7 @@ public final class Link {
       return expected.cast(message);
     } catch (EOFException e) {
       throw new IOException(this + " closed the link", e);
-    } catch (java.net.SocketTimeoutException e) {
+    } catch (SocketTimeoutException e) {
       throw new IOException(this + " has gone silent", e);
     }
   }

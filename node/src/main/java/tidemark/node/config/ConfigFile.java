@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tomlj.Toml;
+import org.tomlj.TomlArray;
 import org.tomlj.TomlParseResult;
 import tidemark.core.Problem;
 import tidemark.core.gate.Skew;
@@ -133,7 +134,7 @@ public final class ConfigFile {
     List<Integer> list = List.of();
     if (value instanceof Long) {
       list = List.of(channel.apply(value));
-    } else if (value instanceof org.tomlj.TomlArray array) {
+    } else if (value instanceof TomlArray array) {
       list = array.toList().stream().map(channel).toList();
     } else if (value instanceof String range && range.matches("\\d{1,4}(-\\d{1,4})?")) {
       String[] ends = range.split("-");

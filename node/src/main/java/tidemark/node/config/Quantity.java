@@ -1,6 +1,7 @@
 package tidemark.node.config;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -25,7 +26,7 @@ public final class Quantity {
 
   static Duration duration(String text) {
     return parse(text, MICROS)
-        .map(micros -> Duration.of(micros, java.time.temporal.ChronoUnit.MICROS))
+        .map(micros -> Duration.of(micros, ChronoUnit.MICROS))
         .orElseThrow(() -> new IllegalArgumentException("It must be a time such as \"5ms\"."));
   }
 

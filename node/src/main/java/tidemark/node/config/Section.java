@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import org.tomlj.Toml;
 import org.tomlj.TomlArray;
 import org.tomlj.TomlPosition;
 import org.tomlj.TomlTable;
@@ -41,7 +42,7 @@ final class Section {
   Section section(String key) {
     TomlTable inner =
         get(key, value -> cast(value, TomlTable.class, "a [section]"))
-            .orElseGet(() -> org.tomlj.Toml.parse(""));
+            .orElseGet(() -> Toml.parse(""));
     return new Section(file, inner, problems);
   }
 

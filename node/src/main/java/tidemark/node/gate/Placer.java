@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.node.cluster.Leadership;
@@ -57,7 +58,7 @@ final class Placer {
 
   private final Config config;
   private final List<SiteState> sites;
-  private final Map<String, Seat> seats = new java.util.concurrent.ConcurrentSkipListMap<>();
+  private final Map<String, Seat> seats = new ConcurrentSkipListMap<>();
   private final Map<CopyState, List<Seat>> crews = new HashMap<>();
   private final Signal stale = new Signal();
 

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import tidemark.node.postgres.AbortableSockets;
@@ -31,7 +33,7 @@ public final class PacedSockets extends AbortableSockets {
   public Socket createSocket() {
     return new Abortable() {
       @Override
-      public void connect(java.net.SocketAddress address, int timeout) throws IOException {
+      public void connect(SocketAddress address, int timeout) throws IOException {
         if (address instanceof InetSocketAddress inet
             && !inet.isUnresolved()
             && isLocal(inet.getAddress())) {
@@ -50,8 +52,7 @@ public final class PacedSockets extends AbortableSockets {
   }
 
   private static boolean isLocal(InetAddress address) throws IOException {
-    return address.isLoopbackAddress()
-        || java.net.NetworkInterface.getByInetAddress(address) != null;
+    return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
   }
 
   private static final class Paced extends FilterInputStream {
