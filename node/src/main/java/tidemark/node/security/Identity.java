@@ -3,6 +3,7 @@ package tidemark.node.security;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -127,12 +128,18 @@ public final class Identity {
     return parameters;
   }
 
-  /** For the queues, which carry every row. Netty uses BoringSSL where it can load it. */
+  /**
+   * For the queues. Their servers use BoringSSL where Netty can load it. Their clients must not: it
+   * decrypts into direct buffers, and BookKeeper fails to release some answers.
+   */
   SslContext forNetty(boolean server) throws SSLException {
     SslContextBuilder builder =
         server
             ? SslContextBuilder.forServer(keys).clientAuth(ClientAuth.REQUIRE).startTls(true)
-            : SslContextBuilder.forClient().keyManager(keys).endpointIdentificationAlgorithm(null);
+            : SslContextBuilder.forClient()
+                .keyManager(keys)
+                .sslProvider(SslProvider.JDK)
+                .endpointIdentificationAlgorithm(null);
     return builder.trustManager(trust).protocols(PROTOCOL).build();
   }
 }
