@@ -138,15 +138,18 @@ final class CopyKeeper {
 
   private void rebuild(Scope parent) throws Exception {
     Optional<CopyState> peer = hub.peerOf(state.copy());
-    if (peer.isEmpty()) {
-      throw new IOException(
-          "it has to be built, and no other copy of its shard is there to build it from");
-    }
-    state.building(peer.get().checkpoint().orElseThrow());
-    hub.placer().reconsider();
+    Rebuild rebuild = new Rebuild(term.config(), hub.setup(), state.copy());
     try (Scope scope = parent.own(new Scope())) {
-      new Rebuild(term.config(), hub.setup(), state.copy())
-          .from(scope, peer.get().copy(), term.leadership());
+      if (peer.isEmpty()) {
+        if (state.copy().behindHead() && site.read(state.copy().shard().number()).equals(state)) {
+          rebuild.holdPlace(scope);
+        }
+        throw new IOException(
+            "it has to be built, and no other copy of its shard is there to build it from");
+      }
+      state.building(peer.get().checkpoint().orElseThrow());
+      hub.placer().reconsider();
+      rebuild.from(scope, peer.get().copy(), term.leadership());
     }
     state.content();
   }

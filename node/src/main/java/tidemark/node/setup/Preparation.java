@@ -116,6 +116,7 @@ public final class Preparation {
     Setup setup =
         new Setup(
                 Setup.FORMAT,
+                id,
                 snapshot.slot(),
                 snapshot.catalog(),
                 config.exclude(),

@@ -31,6 +31,19 @@ public final class Rebuild {
     this.copy = copy;
   }
 
+  /**
+   * Gives an empty database the tables, without rows or an LSN. A head that has no other copy to
+   * ask is then refused with an error to retry on, and not told that there is no such table.
+   */
+  public void holdPlace(Scope scope) throws Exception {
+    Installation target =
+        new Installation(new Database("replica", copy.uri()).open(scope, "setup"));
+    if (target.stored().isEmpty() && target.problems(config.apply().connections()).isEmpty()) {
+      Installation.Stored attempt = target.beginCopy(setup.id(), copy, Optional.empty());
+      new Loader(scope, copy, attempt.attempt()).create(setup.catalog());
+    }
+  }
+
   /** The caller sees to it that the queues keep the frames beyond the peer's cursors. */
   public void from(Scope scope, Copy peer, Leadership leadership) throws Exception {
     Database database = new Database("replica", copy.uri());

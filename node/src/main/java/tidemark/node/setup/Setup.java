@@ -18,12 +18,14 @@ import tidemark.node.source.Source;
  * What every node must agree on. ZooKeeper holds it, and so does the replica, so that queues that
  * were lost can be rebuilt from the source.
  *
+ * @param id what every copy knows this replicator by
  * @param plans each applies from its LSN on; so far there is only ever one
  * @param queues tells these queues from any earlier ones, whose frames were cut differently
  * @param start the LSN from which these queues follow the log
  */
 public record Setup(
     int format,
+    String id,
     Source.Slot slot,
     Catalog catalog,
     List<String> excluded,
@@ -57,7 +59,7 @@ public record Setup(
 
   Setup withNewQueues(Lsn from) {
     return new Setup(
-        format, slot, catalog, excluded, shards, plans, new SecureRandom().nextLong(), from);
+        format, id, slot, catalog, excluded, shards, plans, new SecureRandom().nextLong(), from);
   }
 
   /** The plan decides what each queue holds, so the configuration cannot change it afterwards. */
