@@ -1,12 +1,11 @@
 package tidemark.lab.scenario;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import java.util.List;
+import java.util.function.Predicate;
 import tidemark.core.log.Lsn;
-import tidemark.node.Json;
+import tidemark.node.monitor.Status;
 
-/** The copies of one shard, as {@code tidemark status --json} describes them. */
+/** The copies of one shard, as the status describes them. */
 record Copies(Run run, int shard) implements Crew {
   @Override
   public List<Machine> machines() {
@@ -15,7 +14,7 @@ record Copies(Run run, int shard) implements Crew {
 
   @Override
   public boolean isAtWork(Machine copy) {
-    return status(copy).path("read").asBoolean();
+    return statusSays(copy, Status.Copy::read);
   }
 
   /** "Following" alone might be old news, so it must also pass the present end of the log. */
@@ -24,26 +23,32 @@ record Copies(Run run, int shard) implements Crew {
     Lsn end = run.source().end();
     run.await(
         copy.name() + " to follow beyond " + end,
-        () -> {
-          JsonNode status = status(copy);
-          return status.path("state").asText().equals("following")
-              && Lsn.parse(status.path("consistent_lsn").asText("0/0")).covers(end);
-        });
+        () ->
+            statusSays(
+                copy,
+                status ->
+                    status.state().equals("following")
+                        && Lsn.parse(status.consistentLsn()).covers(end)));
   }
 
   void awaitGivenUp(Machine copy) {
     run.await(
         copy.name() + " to be given up",
-        () -> status(copy).path("state").asText().equals("given up"));
+        () -> statusSays(copy, status -> status.state().equals("given up")));
   }
 
-  private JsonNode status(Machine copy) {
-    String json = run.stage().status().map(Json::write).orElse("{}");
-    for (JsonNode each : Json.read(json, JsonNode.class).path("copies")) {
-      if (each.path("name").asText().equals(copy.name())) {
-        return each;
-      }
-    }
-    return MissingNode.getInstance();
+  /** From the gates' logs, since a small copy is built between two looks at the status. */
+  long timesBuilt(Machine copy) {
+    return run.stage().cluster().nodesWith("gate").stream()
+        .flatMap(gate -> gate.log().lines())
+        .filter(line -> line.endsWith("copy " + copy.name() + " is built"))
+        .count();
+  }
+
+  private boolean statusSays(Machine copy, Predicate<Status.Copy> claim) {
+    return run.stage().status().stream()
+        .flatMap(status -> status.copies().stream())
+        .filter(each -> each.name().equals(copy.name()))
+        .anyMatch(claim);
   }
 }

@@ -39,6 +39,8 @@ final class Episode {
     }
     if (crew instanceof SiteHeads heads) {
       measure(run, name, lagGoalSeconds, () -> loseHead(heads, machine));
+    } else if (crew instanceof Copies copies) {
+      measure(run, name, lagGoalSeconds, () -> loseCopy(copies, machine));
     } else {
       measure(run, name, lagGoalSeconds, () -> lose(machine));
     }
@@ -120,6 +122,17 @@ final class Episode {
     run.sheet()
         .proof(name + ": " + machine.name() + " was at work, and others took over", true, "");
     run.sheet().promise(name + ": the consistent LSN goes on without it", true, "");
+  }
+
+  private void loseCopy(Copies copies, Machine copy) {
+    long before = copies.timesBuilt(copy);
+    lose(copy);
+    long rebuilds = copies.timesBuilt(copy) - before;
+    if (fault == Fault.GIVEN_UP || fault == Fault.EMPTY_DISK) {
+      run.sheet().proof(name + ": it had to be rebuilt from its peer", rebuilds > 0, "");
+    } else {
+      run.sheet().figure(name + ": rebuilds", (double) rebuilds, "");
+    }
   }
 
   /** The checker holds whatever the old head says against what the new one has said before. */

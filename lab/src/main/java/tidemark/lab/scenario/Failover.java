@@ -133,6 +133,8 @@ final class Failover {
     staging.shape(scale.pick(Shape.STANDBY, Shape.parse(role.smallShape))).site(layout);
     if (faults.contains(GIVEN_UP)) {
       staging.set("apply.give-up", 2 * scale.outage().toSeconds() + "s");
+      // Frames are trimmed a ledger at a time.
+      staging.set("queue.rollover", scale.pick("1MB", "32kB"));
     }
     return switch (role) {
       case QUEUE -> cuts ? staging.queueWires() : staging;

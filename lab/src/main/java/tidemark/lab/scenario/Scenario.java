@@ -29,6 +29,11 @@ enum Scenario {
     };
   }
 
+  /** All that the variants do, on as few clusters as will serve. */
+  List<Variant> tours() {
+    return this == FAILOVER ? Failover.tours() : variants();
+  }
+
   Report play(Variant variant, Choices choices, PrintStream out) {
     Staging staging = variant.needs().apply(new Staging(choices.scale()));
     out.printf(

@@ -74,6 +74,14 @@ public final class ScenarioCommand implements Callable<Integer> {
     List<Variant> chosen =
         possible.stream().filter(each -> variant.orElse(each.name()).equals(each.name())).toList();
     if (chosen.isEmpty()) {
+      chosen =
+          scenario.tours().stream()
+              .filter(
+                  each ->
+                      each.sources().contains(source) && variant.equals(Optional.of(each.name())))
+              .toList();
+    }
+    if (chosen.isEmpty()) {
       throw new ConfigException(
           "%s has no variant \"%s\" for the %s source"
               .formatted(scenario, variant.orElseThrow(), source),

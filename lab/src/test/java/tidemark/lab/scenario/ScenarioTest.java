@@ -41,11 +41,12 @@ class ScenarioTest {
     // The longest come last in the list, and should start first.
     for (Scenario scenario :
         Stream.of(Scenario.values()).sorted(Comparator.reverseOrder()).toList()) {
-      boolean tours = scenario == Scenario.FAILOVER;
-      for (Variant variant : tours ? Failover.tours() : scenario.variants()) {
+      for (Variant variant : scenario.tours()) {
         List<Source.Kind> sources = variant.sources().stream().sorted().toList();
         for (Source.Kind source :
-            CORES >= 16 && !tours ? sources : List.of(sources.get(turn++ % sources.size()))) {
+            CORES >= 16 && scenario != Scenario.FAILOVER
+                ? sources
+                : List.of(sources.get(turn++ % sources.size()))) {
           var run = CompletableFuture.supplyAsync(() -> play(scenario, variant, source), RUNS);
           tests.add(
               dynamicTest(
