@@ -51,11 +51,11 @@ class ShardsTest {
           "SELECT c.id, o.id FROM customers c FULL JOIN orders o ON o.customer = c.id",
           "SELECT r.name, sum(amount) FROM regions r JOIN customers c ON c.region = r.id JOIN orders o ON o.customer = c.id GROUP BY 1",
           "SELECT id FROM customers c WHERE NOT EXISTS (SELECT FROM orders WHERE customer = c.id AND amount > 500)",
-          "SELECT a.id, b.name FROM customers a JOIN customers b ON b.id = a.id + 1 WHERE a.id < 20",
+          "SELECT a.id, b.name FROM customers a JOIN customers b ON b.id = a.id + 1 WHERE a.id < 50",
           "SELECT a.id, b.id FROM regions a LEFT JOIN regions b ON b.id = a.id + 3",
           "SELECT r.id, count(n.note) FROM regions r LEFT JOIN notes n ON n.customer = r.id GROUP BY 1",
           "SELECT id, (SELECT name FROM customers WHERE id = o.customer) FROM orders o WHERE id < 9",
-          "SELECT c.id, top.* FROM customers c, LATERAL (SELECT amount FROM orders WHERE customer = c.id ORDER BY 1 DESC LIMIT 1) top WHERE c.id < 9",
+          "SELECT c.id, top.* FROM customers c, LATERAL (SELECT amount FROM orders WHERE customer = c.id ORDER BY 1 DESC LIMIT 1) top WHERE c.id < 40",
           "SELECT id, line FROM orders ORDER BY amount DESC, id, line LIMIT 7 OFFSET 3",
           "SELECT count(*), max(id) FROM regions");
 
