@@ -61,7 +61,8 @@ public final class Bank implements LoadedSource {
 
   /**
    * Also makes the table {@code statements}, which only the batches write. Their times count from
-   * the first start of the load, and they do not survive a restart of the source.
+   * the first start of the load. None ends while the load is stopped, or survives a restart of the
+   * source.
    */
   public static Bank open(Database source, BankLoad load, List<Batch> batches) {
     createTables(source, load.accounts());
@@ -115,6 +116,7 @@ public final class Bank implements LoadedSource {
   /** Transfers that are overdue are committed first, so their lateness counts as lag. */
   @Override
   public Lsn stopLoad() {
+    clerks.forEach(Clerk::hold);
     lastShift().end();
     awaitWhileMoving(
         "committing transfers", () -> threads.stream().noneMatch(Thread::isAlive), committed::sum);

@@ -37,6 +37,7 @@ final class Clerk implements AutoCloseable {
   private final BankBatch batch;
   private final Thread thread = new Thread(this::work, "clerk");
   private long startNanos;
+  private volatile boolean held;
   private volatile boolean pending = true;
   private volatile Optional<Lsn> abortedAt = Optional.empty();
   private volatile Optional<Exception> failure = Optional.empty();
@@ -62,8 +63,14 @@ final class Clerk implements AutoCloseable {
         "VACUUM ANALYZE statements");
   }
 
-  /** Only the first call counts. */
+  /** Keeps the batch from ending until the next {@link #start}. */
+  void hold() {
+    held = true;
+  }
+
+  /** The timetable counts from the first call. */
   void start() {
+    held = false;
     if (thread.getState() == Thread.State.NEW) {
       startNanos = System.nanoTime();
       thread.start();
@@ -98,6 +105,9 @@ final class Clerk implements AutoCloseable {
       }
       change(sql, batch.rollback(), batch.end());
       awaitTurn(batch.end());
+      while (held) {
+        Wait.sleep(Duration.ofMillis(20));
+      }
       sql.execute("INSERT INTO batches VALUES (%d)".formatted(batch.number()));
       sql.execute(CHANGE_SHARED.formatted(Arrays.toString(batch.sharedAccounts(load))));
       pending = false;

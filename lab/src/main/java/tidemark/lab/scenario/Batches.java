@@ -2,6 +2,7 @@ package tidemark.lab.scenario;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -50,8 +51,8 @@ final class Batches {
   private static void commit(Run run) {
     Sheet sheet = run.sheet();
     double opened = run.scale().batch().at() - (double) run.scale().warmUp().toSeconds();
-    awaitMidStream(run);
-    long staged = 0;
+    awaitMidStream(run, () -> {});
+    long staged = run.stage().stagedBytes();
     while (run.source().isBatchPending(0)) {
       staged = Math.max(staged, run.stage().stagedBytes());
       Wait.sleep(Duration.ofMillis(200));
@@ -77,9 +78,34 @@ final class Batches {
     sheet.atMost("worst lag after its commit", worst / 1000, 10, "s");
   }
 
-  private static void awaitMidStream(Run run) {
-    run.await("chunks to be staged", () -> run.stage().stagedBytes() > 0);
+  /** If a slow machine has staged nothing by then, the load stops, which keeps the batch open. */
+  private static void awaitMidStream(Run run, Runnable whileOpen) {
+    Batch batch = run.scale().batch();
+    double late = batch.at() + 0.6 * batch.open() - (double) run.scale().warmUp().toSeconds();
+    BooleanSupplier isStaged = () -> run.stage().stagedBytes() > 0;
+    run.await("chunks to be staged", () -> run.now() > late || isStaged.getAsBoolean());
+    boolean holding = run.now() > late;
+    if (holding) {
+      run.source().loaded().stopLoad();
+      run.event("the load waits for the replica");
+    }
+    run.await("chunks to be staged", isStaged);
     run.event("the batch's first chunks are staged");
+    whileOpen.run();
+    if (holding) {
+      run.source().startLoad();
+    }
+  }
+
+  private static void killInMidStream(Run run, Victim victim) {
+    long staged = run.stage().stagedBytes();
+    victim.kill().run();
+    run.event("kill -9 of " + victim.name() + ", in mid-stream");
+    run.sheet()
+        .proof(
+            "the first kill fell in mid-stream",
+            staged > 0 && run.source().isBatchPending(0),
+            Quantity.showBytes(staged) + " were staged");
   }
 
   private static Victim capture(Run run) {
@@ -95,17 +121,10 @@ final class Batches {
   private static void kill(Run run, Function<Run, Victim> choice) {
     Database replica = run.stage().replica();
     long lastRow = Long.parseLong(replica.value("SELECT max(id) FROM statements"));
-    Victim victim = choice.apply(run);
-    awaitMidStream(run);
-    long staged = run.stage().stagedBytes();
-    victim.kill().run();
-    run.event("kill -9 of " + victim.name() + ", in mid-stream");
-    run.sheet()
-        .proof(
-            "the first kill fell in mid-stream",
-            staged > 0 && run.source().isBatchPending(0),
-            Quantity.showBytes(staged) + " were staged");
-    victim.start().run();
+    Victim first = choice.apply(run);
+    awaitMidStream(run, () -> killInMidStream(run, first));
+    first.start().run();
+    Victim victim;
     // With its last row locked, the batch cannot be finished between the look and the kill.
     try (ReplicaLock unused = ReplicaLock.onRow(run.stage(), "statements", lastRow)) {
       run.await("the batch's end", () -> !run.source().isBatchPending(0));
