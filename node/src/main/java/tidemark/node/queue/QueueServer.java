@@ -95,6 +95,8 @@ public final class QueueServer {
     ServerConfiguration settings = new ServerConfiguration();
     settings.setMetadataServiceUri(Ledgers.metadataUri(config));
     settings.setZkTimeout(Coordinator.PATIENT_MILLIS);
+    // By default it waits a whole session's length, so a node that is back would stay unused.
+    settings.setZkRetryBackoffStartMs(100).setZkRetryBackoffMaxMs(500);
     settings.setBookieId(Ledgers.bookieId(config, self));
     settings
         .setAdvertisedAddress(self.host())

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerHandle;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
@@ -115,11 +116,17 @@ public final class QueueWriter {
           System.nanoTime() - ledgerStartNanos > AGE_NANOS
               && durable.bytes() - ledgerStartBytes > TINY_BYTES;
       boolean misplaced = nodeChangesSeen != shared.nodes().changes();
-      if (ledger.isPresent() && (old || misplaced) && shared.nodes().isCalm()) {
+      boolean urgent = misplaced && ledger.filter(QueueWriter::needsAllItsNodes).isPresent();
+      if (urgent || (ledger.isPresent() && (old || misplaced) && shared.nodes().isCalm())) {
         rollOver(0);
       }
     }
     chain.trim(finished);
+  }
+
+  private static boolean needsAllItsNodes(LedgerHandle handle) {
+    LedgerMetadata metadata = handle.getLedgerMetadata();
+    return metadata.getEnsembleSize() == metadata.getAckQuorumSize();
   }
 
   /** Why the queue is not taking frames, if it has not for a while. */

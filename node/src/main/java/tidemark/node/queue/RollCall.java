@@ -8,12 +8,15 @@ import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieClient;
 import org.apache.bookkeeper.proto.BookieProtocol;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps asking the queue nodes whether they are there, to tell the writers when to change ledgers.
  * Nothing but timing depends on it.
  */
 public final class RollCall {
+  private static final Logger LOG = LoggerFactory.getLogger(RollCall.class);
   private static final long CALL_MILLIS = 50;
   private static final long SILENT_NANOS = Duration.ofMillis(150).toNanos();
 
@@ -65,6 +68,7 @@ public final class RollCall {
   private synchronized void call(BookieClient bookies, Set<BookieId> writable) {
     if (!nodes.isEmpty() && !nodes.keySet().equals(writable)) {
       changes++;
+      LOG.info("the queue nodes that take frames are now {}", writable);
     }
     nodes.forEach(
         (id, node) -> {
