@@ -183,17 +183,11 @@ final class Run implements AutoCloseable {
    * @return the seconds from {@code since} until it did, and infinity if it did not
    */
   double recover(double since) {
-    Lsn end = source().end();
-    double quickSince = now();
-    while (!consistent().covers(end)) {
-      Lsn before = consistent();
-      await("the consistent LSN to move on from " + before, () -> !before.covers(consistent()));
-      quickSince = probe.currentMs() < 1000 ? Math.min(quickSince, now()) : Double.MAX_VALUE;
-    }
+    awaitLsn(source().end());
     if (!Wait.until(RECOVERY_PATIENCE, () -> probe.currentMs() < 1000)) {
       return Double.POSITIVE_INFINITY;
     }
-    return Math.min(quickSince, now()) - since;
+    return now() - since;
   }
 
   /** The lag of what was scheduled in the whole seconds between two times. */
