@@ -62,7 +62,7 @@ public final class GateRole {
     Diagnosis observer = new Diagnosis(ready);
     diagnosis = Optional.of(observer);
     hub = Optional.of(ready);
-    term.keep(new Retry("placing channels"), scope -> ready.placer().run(leadership));
+    term.keep(new Retry("placing channels"), scope -> ready.placer().run(leadership::nextEpoch));
     Term shared = new Term(config, coordinator, leadership, ready);
     for (SiteState site : ready.sites()) {
       site.copies().forEach(copy -> new CopyKeeper(shared, site, copy).start(term));

@@ -5,11 +5,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.node.cluster.Leadership;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
@@ -50,15 +51,19 @@ final class Placer {
 
     @Override
     public void close() {
-      if (seats.remove(node.name(), this)) {
-        stale.raise();
-      }
+      seats.remove(this);
+      stale.raise();
     }
   }
 
   private final Config config;
   private final List<SiteState> sites;
-  private final Map<String, Seat> seats = new ConcurrentSkipListMap<>();
+
+  /**
+   * One for each link. A node's dead link may be served after its live one, and must not oust it.
+   */
+  private final List<Seat> seats = new CopyOnWriteArrayList<>();
+
   private final Map<CopyState, List<Seat>> crews = new HashMap<>();
   private final Signal stale = new Signal();
 
@@ -69,7 +74,7 @@ final class Placer {
 
   Seat join(String node) {
     Seat seat = new Seat(config.member(node));
-    seats.put(node, seat);
+    seats.add(seat);
     stale.raise();
     return seat;
   }
@@ -79,13 +84,14 @@ final class Placer {
     stale.raise();
   }
 
-  void run(Leadership leadership) throws Exception {
+  /** {@code epochs} gives a higher number each time. */
+  void run(Callable<Long> epochs) throws Exception {
     for (; ; stale.await(Long.MAX_VALUE / 2)) {
       Thread.sleep(SETTLE_MILLIS);
       Map<CopyState, List<Seat>> wanted = new LinkedHashMap<>();
       sites.forEach(site -> wanted.putAll(crews(site)));
       if (!wanted.equals(crews)) {
-        long epoch = leadership.nextEpoch();
+        long epoch = epochs.call();
         wanted.keySet().forEach(copy -> place(copy, wanted, epoch));
         wakeAll();
       }
@@ -96,10 +102,11 @@ final class Placer {
     Optional<String> name = Optional.of(site.site().name());
     boolean hasOwn =
         config.membersWith(Member.Role.APPLY).stream().anyMatch(node -> node.site().equals(name));
-    List<Seat> pool =
-        seats.values().stream()
-            .filter(seat -> seat.node.site().equals(hasOwn ? name : Optional.empty()))
-            .toList();
+    Map<String, Seat> latest = new TreeMap<>();
+    seats.stream()
+        .filter(seat -> seat.node.site().equals(hasOwn ? name : Optional.empty()))
+        .forEach(seat -> latest.put(seat.node.name(), seat));
+    List<Seat> pool = List.copyOf(latest.values());
     Map<CopyState, List<Seat>> wanted = new LinkedHashMap<>();
     int copies = site.copies().size();
     for (int i = 0; i < copies; i++) {
@@ -147,11 +154,11 @@ final class Placer {
   }
 
   void wakeAll() {
-    seats.values().forEach(seat -> seat.changed.raise());
+    seats.forEach(seat -> seat.changed.raise());
   }
 
   Optional<String> nodeOf(Copy copy, int channel) {
-    return seats.values().stream()
+    return seats.stream()
         .filter(
             seat ->
                 Optional.ofNullable(seat.placements.get(copy.name()))

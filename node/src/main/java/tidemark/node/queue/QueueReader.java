@@ -26,6 +26,7 @@ public final class QueueReader implements AutoCloseable {
   private Chain chain = Chain.EMPTY;
   private volatile Optional<LedgerHandle> ledger = Optional.empty();
   private int copies;
+  private volatile boolean failed;
 
   /** After a lost connection, BookKeeper reads entry by entry and ignores the bound in bytes. */
   private volatile long mostFrames = 16;
@@ -47,6 +48,12 @@ public final class QueueReader implements AutoCloseable {
   /** At least one frame from index {@code from} on, and more within about {@code maxBytes}. */
   public CompletableFuture<List<Frame>> read(long from, QueueEnd end, long maxBytes)
       throws Exception {
+    if (failed) {
+      // A handle keeps state of its own, such as which nodes it holds to be at fault.
+      failed = false;
+      chain = Chain.EMPTY;
+      close();
+    }
     if (chain.lastNumber() < end.segment()) {
       chain = ledgers.coordinator().read(OwnedChain.path(queue), Chain.class).orElseThrow();
       Invariant.check(chain.lastNumber() >= end.segment(), "a chain is stored before it is used");
@@ -65,7 +72,8 @@ public final class QueueReader implements AutoCloseable {
         .batchReadUnconfirmedAsync(
             from - segment.start().frames(), (int) Math.min(available, mostFrames), maxBytes)
         .thenApply(entries -> learnSizes(frames(entries), maxBytes))
-        .orTimeout(GIVE_UP_SECONDS, TimeUnit.SECONDS);
+        .orTimeout(GIVE_UP_SECONDS, TimeUnit.SECONDS)
+        .whenComplete((frames, failure) -> failed = failure != null);
   }
 
   private List<Frame> learnSizes(List<Frame> frames, long maxBytes) {

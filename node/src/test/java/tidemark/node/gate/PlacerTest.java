@@ -1,0 +1,85 @@
+package tidemark.node.gate;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigFile;
+import tidemark.node.task.Scope;
+
+class PlacerTest {
+  private static final String CLUSTER =
+      """
+      source = "generator://localhost:1"
+      [sites.main]
+      heads = ["postgresql://head/db"]
+      shards = [["postgresql://a/db"], ["postgresql://b/db"]]
+      [nodes.n1]
+      port = 7100
+      roles = ["coordination", "queue", "capture", "gate", "apply"]
+      [nodes.n2]
+      port = 7200
+      roles = ["apply"]
+      """;
+
+  private final Scope scope = new Scope();
+  private Placer placer;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    Path file = Files.writeString(folder.resolve("cluster.toml"), CLUSTER);
+    Config config = ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
+    placer = new Placer(config, List.of(new SiteState(config.sites().get(0), config.apply(), 4)));
+    scope.spawn("placer", () -> placer.run(new AtomicLong()::incrementAndGet));
+  }
+
+  @AfterEach
+  void stop() {
+    scope.close();
+  }
+
+  @Test
+  @Timeout(30)
+  void aNodeTakesOverTheChannelsOfOneThatLeaves() throws InterruptedException {
+    Placer.Seat first = placer.join("n1");
+    Placer.Seat second = placer.join("n2");
+    awaitChannels(first, 0, 2);
+    awaitChannels(second, 1, 3);
+
+    first.close();
+
+    awaitChannels(second, 0, 1, 2, 3);
+  }
+
+  @Test
+  @Timeout(30)
+  void aDeadLinkThatIsServedLateDoesNotOustTheLiveOne() throws InterruptedException {
+    Placer.Seat live = placer.join("n1");
+    Placer.Seat dead = placer.join("n1");
+    awaitChannels(dead, 0, 1, 2, 3);
+
+    dead.close();
+
+    awaitChannels(live, 0, 1, 2, 3);
+  }
+
+  private static void awaitChannels(Placer.Seat seat, Integer... channels)
+      throws InterruptedException {
+    while (!seat.placements().stream()
+        .flatMap(placed -> placed.channels().stream())
+        .sorted()
+        .toList()
+        .equals(List.of(channels))) {
+      seat.changed().await(Duration.ofSeconds(1).toNanos());
+    }
+  }
+}
