@@ -237,7 +237,6 @@ public final class Ledgers implements AutoCloseable {
     settings.setBookieAddressResolverEnabled(config.isAlone());
     settings.setFirstSpeculativeReadTimeout(50).setMaxSpeculativeReadTimeout(400);
     settings.setReorderReadSequenceEnabled(true).setReorderThresholdPendingRequests(20);
-    settings.setEnableParallelRecoveryRead(true).setRecoveryReadBatchSize(16);
     // What is meant for a paused node would otherwise pile up in memory without end.
     settings.setClientWriteBufferHighWaterMark(UNSENT_BYTES);
     settings
