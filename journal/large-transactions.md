@@ -27,7 +27,19 @@ A position is (LSN, ordinal), where the ordinal counts the part's surviving chan
 into chunks, so queues can be rebuilt from the source in the middle of one.
 
 ## Measured
-MEASURED
+The `batch` workload: 5 million rows on 12 channels, under the bank's load on 32 cores. The worst lag is the time that 12 server
+processes need to apply them, about 20 µs a row. Sampled meanwhile, they were running three quarters of the time, and otherwise
+waiting to insert into the log, to extend the table, or for a shared index page. The profile is flat.
+
+Sending many inserts by `COPY` should ease the first two. Alternating runs, worst lag in seconds:
+
+| | 1 | 2 | 3, on a disturbed host |
+|---|---|---|---|
+| `INSERT` | 11.3 | 9.2 | 38.8 |
+| `COPY` from 400 rows up | 9.3 | 9.2 | 15.6 |
+
+Two earlier runs with `INSERT` gave 10.5 and 10.9. `COPY` was never slower and is kept, but these runs do not prove a gain. Getting
+well below 9 s takes another design: several connections for one channel's part, or doing the work before the commit.
 
 ## What went wrong
 - A batch that only removed rolled-back chunks left the progress unchanged, was therefore not committed, and was built again for

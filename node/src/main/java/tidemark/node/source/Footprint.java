@@ -106,12 +106,18 @@ public final class Footprint {
     }
   }
 
-  /** Ends the walsender that holds the slot: a dead or paused reader's would linger. */
+  /**
+   * Ends the walsender that holds the slot: a dead or paused reader's would linger. One whose
+   * socket is full hangs while it sends its last error, until it is told a second time.
+   */
   static void evict(Session session, String name) throws SQLException {
-    session.call(
-        "SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots"
-            + " WHERE slot_name = ? AND active",
-        name);
+    for (int patienceMillis : new int[] {200, 5000}) {
+      session.call(
+          "SELECT pg_terminate_backend(active_pid, ?) FROM pg_replication_slots"
+              + " WHERE slot_name = ? AND active",
+          patienceMillis,
+          name);
+    }
   }
 
   private static List<Matcher> all(Session session) throws SQLException {
