@@ -26,20 +26,29 @@ left, is not done yet.
 | All heads active | Their commits are not simultaneous, so a client that moves sees the LSN go back |
 | A fence on the copies | A head that is cut off *with* a copy keeps answering from it |
 | A fence on a majority of copies | A look-up touches one copy, and two copies have no majority to spare |
-| A lease on the head | Trusts the head's clock not to step back |
+| A lease on the head | Trusts the head's clock to run, which a frozen virtual machine's may not |
 | **Fence and lease** | Chosen: both must fail at once |
 
 A new turn raises the fence. If every copy takes it, nothing is waited for; otherwise the old lease is, 2.2 s. The lease is counted
 from a time that the head has already reported, because a renewal can lie in a paused head's socket and run when it wakes.
 
-What remains: a head that is cut off together with a copy *and* whose clock is set back, or that is renewed once by a deposed gate
-waking from a pause, can give a whole but stale answer. The cost: with two heads, reads stop 2 s after the gate does.
+The lease first ran on the time of day, and we wrote off "cut off with its copies *and* its clock set back" as too unlikely. A test on
+separate machines did just that, and got 799 reads that went back. It now runs on `/proc/uptime`; only a head that is not on Linux
+still trusts its clock. What remains: a head that is cut off with a copy and then renewed once by a deposed gate waking from a pause
+can give whole but stale answers for 2 s. The cost: with two heads, reads stop 2 s after the gate does.
 
 ## Giving up
 A copy that stands still for `give-up`, while another of its shard goes on, stops holding the queues. That is not stored; a new gate
 simply waits again. Nor does it trigger anything: a copy is rebuilt only when it is stuck and the chain shows that its frames are
 gone, which also covers an old disk. The last copy of a site's shard is never given up, so a site that is cut off fills the queues to
 their cap, and then throttles capture.
+
+## What went wrong
+- Asking the shards for estimates opens their snapshots while the head is still *planning*. Under `READ COMMITTED` it then runs with a
+  newer LSN, and 20 of 20 reads from `psql` were refused with no fault at all; prepared statements hid it. Heads now default to
+  `REPEATABLE READ`.
+- Readers moved to another copy whenever theirs trailed by 200 ms, which on a busy machine was several times a second.
+- Nothing probes the way from a head to a copy. If only that is cut, reads fail until it heals.
 
 ## Not measured
 The options above were reasoned about, not built. A look-up through a head took 2.5 ms on a busy machine, against 0.3 on one server;

@@ -24,6 +24,7 @@ import tidemark.node.task.Scope;
 public final class QueueServer {
   private static final Logger LOG = LoggerFactory.getLogger(QueueServer.class);
   private static final int FILE_MEGABYTES = 64;
+  private static final long FREE_TO_START_BYTES = 32 << 20;
 
   private final Config config;
   private final Member self;
@@ -42,6 +43,10 @@ public final class QueueServer {
   private void serve(Scope scope) throws Exception {
     // BookKeeper remembers the folder as text, so it must always be spelled alike.
     Path folder = Files.createDirectories(self.dataDir().resolve("queue")).toRealPath();
+    long freeAtStart = Files.getFileStore(folder).getUsableSpace();
+    if (freeAtStart < FREE_TO_START_BYTES) {
+      throw new IOException("the disk is full at " + folder);
+    }
     ServerConfiguration settings = settings(folder);
     // The registration of our last run would linger until its session expires.
     coordinator.deletePath("/ledgers/available/" + settings.getBookieId());
@@ -67,6 +72,12 @@ public final class QueueServer {
     }
     while (server.getBookieService().getServer().isBookieRunning()) {
       Thread.sleep(500);
+      long reserve = config.queue().reserveBytes();
+      if (freeAtStart < reserve
+          && Files.getFileStore(folder).getUsableSpace() > reserve + FREE_TO_START_BYTES) {
+        // A bookie that began short of space can stay unable to write after there is room again.
+        throw new IOException("the disk has room again");
+      }
     }
     throw new IOException("the storage server has stopped");
   }

@@ -2,7 +2,6 @@ package tidemark.node.replica;
 
 import java.sql.SQLException;
 import java.time.Duration;
-import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -97,10 +96,11 @@ public final class HeadSession {
    * socket must not open it when it wakes.
    */
   public void serve(long epoch, Optional<Duration> lease) throws SQLException {
-    OffsetDateTime now =
-        session.first("SELECT now()", row -> row.getObject(1, OffsetDateTime.class)).orElseThrow();
+    double now = session.first("SELECT tidemark.uptime()", row -> row.getDouble(1)).orElseThrow();
     session.call(
-        "SELECT tidemark_data.serve(?, ?)", epoch, lease.map(now::plus).orElse(OffsetDateTime.MAX));
+        "SELECT tidemark_data.serve(?, ?)",
+        epoch,
+        lease.map(length -> now + length.toMillis() / 1e3).orElse(Double.POSITIVE_INFINITY));
   }
 
   private Moment update(String statement, Object... parameters) throws SQLException {

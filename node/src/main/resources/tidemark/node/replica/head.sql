@@ -13,7 +13,15 @@ END $$;
 CREATE TABLE tidemark.consistent WITH (vacuum_truncate = off) AS SELECT 0::int8 AS lsn, 0::int8 AS micros, 0::int8 AS epoch;
 
 -- As on a copy, with a lease: a head that is cut off together with some copies cannot be fenced there.
-CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL, until timestamptz NOT NULL);
+CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL, until float8 NOT NULL);
+
+-- The lease's clock, in seconds. Setting the time of day back must not revive a lease, so it is the
+-- system's uptime wherever that can be read.
+DO $$ BEGIN
+  EXECUTE 'CREATE FUNCTION tidemark.uptime() RETURNS float8 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog RETURN '
+    || CASE WHEN pg_read_file('/proc/uptime', 0, 64, true) IS NULL THEN 'extract(epoch FROM clock_timestamp())'
+            ELSE 'split_part(pg_read_file(''/proc/uptime'', 0, 64), '' '', 1)::float8' END;
+END $$;
 
 {servers}
 
@@ -22,9 +30,13 @@ CREATE VIEW tidemark.fenced AS
 SELECT (SELECT fence FROM tidemark.fence) IS DISTINCT FROM (SELECT epoch FROM tidemark.consistent) AS fenced;
 
 CREATE FUNCTION tidemark.guard() RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
+DECLARE
+  -- The snapshot sees the lease as it was then, so it is judged by the time then.
+  age float8 := extract(epoch FROM clock_timestamp() -
+    CASE current_setting('transaction_isolation') WHEN 'read committed' THEN statement_timestamp() ELSE now() END);
+  taken float8 := tidemark.uptime() - greatest(age, 0);
 BEGIN
-  IF EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time() AND until >
-       CASE current_setting('transaction_isolation') WHEN 'read committed' THEN statement_timestamp() ELSE now() END) THEN
+  IF EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time() AND until > taken) THEN
     RETURN true;
   END IF;
   RAISE 'this head is not serving' USING ERRCODE = '40001',
@@ -58,7 +70,7 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION tidemark_data.serve(my_epoch int8, until timestamptz) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark_data.serve(my_epoch int8, until float8) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM FROM tidemark.consistent WHERE epoch = my_epoch FOR UPDATE;
   IF NOT FOUND THEN
