@@ -1,6 +1,8 @@
 package tidemark.node.cluster;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -9,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.CountDownLatch;
 import org.apache.zookeeper.server.embedded.ExitHandler;
 import org.apache.zookeeper.server.embedded.ZooKeeperServerEmbedded;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
@@ -16,10 +19,13 @@ import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.security.CoordinationDoor;
 import tidemark.node.security.GuardedPeer;
+import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
 /** The coordination role: a ZooKeeper server in this process. */
 public final class CoordinationServer {
+  private static final long WATCH_MILLIS = 2000;
+
   private CoordinationServer() {}
 
   public static void start(Scope scope, Config config, Member self) throws Exception {
@@ -49,17 +55,35 @@ public final class CoordinationServer {
       // Otherwise a member that has waited long for the others repeats its vote once a minute.
       System.setProperty(FastLeaderElection.MAX_NOTIFICATION_INTERVAL, "800");
       GuardedPeer.start(scope, settings, WaryPeer::new);
+      syncSnapshots(files);
     } else {
-      scope
-          .own(
-              ZooKeeperServerEmbedded.builder()
-                  .baseDir(folder)
-                  .configuration(settings)
-                  .exitHandler(ExitHandler.LOG_ONLY)
-                  .build())
-          .start(Duration.ofMinutes(1).toMillis());
+      CountDownLatch started = new CountDownLatch(1);
+      scope.keep(
+          new Retry("coordination"),
+          run -> {
+            run.own(
+                    ZooKeeperServerEmbedded.builder()
+                        .baseDir(folder)
+                        .configuration(settings)
+                        .exitHandler(ExitHandler.LOG_ONLY)
+                        .build())
+                .start(Duration.ofMinutes(1).toMillis());
+            syncSnapshots(files);
+            started.countDown();
+            watch(new InetSocketAddress(self.host(), self.coordinationPort()));
+          });
+      started.await();
     }
-    syncSnapshots(files);
+  }
+
+  /** A lone server that fails to write, as on a full disk, closes its port and tells no one. */
+  private static void watch(InetSocketAddress address) throws IOException, InterruptedException {
+    while (true) {
+      Thread.sleep(WATCH_MILLIS);
+      try (Socket probe = new Socket()) {
+        probe.connect(address);
+      }
+    }
   }
 
   /** ZooKeeper does not sync its first snapshot, and after a power loss cannot start without it. */
