@@ -2,9 +2,11 @@ package tidemark.core.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
@@ -41,6 +43,18 @@ public final class PgOutput {
   /** Whether this is a keepalive that the source wants answered at once. */
   public static boolean wantsReply(byte[] message) {
     return message.length > 1 && message[0] == 'k' && message[message.length - 1] != 0;
+  }
+
+  /**
+   * How long after its commit the source began to send a transaction, by its own clock, if this
+   * message tells. A keepalive mostly means that it has nothing left to send.
+   */
+  public static OptionalLong delayMicros(byte[] message) {
+    if (message.length >= 42 && message[0] == 'w' && message[25] == 'B') {
+      ByteBuffer fields = ByteBuffer.wrap(message);
+      return OptionalLong.of(fields.getLong(17) - fields.getLong(34));
+    }
+    return message.length > 0 && message[0] == 'k' ? OptionalLong.of(0) : OptionalLong.empty();
   }
 
   private Optional<Event> keepalive(ByteReader in) {

@@ -13,21 +13,32 @@ import java.util.concurrent.locks.LockSupport;
 import tidemark.node.postgres.AbortableSockets;
 
 /**
- * Sockets that read a busy walsender on the same machine in bulk.
+ * Sockets that read a walsender on the same machine in bulk while it is behind.
  *
  * <p>A walsender sends each message by itself. While the TCP window is open each becomes a packet,
  * and on loopback the walsender pays for receiving it too: two thirds of its time. Behind a shut
- * window its messages are merely appended to a buffer. So the window is small, and a busy stream is
- * emptied only every few milliseconds. Across a network a small window would cap the rate instead.
+ * window its messages are merely appended to a buffer. So the window is bounded, and a backlog is
+ * emptied only now and then. Across a network a bounded window would cap the rate instead.
  *
  * <p>Public because the driver makes it by name.
  */
 public final class PacedSockets extends AbortableSockets {
-  private static final int WINDOW_BYTES = 8 << 10;
-  private static final long PAUSE_NANOS = Duration.ofMillis(4).toNanos();
+  /**
+   * No less: with room for under two of loopback's 64 kB segments, TCP can sink to five a second.
+   */
+  private static final int WINDOW_BYTES = 128 << 10;
 
-  /** A stream is busy above this much in one pause's time: 4 MB/s, or about 25,000 rows. */
-  private static final int BUSY_BYTES = 16 << 10;
+  private static final long PAUSE_NANOS = Duration.ofMillis(60).toNanos();
+
+  /**
+   * The driver keeps the socket to itself, but reads it on the thread that decodes the messages.
+   */
+  private static final ThreadLocal<Boolean> BEHIND = ThreadLocal.withInitial(() -> false);
+
+  /** Says whether the walsender that this thread reads has a backlog. */
+  static void behind(boolean behind) {
+    BEHIND.set(behind);
+  }
 
   @Override
   public Socket createSocket() {
@@ -56,26 +67,16 @@ public final class PacedSockets extends AbortableSockets {
   }
 
   private static final class Paced extends FilterInputStream {
-    private long periodNanos = System.nanoTime();
-    private long periodBytes;
-
     Paced(InputStream in) {
       super(in);
     }
 
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
-      if (in.available() == 0) {
-        long now = System.nanoTime();
-        if (periodBytes > BUSY_BYTES || now - periodNanos > PAUSE_NANOS) {
-          LockSupport.parkNanos(periodBytes > BUSY_BYTES ? PAUSE_NANOS : 0);
-          periodNanos = now;
-          periodBytes = 0;
-        }
+      if (BEHIND.get() && in.available() == 0) {
+        LockSupport.parkNanos(PAUSE_NANOS);
       }
-      int read = in.read(buffer, offset, length);
-      periodBytes += read;
-      return read;
+      return in.read(buffer, offset, length);
     }
   }
 }

@@ -24,6 +24,8 @@ final class Walsender implements Source.Stream {
 
   private static final Duration SILENCE = Duration.ofSeconds(30);
 
+  private static final long BEHIND_MICROS = 100_000;
+
   private final CopyDual copy;
 
   /** The LSN of a keepalive that has not been answered yet; zero if there is none. */
@@ -57,6 +59,7 @@ final class Walsender implements Source.Stream {
     if (PgOutput.wantsReply(message)) {
       asked = ByteBuffer.wrap(message).getLong(1);
     }
+    PgOutput.delayMicros(message).ifPresent(delay -> PacedSockets.behind(delay > BEHIND_MICROS));
     return message;
   }
 
