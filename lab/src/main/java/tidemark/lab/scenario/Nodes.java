@@ -4,15 +4,21 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import tidemark.node.config.Member;
 import tidemark.node.monitor.Status;
 
 /** Tidemark's nodes of one role. */
 record Nodes(Run run, Member.Role role) implements Crew {
   private static final int CONNECT_MILLIS = 500;
+  private static final Pattern PLACED =
+      Pattern.compile("channels of (\\S+) are applied by \\[(.*)]");
 
   @Override
   public List<Machine> machines() {
@@ -35,19 +41,33 @@ record Nodes(Run run, Member.Role role) implements Crew {
 
   @Override
   public boolean isReplaced(Machine machine) {
-    return Crew.super.isReplaced(machine)
-        && (role != Member.Role.APPLY
-            || statusSays(status -> !workers(status).contains(machine.name())));
+    return Crew.super.isReplaced(machine) && !(role == Member.Role.APPLY && isPlaced(machine));
   }
 
   /** A spare capture or gate shows nothing of itself, and is put to the test when it is needed. */
   @Override
   public void awaitReady(Machine machine) {
-    if (role == Member.Role.QUEUE || role == Member.Role.APPLY) {
-      run.await(machine.name() + " to have work again", () -> isAtWork(machine));
-    } else {
-      run.await(machine.name() + " to start", () -> run.hasStarted(machine.name()));
-    }
+    run.await(
+        machine.name() + " to be ready",
+        () ->
+            switch (role) {
+              case COORDINATION, QUEUE -> isAtWork(machine);
+              case CAPTURE, GATE -> run.hasStarted(machine.name());
+              case APPLY -> isPlaced(machine);
+            });
+  }
+
+  /**
+   * Whether it has channels of any copy. The status names only the nodes of those that are read.
+   */
+  private boolean isPlaced(Machine machine) {
+    Map<String, List<String>> latest = new HashMap<>();
+    run.stage().cluster().nodesWith("gate").stream()
+        .flatMap(gate -> gate.log().lines())
+        .sorted(Comparator.comparing(line -> line.split(" INFO", 2)[0]))
+        .flatMap(line -> PLACED.matcher(line).results())
+        .forEach(placed -> latest.put(placed.group(1), List.of(placed.group(2).split(", "))));
+    return latest.values().stream().anyMatch(nodes -> nodes.contains(machine.name()));
   }
 
   private boolean statusSays(Predicate<Status> claim) {
