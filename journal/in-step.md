@@ -1,7 +1,7 @@
 # In-step mode is counted from the consistent LSN
 
 ## The problem
-The brief wants applied positions within a skew of the slowest. Done naively, that deadlocks when two commits are further apart
+In-step mode keeps applied positions within a skew of the slowest. Done naively, that deadlocks when two commits are further apart
 than the skew, as they are after the nightly batch, or crawls: a gap of 1 GB at a skew of 1 MB is a thousand rounds of commits.
 
 ## Options

@@ -52,9 +52,12 @@ final class Batches {
     Sheet sheet = run.sheet();
     double opened = run.scale().batch().at() - (double) run.scale().warmUp().toSeconds();
     awaitMidStream(run, () -> {});
-    long staged = run.stage().stagedBytes();
-    while (run.source().isBatchPending(0)) {
-      staged = Math.max(staged, run.stage().stagedBytes());
+    long staged = 0;
+    // A reading counts only if the batch is still open after it.
+    for (long now = run.stage().stagedBytes();
+        run.source().isBatchPending(0);
+        now = run.stage().stagedBytes()) {
+      staged = Math.max(staged, now);
       Wait.sleep(Duration.ofMillis(200));
     }
     double committed = run.event("the batch commits");
@@ -85,6 +88,7 @@ final class Batches {
     BooleanSupplier isStaged = () -> run.stage().stagedBytes() > 0;
     run.await("chunks to be staged", () -> run.now() > late || isStaged.getAsBoolean());
     boolean holding = run.now() > late;
+    run.sheet().atMost("times the load was stopped for it to be staged", holding ? 1 : 0, 0, "");
     if (holding) {
       run.source().loaded().stopLoad();
       run.event("the load waits for the replica");

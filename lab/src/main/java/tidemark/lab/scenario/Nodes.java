@@ -53,7 +53,7 @@ record Nodes(Run run, Member.Role role) implements Crew {
             switch (role) {
               case COORDINATION, QUEUE -> isAtWork(machine);
               case CAPTURE, GATE -> run.hasStarted(machine.name());
-              case APPLY -> isPlaced(machine);
+              case APPLY -> run.hasStarted(machine.name()) && isPlaced(machine);
             });
   }
 

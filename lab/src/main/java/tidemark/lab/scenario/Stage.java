@@ -73,7 +73,7 @@ final class Stage implements AutoCloseable {
     String buffers =
         layout.servers() == 1 ? scale.pick("2GB", "128MB") : scale.pick("512MB", "32MB");
     return () ->
-        Postgres.start(Map.of("shared_buffers", buffers, "max_wal_size", scale.pick("8GB", "1GB")));
+        Postgres.start(Map.of("shared_buffers", buffers, "max_wal_size", scale.pick("3GB", "1GB")));
   }
 
   private Postgres startServer(Scale scale, Map<String, String> more) {
