@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.log.Moment;
 import tidemark.node.queue.QueueReader;
 import tidemark.node.replica.Collector;
 import tidemark.node.replica.PublishSession;
@@ -119,9 +120,13 @@ final class CopyKeeper {
   /** A copy that was given up, or has come back with an old disk, may need frames that are gone. */
   private void watchForTrimming(Scope connection) throws Exception {
     while (!needsRebuild) {
-      Thread.sleep(SUSPICIOUS.toMillis() / 2);
-      needsRebuild =
-          state.isStuckFor(SUSPICIOUS) && hub.peerOf(state.copy()).isPresent() && isTrimmed();
+      Moment before = state.consistent();
+      Thread.sleep(SUSPICIOUS.toMillis());
+      // Judged by its LSN alone: if only one channel lacks frames, the others go on taking theirs.
+      boolean leftBehind =
+          before.covers(state.consistent())
+              && hub.peerOf(state.copy()).filter(peer -> peer.isAheadOf(state)).isPresent();
+      needsRebuild = leftBehind && isTrimmed();
     }
     connection.fail(new IOException("the queues no longer hold the frames that it needs"));
   }
