@@ -210,6 +210,7 @@ public final class Ledgers implements AutoCloseable {
 
   private synchronized BookKeeper client() throws Exception {
     if (client.get() == null) {
+      UnpackedLibraries.remove();
       coordinator.awaitPath("/ledgers/INSTANCEID");
       client.set(
           BookKeeper.forConfig(settings())

@@ -38,13 +38,17 @@ public final class QueueServer {
 
   public void run() throws InterruptedException {
     new Retry("queue").run(this::serve);
+    throw new ProblemException(
+        "the queue's storage has failed, and cannot be opened again in this process",
+        "That happens after its disk was completely full. Nothing is lost.",
+        "Start this node again.");
   }
 
+  /** Returns only if the storage cannot be started again. */
   private void serve(Scope scope) throws Exception {
     // BookKeeper remembers the folder as text, so it must always be spelled alike.
     Path folder = Files.createDirectories(self.dataDir().resolve("queue")).toRealPath();
-    long freeAtStart = Files.getFileStore(folder).getUsableSpace();
-    if (freeAtStart < FREE_TO_START_BYTES) {
+    if (Files.getFileStore(folder).getUsableSpace() < FREE_TO_START_BYTES) {
       throw new IOException("the disk is full at " + folder);
     }
     ServerConfiguration settings = settings(folder);
@@ -55,7 +59,18 @@ public final class QueueServer {
       BookKeeperAdmin.initNewCluster(settings);
     }
     checkFolder(folder, "/ledgers/cookies/" + settings.getBookieId());
-    EmbeddedServer server = EmbeddedServer.builder(new BookieConfiguration(settings)).build();
+    EmbeddedServer server;
+    try {
+      server = EmbeddedServer.builder(new BookieConfiguration(settings)).build();
+    } catch (IOException e) {
+      // A bookie that could not flush as it stopped keeps its index open, and each try leaks a
+      // cache.
+      if (String.valueOf(e.getMessage()).contains("RocksDB")) {
+        return;
+      }
+      throw e;
+    }
+    UnpackedLibraries.remove();
     LifecycleComponentStack components = scope.own(server.getLifecycleComponentStack());
     components.setExceptionHandler((thread, cause) -> scope.fail(new IOException(cause)));
     Cookies.sync(folder);
@@ -72,12 +87,6 @@ public final class QueueServer {
     }
     while (server.getBookieService().getServer().isBookieRunning()) {
       Thread.sleep(500);
-      long reserve = config.queue().reserveBytes();
-      if (freeAtStart < reserve
-          && Files.getFileStore(folder).getUsableSpace() > reserve + FREE_TO_START_BYTES) {
-        // A bookie that began short of space can stay unable to write after there is room again.
-        throw new IOException("the disk has room again");
-      }
     }
     throw new IOException("the storage server has stopped");
   }
