@@ -38,6 +38,7 @@ final class Episode {
       ageImage(machine);
     }
     if (crew instanceof SiteHeads heads) {
+      putBackToWork(machine);
       measure(run, name, lagGoalSeconds, () -> loseHead(heads, machine));
     } else if (crew instanceof Copies copies) {
       measure(run, name, lagGoalSeconds, () -> loseCopy(copies, machine));
@@ -90,6 +91,19 @@ final class Episode {
             name + ": the image lacks what readers have seen",
             !then.covers(run.consistent()),
             "it ends before %s, and they are at %s".formatted(then, run.consistent()));
+  }
+
+  /** Making an image pauses a head, and if that takes two seconds it is rightly replaced. */
+  private void putBackToWork(Machine head) {
+    if (!crew.isAtWork(head)) {
+      for (Machine other :
+          crew.machines().stream().filter(each -> !each.name().equals(head.name())).toList()) {
+        Fault.ROLLING.strike(other);
+        run.await(head.name() + " to be active again", () -> crew.isAtWork(head));
+        Fault.ROLLING.undo(other);
+        crew.awaitReady(other);
+      }
+    }
   }
 
   private void lose(Machine machine) {
