@@ -38,8 +38,14 @@ Sending many inserts by `COPY` should ease the first two. Alternating runs, wors
 | `INSERT` | 11.3 | 9.2 | 38.8 |
 | `COPY` from 400 rows up | 9.3 | 9.2 | 15.6 |
 
-Two earlier runs with `INSERT` gave 10.5 and 10.9. `COPY` was never slower and is kept, but these runs do not prove a gain. Getting
-well below 9 s takes another design: several connections for one channel's part, or doing the work before the commit.
+Two earlier runs with `INSERT` gave 10.5 and 10.9. `COPY` was never slower and is kept, but these runs do not prove a gain.
+
+A second try dropped the look-up before each update, with PostgreSQL 18's `RETURNING OLD`, and doubled the batches
+([the patch](experiments/direct-update.patch)). Alternating on another, busy machine, it gave 7.7 and 7.5 s against 16.3 (disturbed) and
+7.6. That is no gain, for SQL that works on one version only.
+
+`./tidemark scenario batch --variant commit`, which has three queue nodes on the same machine, gave 11.9 s: **the goal of 10 s is
+missed** there. Getting safely below it takes another design: several connections for one channel's part, or doing the work before the commit.
 
 ## What went wrong
 - A batch that only removed rolled-back chunks left the progress unchanged, was therefore not committed, and was built again for

@@ -38,7 +38,9 @@ final class Episode {
       ageImage(machine);
     }
     if (crew instanceof SiteHeads heads) {
-      putBackToWork(machine);
+      if (fault == Fault.OLD_DISK) {
+        putBackToWork(machine);
+      }
       measure(run, name, lagGoalSeconds, () -> loseHead(heads, machine));
     } else if (crew instanceof Copies copies) {
       measure(run, name, lagGoalSeconds, () -> loseCopy(copies, machine));
@@ -98,6 +100,7 @@ final class Episode {
     if (!crew.isAtWork(head)) {
       for (Machine other :
           crew.machines().stream().filter(each -> !each.name().equals(head.name())).toList()) {
+        run.event("restart " + other.name() + ", to hand the work back");
         Fault.ROLLING.strike(other);
         run.await(head.name() + " to be active again", () -> crew.isAtWork(head));
         Fault.ROLLING.undo(other);
