@@ -40,8 +40,8 @@ public final class QueueServer {
     new Retry("queue").run(this::serve);
     throw new ProblemException(
         "the queue's storage has failed, and cannot be opened again in this process",
-        "That happens after its disk was completely full. Nothing is lost.",
-        "Start this node again.");
+        "That happens after its disk was completely full, which may also have cost it frames.",
+        "Remove its queue folder, or with one copy every node's data directory, and start it again.");
   }
 
   /** Returns only if the storage cannot be started again. */
