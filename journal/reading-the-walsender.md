@@ -35,5 +35,8 @@ A 128 kB buffer, which leaves room for two full segments, and a pause of 60 ms, 
 behind by its own clock. A reader that has caught up never pauses. The price is paid between about 70,000 rows a second, where an
 eager reader falls behind, and the ceiling: there lag should swing around 100 ms, where the small window added 2.
 
+With it, `./tidemark bench --source postgres --phases drain --backlog 400000` gave 26,054, 28,069 and 27,322 transactions a second,
+1.45, 1.42 and 1.47 times one native subscription, start included. Lag under this pacing has not been measured.
+
 It applies only to a source on the same machine; what helps over a network has not been measured. What is left of the walsender's time
 is still half system calls, one of them a `recv` for each record of the log.
