@@ -55,6 +55,10 @@ final class TableBatch {
     // A version that its own transaction replaced was never visible to anyone.
     if (history.exists && !history.last.equals(commit)) {
       passing.add(new Writes.Version(history.row, history.last, commit));
+    } else if (history.stored && !history.last.equals(commit)) {
+      // Deleted earlier and now back, it is written as an update that ended at the delete. This
+      // version, which no LSN shows, names the key for whoever has to take back the insert alone.
+      passing.add(new Writes.Version(change.row(), commit, commit));
     }
     history.exists = change.kind() != Change.Kind.DELETE;
     history.row = change.row().filledFrom(history.row);

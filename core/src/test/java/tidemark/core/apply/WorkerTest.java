@@ -84,13 +84,14 @@ class WorkerTest {
   }
 
   @Test
-  void aRowThatIsDeletedAndInsertedAgainIsAbsentInBetween() {
+  void aRowThatIsDeletedAndInsertedAgainIsAbsentInBetweenAndItsReturnLeavesATrace() {
     receive(10, change(DELETE, "1", NULL, NULL));
     receive(20, change(INSERT, "1", "b", "y"));
 
     fill(20);
 
-    assertThat(writes()).containsExactly("updated [1, b, y] from 20 to 10");
+    assertThat(writes())
+        .containsExactly("passing [1, b, y] from 20 to 20", "updated [1, b, y] from 20 to 10");
   }
 
   @Test
