@@ -134,7 +134,7 @@ public final class Installation {
         """
         DELETE FROM tidemark.consistent; DELETE FROM tidemark.serving; DELETE FROM tidemark_data.channel;
         DELETE FROM tidemark_data.stage; DELETE FROM tidemark_data.handover; DELETE FROM tidemark_data.inserted;
-        COMMIT
+        DELETE FROM tidemark.definitions; COMMIT
         """);
     if (found.isPresent()) {
       // An older snapshot would still see the consistent LSN, and the new tables empty.

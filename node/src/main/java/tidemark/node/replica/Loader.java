@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.postgresql.copy.PGCopyOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.config.Copy;
@@ -83,6 +84,13 @@ public final class Loader {
       // A shard has no view under the table's name: that would answer with a part of the rows.
       execute(layout.create() + (copy.behindHead() ? layout.shardView() : layout.view("")));
     }
+  }
+
+  /** Keeps the source's definitions, as they are from this LSN on, for a promotion. */
+  public void define(Lsn since, String definitions) throws SQLException {
+    execute(
+        "INSERT INTO tidemark.definitions VALUES ('%s', %s) ON CONFLICT DO NOTHING"
+            .formatted(since, Sql.literal(definitions)));
   }
 
   public Load begin(Table table) throws SQLException {

@@ -22,7 +22,8 @@ public final class PeerSnapshot {
           "tidemark_data.channel",
           "tidemark_data.stage",
           "tidemark_data.handover",
-          "tidemark_data.inserted");
+          "tidemark_data.inserted",
+          "tidemark.definitions");
 
   private final Scope scope;
   private final Replica peer;

@@ -49,6 +49,9 @@ final class InitialCopy {
     List<Task> indexes = new ArrayList<>();
     for (Loader loader : loaders.values()) {
       loader.create(catalog);
+      if (snapshot.definitions().isPresent()) {
+        loader.define(snapshot.lsn(), snapshot.definitions().get());
+      }
       indexes.addAll(loader.indexTasks(catalog));
     }
     List<Task> loads = new ArrayList<>();

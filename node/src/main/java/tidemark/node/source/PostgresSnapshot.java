@@ -9,6 +9,7 @@ import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
@@ -30,6 +31,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   private final Lsn lsn;
   private final String exported;
   private final Catalog catalog;
+  private final String definitions;
   private final Map<Integer, Long> pages = new HashMap<>();
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
@@ -60,6 +62,7 @@ final class PostgresSnapshot implements Source.Snapshot {
     for (Table table : catalog.tables()) {
       pages.put(table.id(), publishedPages(session, table));
     }
+    definitions = session.text(reader.query("definitions.sql", Map.of()));
     end(session);
   }
 
@@ -88,6 +91,11 @@ final class PostgresSnapshot implements Source.Snapshot {
   @Override
   public Catalog catalog() {
     return catalog;
+  }
+
+  @Override
+  public Optional<String> definitions() {
+    return Optional.of(definitions);
   }
 
   @Override

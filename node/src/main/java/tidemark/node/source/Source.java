@@ -35,6 +35,13 @@ public interface Source {
 
     Catalog catalog();
 
+    /**
+     * What only a promotion needs, as {@code definitions.sql} gives it. Not every source has any.
+     */
+    default Optional<String> definitions() {
+      return Optional.empty();
+    }
+
     /** Into how many pieces the table is worth splitting. */
     int pieces(Table table);
 

@@ -38,6 +38,12 @@ CREATE TABLE tidemark_data.handover (handover int8 PRIMARY KEY, _tm_to int8 NOT 
 CREATE TABLE tidemark_data.inserted (_tm_to int8 NOT NULL, keys bytea NOT NULL) WITH (vacuum_truncate = off);
 ALTER TABLE tidemark_data.inserted ALTER keys SET STORAGE EXTERNAL;
 
+-- For promotion: the source's defaults, constraints, views and so on, as of each change to them.
+CREATE TABLE tidemark.definitions (lsn pg_lsn PRIMARY KEY, body text NOT NULL);
+
+-- For promotion too: where the source's sequences stood when its log had reached "lsn". At most one row.
+CREATE TABLE tidemark_data.sequences (one bool PRIMARY KEY DEFAULT true, lsn int8 NOT NULL, body text NOT NULL);
+
 CREATE FUNCTION tidemark.guard() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   IF EXISTS (SELECT FROM tidemark.serving WHERE since OPERATOR(pg_catalog.=) pg_catalog.pg_postmaster_start_time()) THEN
