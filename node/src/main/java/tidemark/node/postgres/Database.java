@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLEncoder;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -63,6 +64,12 @@ public final class Database {
     properties.put("logServerErrorDetail", "false");
     properties.put("socketFactory", AbortableSockets.class.getName());
     properties.put("channelBinding", uri.keywords().getOrDefault("channel_binding", "prefer"));
+    if (uri.hasSeveralHosts()) {
+      properties.put("targetServerType", "primary");
+      // A host that does not answer must leave time for the next.
+      properties.remove("loginTimeout");
+      properties.put("socketTimeout", timeout);
+    }
     properties.putAll(driverSettings);
     String url =
         "jdbc:postgresql://" + uri.address() + "/" + URLEncoder.encode(uri.database(), UTF_8);
@@ -73,7 +80,7 @@ public final class Database {
       throw new SQLException("it runs PostgreSQL " + version, "0A000");
     }
     session.execute(SESSION);
-    return session;
+    return session.impatient(Duration.ZERO);
   }
 
   /** Whether the server may just be down for now, as opposed to being given wrongly. */

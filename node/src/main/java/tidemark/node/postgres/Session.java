@@ -72,7 +72,7 @@ public record Session(Connection connection) {
         sql, row -> new Problem(row.getString(1), row.getString(2), row.getString(3)), parameters);
   }
 
-  /** From now on, a server that is silent for this long counts as gone. */
+  /** From now on, a server that is silent for this long counts as gone. Zero is never. */
   public Session impatient(Duration limit) throws SQLException {
     connection.setNetworkTimeout(Runnable::run, (int) limit.toMillis());
     return this;

@@ -31,13 +31,22 @@ class DatabaseUriTest {
             "postgresql://u:secret@db:65536/x",
         "postgresql://u:secret/x@db/x", "postgresql://u:secret%@db/x",
             "postgresql://db/x?pasword=secret",
-        "postgresql://u:secret@%2Frun%2Fpostgresql/x", "postgresql://u:secret@a:1,b:2/x",
+        "postgresql://u:secret@%2Frun%2Fpostgresql/x", "postgresql://u:secret@a:1,b:x/x",
             "generator://secret"
       })
   void aRefusalDoesNotRepeatTheText(String text) {
     assertThatThrownBy(() -> SourceUri.parse(text))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void onlyASourceMayListSeveralHosts() {
+    String several = "postgresql://u@a:1,[::1],c:3/x?target_session_attrs=read-write";
+    assertThat(SourceUri.parse(several)).hasToString("postgresql://u@a:1,[::1]:5432,c:3/x");
+    assertThat(SourceUri.parse("postgresql://u@/x?host=a,b&port=7"))
+        .hasToString("postgresql://u@a:7,b:7/x");
+    assertThatThrownBy(() -> DatabaseUri.parse(several)).hasMessageContaining("several hosts");
   }
 
   @Test
