@@ -208,7 +208,7 @@ class DatabaseAccessTest {
                   "sslmode=" + mode + "&sslrootcert=" + certs.trusted()));
       try (Scope scope = new Scope()) {
         Source.Snapshot snapshot = source.snapshot(scope, "0123456789ab", ++attempt);
-        Source.Stream stream = source.stream(scope, snapshot.slot(), snapshot.lsn());
+        Source.Stream stream = source.log(scope, snapshot.slot()).from(snapshot.lsn());
         either.execute("INSERT INTO t VALUES (" + attempt + ")");
         await().atMost(PATIENCE).until(() -> stream.next()[0] == 'w');
         assertThat(

@@ -54,6 +54,7 @@ final class Attempt {
   private final Inflow inflow = new Inflow();
   private final List<QueueWriter> writers;
   private final Pacer pacer;
+  private final Moment highestMark;
 
   Attempt(Scope scope, Config config, Setup setup, Ledgers ledgers, long number) throws Exception {
     this.setup = setup;
@@ -77,6 +78,7 @@ final class Attempt {
                 scope::fail,
                 WINDOW_BYTES / setup.channels()));
     List<Offset> ends = writers.stream().map(QueueWriter::end).toList();
+    highestMark = ends.stream().map(Offset::mark).reduce(Moment.ZERO, Moment::max);
     if (config.queue().copies() == 1 && config.copies().size() == 1) {
       checkNotRolledBack(scope, config, ends);
     }
@@ -101,6 +103,11 @@ final class Attempt {
 
   Pacer pacer() {
     return pacer;
+  }
+
+  /** How far any queue had come when this attempt took it over. */
+  Moment highestMark() {
+    return highestMark;
   }
 
   /** Exchanges marks for durable positions with the gate, until the link fails. */

@@ -50,7 +50,9 @@ public final class CaptureRole {
           scope.keep(
               new Retry("capture's link to the gate"),
               link -> attempt.report(link, coordinator, self));
-          new Reader(source, setup, attempt.pacer(), notes)
+          Lineage lineage =
+              new Lineage(config, setup, coordinator, leadership, attempt.highestMark());
+          new Reader(source, setup, attempt.pacer(), lineage, notes)
               .start(scope, config.queue().copies() > 1);
           scope.join();
         });

@@ -3,14 +3,18 @@ package tidemark.node.capture;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
+import tidemark.core.ProblemException;
 import tidemark.core.capture.Release;
 import tidemark.core.source.Event;
 import tidemark.core.source.PgOutput;
 import tidemark.node.cluster.Notes;
+import tidemark.node.config.ConfigException;
+import tidemark.node.postgres.Database;
 import tidemark.node.setup.Setup;
 import tidemark.node.source.Source;
 import tidemark.node.task.Complaint;
@@ -22,33 +26,40 @@ final class Reader {
   private static final Logger LOG = LoggerFactory.getLogger(Reader.class);
   private static final long RELEASE_NANOS = Duration.ofMillis(100).toNanos();
   private static final long THROTTLED_MILLIS = 5;
-  private static final long RETENTION_CHECK_MILLIS = 5000;
+  private static final long WATCH_MILLIS = 1000;
 
   private final Source source;
   private final Setup setup;
   private final Pacer pacer;
+  private final Lineage lineage;
   private final Notes notes;
   private final Complaint throttled = new Complaint(LOG);
-  private final Complaint retention = new Complaint(LOG);
+  private final Complaint warnings = new Complaint(LOG);
   private long lastReleaseNanos = System.nanoTime();
 
-  Reader(Source source, Setup setup, Pacer pacer, Notes notes) {
+  Reader(Source source, Setup setup, Pacer pacer, Lineage lineage, Notes notes) {
     this.source = source;
     this.setup = setup;
     this.pacer = pacer;
+    this.lineage = lineage;
     this.notes = notes;
   }
 
-  /** While the source is away the attempt lives on, so that its marks let the replica be served. */
+  /**
+   * While the source is away, or is not the one that it was, the attempt lives on, so that its
+   * marks let the replica be served.
+   */
   void start(Scope attempt, boolean queuesAreRedundant) {
+    attempt.keep(new Retry("noting the source's last commit"), unused -> lineage.keepNoting());
+    Source.Watch watch = source.watch(attempt, setup.slot());
     attempt.keep(
         new Retry("source", notes::obstacle),
         connection -> {
-          Source.Stream stream = source.stream(connection, setup.slot(), pacer.read());
+          Source.Stream stream = connect(connection, watch);
           LOG.info(
               "following the source's log from {} on {} channels", pacer.read(), setup.channels());
           notes.obstacle("");
-          attempt.spawn("watching the source", this::watchSource);
+          attempt.spawn("watching the source", () -> keepWatching(watch));
           try {
             Problem obstacle = follow(stream, new Release(queuesAreRedundant));
             LOG.error("{}", obstacle);
@@ -59,6 +70,20 @@ final class Reader {
         });
   }
 
+  private Source.Stream connect(Scope connection, Source.Watch watch) throws Exception {
+    try {
+      Source.Log log = source.log(connection, setup.slot());
+      look(watch); // Its warning may explain why the next step takes long.
+      lineage.admit(connection, log);
+      return log.from(pacer.read());
+    } catch (ConfigException e) {
+      // Not a reason to exit: the right server may come back, and the replica has its readers.
+      throw new ProblemException(e.problems());
+    } catch (SQLException e) {
+      throw Database.isAway(e) ? e : new ProblemException(List.of(source.cannotUse(e)));
+    }
+  }
+
   /** Returns only at a transaction that cannot be replicated. */
   private Problem follow(Source.Stream stream, Release release)
       throws IOException, SQLException, InterruptedException {
@@ -66,6 +91,7 @@ final class Reader {
     while (true) {
       byte[] message = stream.next();
       Optional<Event> event = decoder.decode(message);
+      event.ifPresent(lineage::see);
       if (event.isPresent() && !pacer.accept(event.get())) {
         Optional<Problem> obstacle = pacer.obstacle();
         if (obstacle.isPresent()) {
@@ -95,20 +121,17 @@ final class Reader {
     }
   }
 
-  /**
-   * Also ends the attempt if the event trigger has been disabled, which leaves no trace in the log.
-   */
-  private void watchSource() throws InterruptedException {
+  /** Its failure ends the attempt, and so a stream that a throttled reader is not looking at. */
+  private void keepWatching(Source.Watch watch) throws SQLException, InterruptedException {
     while (true) {
-      Thread.sleep(RETENTION_CHECK_MILLIS);
-      try (Scope scope = new Scope()) {
-        source.released(scope, setup.slot());
-        Optional<Problem> risk = source.retentionRisk(scope, setup.slot());
-        notes.warning(risk.map(Problem::toString).orElse(""));
-        risk.ifPresent(problem -> retention.warn(problem.message(), problem.toString()));
-      } catch (IOException | SQLException e) {
-        // The reader reports a source that is away.
-      }
+      Thread.sleep(WATCH_MILLIS);
+      look(watch);
     }
+  }
+
+  private void look(Source.Watch watch) throws SQLException {
+    Optional<Problem> risk = watch.look();
+    notes.warning(risk.map(Problem::toString).orElse(""));
+    risk.ifPresent(problem -> warnings.warn(problem.message(), problem.toString()));
   }
 }

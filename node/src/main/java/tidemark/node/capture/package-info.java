@@ -3,6 +3,7 @@
  *
  * <p>An {@code Attempt} takes the queues over and then runs a {@code Reader} that feeds the core
  * from the source, a {@code Pacer} that decides when to cut, a link to the gate, and trimming. When
- * the source's stream breaks, the attempt ends, and the next begins again at the gate.
+ * the source's stream breaks, the attempt ends, and the next begins again at the gate. If the
+ * source has restarted meanwhile, its {@code Lineage} first has it prove that its log is the same.
  */
 package tidemark.node.capture;

@@ -81,6 +81,19 @@ public final class Leadership {
             .forPath(Coordinator.ROOT + path, Coordinator.encode(value)));
   }
 
+  public void write(String path, Object value) throws Exception {
+    if (!coordinator.hasPath(Coordinator.ROOT + path)) {
+      create(path, value);
+      return;
+    }
+    whileLeading(
+        client
+            .transactionOp()
+            .setData()
+            .compressed()
+            .forPath(Coordinator.ROOT + path, Coordinator.encode(value)));
+  }
+
   private void whileLeading(CuratorOp write) throws Exception {
     try {
       client.transaction().forOperations(client.transactionOp().check().forPath(seat), write);

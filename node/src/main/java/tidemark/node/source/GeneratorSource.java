@@ -92,14 +92,30 @@ final class GeneratorSource implements Source {
   }
 
   @Override
-  public Stream stream(Scope scope, Slot slot, Lsn from) throws IOException {
-    SlotProblems.checkNotAhead(released(scope, slot), from);
-    return new Exchange(scope, new ByteWriter(9).int8('S').int64(from.bits()));
+  public Log log(Scope scope, Slot slot) throws IOException {
+    Lsn released = released(scope, slot);
+    return new Log() {
+      @Override
+      public Incarnation incarnation() {
+        return new Incarnation("", 1, Lsn.ZERO);
+      }
+
+      @Override
+      public void checkContinues(Trail trail) {
+        // A generator's log follows from its seed, which is part of its identity.
+      }
+
+      @Override
+      public Stream from(Lsn lsn) throws IOException {
+        SlotProblems.checkNotAhead(released, lsn);
+        return new Exchange(scope, new ByteWriter(9).int8('S').int64(lsn.bits()));
+      }
+    };
   }
 
   @Override
-  public Optional<Problem> retentionRisk(Scope scope, Slot slot) {
-    return Optional.empty();
+  public Watch watch(Scope scope, Slot slot) {
+    return Optional::empty;
   }
 
   @Override

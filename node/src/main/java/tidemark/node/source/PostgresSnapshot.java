@@ -42,12 +42,16 @@ final class PostgresSnapshot implements Source.Snapshot {
     this.slot = slot;
     // This connection must stay open and idle, or the snapshot is gone.
     Connection exporter = database.open(scope, "snapshot", PostgresSource.REPLICATION).connection();
+    // From 17 on, standbys can keep a copy of the slot, so that it outlives a failover.
+    String failover = exporter.getMetaData().getDatabaseMajorVersion() >= 17 ? ", FAILOVER" : "";
     try (Statement statement = exporter.createStatement();
         ResultSet created =
             statement.executeQuery(
                 "CREATE_REPLICATION_SLOT "
                     + slot.name()
-                    + " LOGICAL pgoutput (SNAPSHOT 'export')")) {
+                    + " LOGICAL pgoutput (SNAPSHOT 'export'"
+                    + failover
+                    + ")")) {
       created.next();
       lsn = Lsn.parse(created.getString("consistent_point"));
       exported = created.getString("snapshot_name");

@@ -5,8 +5,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Stream;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.node.config.DatabaseUri;
@@ -17,7 +15,7 @@ import tidemark.node.task.Scope;
 
 /** A PostgreSQL database, read through one logical slot. */
 final class PostgresSource implements Source {
-  private static final Duration SILENCE = Duration.ofSeconds(30);
+  static final Duration SILENCE = Duration.ofSeconds(30);
 
   /** What the driver needs to speak the replication protocol. */
   static final Map<String, String> REPLICATION =
@@ -63,43 +61,31 @@ final class PostgresSource implements Source {
     }
   }
 
-  private static Lsn released(Session session, Slot slot) throws SQLException {
+  static Lsn released(Session session, Slot slot) throws SQLException {
     SlotProblems.checkSystem(slot, system(session));
+    // From 17 on a slot can be invalid for other reasons than lost log, in a column of its own.
+    Lsn released =
+        session
+            .first(
+                "SELECT confirmed_flush_lsn::text FROM pg_replication_slots s WHERE slot_name = ?"
+                    + " AND wal_status IS DISTINCT FROM 'lost' AND to_jsonb(s) ->> 'invalidation_reason' IS NULL",
+                row -> Lsn.parse(row.getString(1)),
+                slot.name())
+            .orElseThrow(() -> SlotProblems.slotLost(slot));
     if (!Footprint.isWatching(session, slot.name())) {
       throw SlotProblems.lost("Tidemark's event trigger " + slot.name());
     }
-    return session
-        .first(
-            "SELECT confirmed_flush_lsn::text FROM pg_replication_slots"
-                + " WHERE slot_name = ? AND wal_status IS DISTINCT FROM 'lost'",
-            row -> Lsn.parse(row.getString(1)),
-            slot.name())
-        .orElseThrow(() -> SlotProblems.lost("the log of replication slot " + slot.name()));
+    return released;
   }
 
   @Override
-  public Stream stream(Scope scope, Slot slot, Lsn from) throws SQLException {
-    try (Scope checking = scope.own(new Scope())) {
-      Session session = database.open(checking, "check").impatient(SILENCE);
-      SlotProblems.checkSystem(slot, system(session));
-      Footprint.evict(session, slot.name());
-      Stream stream = Walsender.start(scope, database, slot.name(), from);
-      // Checked while we hold the slot: PostgreSQL would silently start later than asked.
-      SlotProblems.checkNotAhead(released(session, slot), from);
-      return stream;
-    } catch (SQLException e) {
-      if (!Database.isAway(e)) {
-        released(scope, slot); // It may explain the failure better.
-      }
-      throw e;
-    }
+  public Log log(Scope scope, Slot slot) throws SQLException {
+    return new PostgresLog(scope, database, slot);
   }
 
   @Override
-  public Optional<Problem> retentionRisk(Scope scope, Slot slot) throws SQLException {
-    String query = Sql.template(getClass(), "check-retention.sql", Map.of());
-    Session session = database.open(scope, "check").impatient(SILENCE);
-    return session.problems(query, slot.name()).stream().findFirst();
+  public Watch watch(Scope scope, Slot slot) {
+    return scope.own(new PostgresWatch(database, slot));
   }
 
   @Override
@@ -108,7 +94,7 @@ final class PostgresSource implements Source {
         failure instanceof SQLException known ? known : new SQLException(failure));
   }
 
-  private static String system(Session session) throws SQLException {
+  static String system(Session session) throws SQLException {
     return session.text(
         "SELECT system_identifier || '/' || oid FROM pg_control_system(), pg_database"
             + " WHERE datname = current_database()");

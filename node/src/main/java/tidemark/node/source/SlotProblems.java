@@ -9,6 +9,11 @@ final class SlotProblems {
   private static final String START_OVER =
       "Run \"tidemark destroy\" and start again with an empty replica.";
 
+  private static final String DIVERGED =
+      "The replica stays readable, and may hold transactions that this server lacks. Bring the"
+          + " right server back; or save what you need, run \"tidemark destroy\" and start again"
+          + " with an empty replica.";
+
   private SlotProblems() {}
 
   static void checkSystem(Source.Slot slot, String system) {
@@ -16,7 +21,7 @@ final class SlotProblems {
       throw new ConfigException(
           "the source is not the one that the replica was copied from",
           "It identifies itself as %s, not %s.".formatted(system, slot.system()),
-          "Check the source's URI.");
+          "Check the source's URI. If the source has been replaced for good: " + START_OVER);
     }
   }
 
@@ -26,9 +31,49 @@ final class SlotProblems {
           "the source has released log that is in neither the queues nor the replica's reach",
           "It starts at %s, but %s is needed.".formatted(released, needed),
           "If the data directory is an old copy, remove it: the queues are then rebuilt from the"
-              + " replica's position. If that fails too: "
+              + " replica's position. If that fails too, something else has read, advanced or recreated the slot. "
               + START_OVER);
     }
+  }
+
+  static ProblemException standby() {
+    return new ProblemException(
+        "the source is a standby",
+        "Its copy of the slot cannot be read until it is promoted.",
+        "Promote it, or name the primary. A URI may list both: postgresql://a:5432,b:5432/db.");
+  }
+
+  static ProblemException otherBranch(Source.Incarnation read, Source.Incarnation now) {
+    return new ProblemException(
+        "the source's timeline does not descend from the one that was being read",
+        "It is on timeline %d, but the replica follows timeline %d, which began at %s."
+            .formatted(now.timeline(), read.timeline(), read.branched()),
+        "This may be a former primary, or an old backup. " + DIVERGED);
+  }
+
+  static ProblemException forked(Timelines.Branch left, Lsn furthest) {
+    return new ProblemException(
+        "the source's timeline forked below the replica's position",
+        "It left timeline %d at %s, but that had been read up to %s."
+            .formatted(left.timeline(), left.end(), furthest),
+        "A standby that was behind has been promoted (synchronized_standby_slots prevents that),"
+            + " or a backup restored. "
+            + DIVERGED);
+  }
+
+  static ProblemException restored(String detail) {
+    return new ProblemException(
+        "the source has lost log that had been read",
+        detail,
+        "It has been restored from a backup, or its disk has lost writes. " + DIVERGED);
+  }
+
+  static ProblemException slotLost(Source.Slot slot) {
+    return new ProblemException(
+        "the log of replication slot %s is gone from the source".formatted(slot.name()),
+        "The slot was dropped or invalidated (see max_slot_wal_keep_size), or this server is a"
+            + " backup or a standby that had no copy of it. Changes may have been missed since.",
+        START_OVER);
   }
 
   static ProblemException lost(String what) {

@@ -52,6 +52,30 @@ public interface Source {
     void verify() throws SQLException;
   }
 
+  /**
+   * One run of one server. While it stays the same, so does all the log that it has sent.
+   *
+   * @param branched where its timeline begins; two promoted standbys can choose the same number
+   */
+  record Incarnation(String started, int timeline, Lsn branched) {}
+
+  /** The log of the server that answers at the source's address now. */
+  interface Log {
+    Incarnation incarnation();
+
+    /** Fails unless this log goes on from the one that was read before. */
+    void checkContinues(Trail trail) throws IOException, SQLException;
+
+    /** Takes the slot from whoever holds it. Fails if it has been released beyond {@code lsn}. */
+    Stream from(Lsn lsn) throws IOException, SQLException;
+  }
+
+  /** Looks at a source that is being read, again and again. */
+  interface Watch {
+    /** Returns a warning, if one is due. Fails if reading must not go on. */
+    Optional<Problem> look() throws SQLException;
+  }
+
   /** The log from some LSN on. For one thread only. */
   interface Stream {
     /** Waits for the next replication message. A live source sends one every few seconds. */
@@ -72,11 +96,10 @@ public interface Source {
   /** Where the slot stands. Fails if it is gone, or if this is not the source that it was on. */
   Lsn released(Scope scope, Slot slot) throws IOException, SQLException;
 
-  /** Takes the slot from whoever holds it. Fails if it has been released beyond {@code from}. */
-  Stream stream(Scope scope, Slot slot, Lsn from) throws IOException, SQLException;
+  /** Fails if this is not the source that the slot was on. */
+  Log log(Scope scope, Slot slot) throws IOException, SQLException;
 
-  /** A warning, if the source is close to giving up the log that it keeps for the slot. */
-  Optional<Problem> retentionRisk(Scope scope, Slot slot) throws SQLException;
+  Watch watch(Scope scope, Slot slot);
 
   /** Explains a failure to reach or read the source. */
   Problem cannotUse(Exception failure);

@@ -2,7 +2,6 @@ package tidemark.node.source;
 
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.postgresql.copy.CopyDual;
@@ -22,8 +21,6 @@ final class Walsender implements Source.Stream {
   private static final String SETTINGS =
       "SET wal_sender_timeout = '10s'; SET logical_decoding_work_mem = '4MB'";
 
-  private static final Duration SILENCE = Duration.ofSeconds(30);
-
   private static final long BEHIND_MICROS = 100_000;
 
   private final CopyDual copy;
@@ -35,12 +32,16 @@ final class Walsender implements Source.Stream {
     this.copy = copy;
   }
 
-  static Walsender start(Scope scope, Database database, String slot, Lsn from)
-      throws SQLException {
+  /** A connection that takes SQL and replication commands until it is {@link #start}ed. */
+  static Session connect(Scope scope, Database database) throws SQLException {
     Map<String, String> settings = new HashMap<>(PostgresSource.REPLICATION);
     settings.put("socketFactory", PacedSockets.class.getName());
-    Session session = database.open(scope, "capture", settings).impatient(SILENCE);
+    Session session = database.open(scope, "capture", settings).impatient(PostgresSource.SILENCE);
     session.execute(SETTINGS);
+    return session;
+  }
+
+  static Walsender start(Session session, String slot, Lsn from) throws SQLException {
     return new Walsender(
         session
             .copy()

@@ -1,0 +1,126 @@
+package tidemark.node.capture;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.source.Event;
+import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.Leadership;
+import tidemark.node.config.Config;
+import tidemark.node.config.Copy;
+import tidemark.node.postgres.Database;
+import tidemark.node.replica.Extent;
+import tidemark.node.setup.Setup;
+import tidemark.node.source.Landmarks;
+import tidemark.node.source.Source;
+import tidemark.node.source.Trail;
+import tidemark.node.task.Scope;
+import tidemark.node.task.Task;
+
+/**
+ * Remembers whose log the queues hold. An LSN alone does not say: after a failover or a restore,
+ * the source has other transactions at LSNs that we have passed. So no other incarnation of the
+ * source is read until it has shown that its log continues ours, and ZooKeeper has noted it.
+ */
+final class Lineage {
+  private static final String PATH = "/lineage";
+  private static final long NOTE_MILLIS = 5000;
+
+  private record Noted(Source.Incarnation incarnation, Trail.Landmark landmark) {}
+
+  private record Refusal(Source.Incarnation incarnation, ProblemException reason) {}
+
+  private final Config config;
+  private final Setup setup;
+  private final Leadership leadership;
+  private final Moment queued;
+  private final Landmarks landmarks;
+  private Optional<Noted> noted;
+
+  /** Asking again would have the source decode the same log, for the same answer. */
+  private volatile Optional<Refusal> refusal = Optional.empty();
+
+  /** {@code queued} is the highest mark of any queue. */
+  Lineage(Config config, Setup setup, Coordinator coordinator, Leadership leadership, Moment queued)
+      throws Exception {
+    this.config = config;
+    this.setup = setup;
+    this.leadership = leadership;
+    this.queued = queued;
+    noted = coordinator.read(PATH, Noted.class);
+    Trail.Landmark none = new Trail.Landmark(setup.start(), Moment.ZERO);
+    landmarks = new Landmarks(noted.map(Noted::landmark).orElse(none));
+  }
+
+  /** Returns if this log may be read. */
+  synchronized void admit(Scope scope, Source.Log log) throws Exception {
+    Source.Incarnation now = log.incarnation();
+    if (noted.map(Noted::incarnation).equals(Optional.of(now))) {
+      return;
+    } else if (refusal.isPresent() && refusal.get().incarnation().equals(now)) {
+      throw refusal.get().reason();
+    }
+    try {
+      log.checkContinues(trail(scope));
+    } catch (ProblemException e) {
+      refusal = Optional.of(new Refusal(now, e));
+      throw e;
+    }
+    note(new Noted(now, landmarks.latest()));
+  }
+
+  void see(Event event) {
+    landmarks.see(event);
+  }
+
+  /** For the day when the copies, which know a later commit, are behind or away. */
+  void keepNoting() throws Exception {
+    while (true) {
+      Thread.sleep(NOTE_MILLIS);
+      synchronized (this) {
+        if (noted.isPresent() && !noted.get().landmark().equals(landmarks.latest())) {
+          note(new Noted(noted.get().incarnation(), landmarks.latest()));
+        }
+      }
+    }
+  }
+
+  private void note(Noted next) throws Exception {
+    leadership.write(PATH, next);
+    noted = Optional.of(next);
+  }
+
+  /** The copies count too: they are ahead of queues that have been rebuilt. */
+  private Trail trail(Scope parent) throws Exception {
+    Queue<Extent> extents = new ConcurrentLinkedQueue<>();
+    try (Scope scope = parent.own(new Scope())) {
+      List<Task> questions =
+          config.copies().stream()
+              .<Task>map(copy -> () -> extent(scope, copy).ifPresent(extents::add))
+              .toList();
+      scope.runAll("extent", questions.size(), questions);
+    }
+    Trail.Landmark landmark = landmarks.latest();
+    Lsn furthest = queued.lsn();
+    for (Extent extent : extents) {
+      furthest = furthest.max(extent.furthest());
+      if (!landmark.commit().covers(extent.lastCommit())) {
+        landmark = new Trail.Landmark(landmark.after(), extent.lastCommit());
+      }
+    }
+    return new Trail(noted.map(Noted::incarnation), landmark, queued, furthest);
+  }
+
+  private Optional<Extent> extent(Scope scope, Copy copy) {
+    try {
+      return Extent.read(new Database("replica", copy.uri()).open(scope, "check"), setup.id());
+    } catch (SQLException e) {
+      return Optional.empty(); // The queues can fill while a copy is away.
+    }
+  }
+}

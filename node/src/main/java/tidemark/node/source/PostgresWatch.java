@@ -1,0 +1,78 @@
+package tidemark.node.source;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.node.config.ConfigException;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.task.Scope;
+
+/**
+ * Notices what the log does not show: a disabled event trigger, a slot at risk, and a shutdown. A
+ * source that is shutting down waits until its log has been read, so a throttled reader must go.
+ */
+final class PostgresWatch implements Source.Watch, AutoCloseable {
+  /** A "smart" shutdown waits for every session to end, so this one is not kept for ever. */
+  private static final long KEEP_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private static final String RISKS = Sql.template(PostgresWatch.class, "check-slot.sql", Map.of());
+
+  private final Database database;
+  private final Source.Slot slot;
+  private volatile Scope connection = new Scope();
+  private volatile boolean closed;
+  private Optional<Session> kept = Optional.empty();
+  private long openedNanos;
+
+  PostgresWatch(Database database, Source.Slot slot) {
+    this.database = database;
+    this.slot = slot;
+  }
+
+  @Override
+  public Optional<Problem> look() throws SQLException {
+    if (kept.isPresent() && System.nanoTime() - openedNanos < KEEP_NANOS) {
+      try {
+        return look(kept.get());
+      } catch (SQLException e) {
+        // It may be only this session that was ended.
+      }
+    }
+    kept = Optional.empty();
+    connection.close();
+    connection = new Scope();
+    if (closed) {
+      close(); // Its owner has closed the earlier scope, not this one.
+    }
+    try {
+      kept = Optional.of(database.open(connection, "watch").impatient(PostgresSource.SILENCE));
+      openedNanos = System.nanoTime();
+      return look(kept.get());
+    } catch (SQLException e) {
+      if (Database.isAway(e)) {
+        throw e;
+      }
+      return Optional.of(database.cannotUse(e));
+    }
+  }
+
+  private Optional<Problem> look(Session session) throws SQLException {
+    try {
+      PostgresSource.released(session, slot);
+    } catch (ConfigException e) {
+      throw new ProblemException(e.problems());
+    }
+    return session.problems(RISKS, slot.name()).stream().findFirst();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    connection.close();
+  }
+}
