@@ -15,6 +15,13 @@ public record Disk(Path folder) {
     run("rm -rf \"$0\" && mv \"$0.image\" \"$0\"");
   }
 
+  void copyAsStandby(Path target) {
+    run(
+        ("cp -a \"$0\" '%1$s' && cd '%1$s' && rm -rf pg_replslot/* postgresql.auto.conf"
+                + " && touch standby.signal")
+            .formatted(target));
+  }
+
   public void erase() {
     run("rm -rf \"$0\"");
   }

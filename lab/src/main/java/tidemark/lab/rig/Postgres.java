@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * A real PostgreSQL server on loopback, with fsync on and {@code wal_level = logical}. It trusts
@@ -37,16 +38,19 @@ public final class Postgres implements AutoCloseable {
 
   private final Scratch scratch;
   private final int port;
+  private final Version version;
   private final Path binaries;
   private final Map<String, String> settings;
   private final Child server;
 
-  private Postgres(Scratch scratch, Version version, Map<String, String> settings) {
+  private Postgres(
+      Scratch scratch, Version version, Map<String, String> settings, Consumer<Postgres> fill) {
     this.scratch = scratch;
+    this.version = version;
     port = scratch.reservePorts();
     binaries = PostgresBinaries.of(version.artifact);
     this.settings = settings;
-    initialize();
+    fill.accept(this);
     List<String> command = List.of(binaries + "/postgres", "-D", dataFolder().toString());
     server = new Child(scratch, "postgres", Host.unprivileged(command), SIGNALS);
     awaitStatus("ready");
@@ -62,9 +66,29 @@ public final class Postgres implements AutoCloseable {
 
   /** Starts a new, empty server. {@code settings} go into its {@code postgresql.conf}. */
   public static Postgres start(Version version, Map<String, String> settings) {
+    return start(version, settings, Postgres::initialize);
+  }
+
+  /**
+   * Starts a standby of this server, from a copy of its folder without the slots. This one must be
+   * down; {@code settings} say how the standby reaches it.
+   */
+  public Postgres startStandby(Map<String, String> settings) {
+    return start(
+        version,
+        settings,
+        standby -> {
+          new Disk(dataFolder()).copyAsStandby(standby.dataFolder());
+          standby.configure(standby.defaults());
+          standby.configure(settings);
+        });
+  }
+
+  private static Postgres start(
+      Version version, Map<String, String> settings, Consumer<Postgres> fill) {
     Scratch scratch = Scratch.create("postgres");
     try {
-      return new Postgres(scratch, version, settings);
+      return new Postgres(scratch, version, settings, fill);
     } catch (RuntimeException e) {
       scratch.close();
       throw e;

@@ -42,13 +42,16 @@ record Replication(Database source, Database replica, LocalCluster cluster)
 
   static Replication between(
       Database source, Database replica, UnaryOperator<LocalCluster.Builder> choices) {
-    LocalCluster.Builder usual =
-        LocalCluster.between(source.uri(), replica)
-            .shape(Shape.RUN)
-            .channels(8)
-            .set("apply.connections", "4")
-            .jvmOption("-XX:TieredStopAtLevel=1");
+    LocalCluster.Builder usual = usual(LocalCluster.between(source.uri(), replica));
     return new Replication(source, replica, choices.apply(usual).start());
+  }
+
+  static LocalCluster.Builder usual(LocalCluster.Builder cluster) {
+    return cluster
+        .shape(Shape.RUN)
+        .channels(8)
+        .set("apply.connections", "4")
+        .jvmOption("-XX:TieredStopAtLevel=1");
   }
 
   /** Repeats the assertions until they hold. */
