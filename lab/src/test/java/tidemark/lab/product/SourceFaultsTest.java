@@ -57,6 +57,8 @@ class SourceFaultsTest {
 
         server.restart();
         load.awaitProgress();
+        withoutDataDirectory(replication, "following the source's log");
+        load.awaitProgress();
       }
       replication.assertSame();
     }
@@ -120,7 +122,7 @@ class SourceFaultsTest {
       overtake(replication.source());
       assertStoppedAt(replication, "forked below the replica's position", "1", "2");
 
-      withoutDataDirectory(replication);
+      withoutDataDirectory(replication, "HINT:");
       assertStoppedAt(replication, "forked below the replica's position", "1", "2");
     }
   }
@@ -163,7 +165,7 @@ class SourceFaultsTest {
       restartAndAwait(replication, "is no longer in it");
       assertStoppedAt(replication, "is no longer in it", "1", "2");
 
-      withoutDataDirectory(replication);
+      withoutDataDirectory(replication, "HINT:");
       assertStoppedAt(replication, "has lost log that had been read", "1", "2");
     }
   }
@@ -273,10 +275,11 @@ class SourceFaultsTest {
     source.execute("INSERT INTO t VALUES (404)");
   }
 
-  private static void withoutDataDirectory(Replication replication) throws IOException {
+  private static void withoutDataDirectory(Replication replication, String words)
+      throws IOException {
     replication.run().kill();
     PathUtils.delete(replication.cluster().dataFolder("run"));
-    restartAndAwait(replication, "HINT:");
+    restartAndAwait(replication, words);
   }
 
   private static void restartAndAwait(Replication replication, String words) {

@@ -49,7 +49,7 @@ final class HeadKeeper {
     this.site = site;
     Setup setup = term.hub().setup();
     heads = site.site().heads();
-    layout = new HeadLayout(site.site(), setup.catalog(), setup.plan(), setup.queues());
+    layout = new HeadLayout(site.site(), setup.catalog(), setup.plan(), setup.id(), setup.queues());
     lastHeadPath = "/heads/" + HexFormat.of().formatHex(site.site().name().getBytes(UTF_8));
   }
 

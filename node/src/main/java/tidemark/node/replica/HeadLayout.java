@@ -18,7 +18,7 @@ import tidemark.node.postgres.Sql;
 /**
  * The SQL that makes an empty database a head. It holds no rows, so it can be made again at will.
  */
-public record HeadLayout(Site site, Catalog catalog, Plan plan, long queues) {
+public record HeadLayout(Site site, Catalog catalog, Plan plan, String replicator, long queues) {
   private static final String GUARD_COLUMNS =
       "_tm_from int8, _tm_to int8, _tm_lowest int8, _tm_highest int8, _tm_fence int8, _tm_refuse bool";
   private static final List<String> SERVER_KEYWORDS =
@@ -46,7 +46,13 @@ public record HeadLayout(Site site, Catalog catalog, Plan plan, long queues) {
         Sql.template(
             HeadLayout.class,
             "head.sql",
-            Map.of("queues", Long.toString(queues), "servers", servers)));
+            Map.of(
+                "replicator",
+                Sql.literal(replicator),
+                "queues",
+                Long.toString(queues),
+                "servers",
+                servers)));
     script.addAll(catalog.types());
     catalog.tables().forEach(table -> script.add(table(new Layout(table))));
     return String.join(";\n", script);

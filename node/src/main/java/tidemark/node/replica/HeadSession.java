@@ -36,12 +36,18 @@ public final class HeadSession {
     }
     session.impatient(silence).execute("COMMIT");
     if (!session.holds("SELECT to_regclass('tidemark_data.head') IS NOT NULL")
-        || !session.holds("SELECT queues = ? FROM tidemark_data.head", layout.queues())) {
+        || !session.holds("SELECT replicator = ? FROM tidemark_data.head", layout.replicator())) {
       throw new ProblemException(
           "the head at " + uri + " is not empty",
           "It is not a head of this replicator.",
           "Give it a new database.");
     }
+    // Queues that were rebuilt come with a new count of turns, as on the shards.
+    session.call(
+        "WITH rebuilt AS (UPDATE tidemark_data.head SET queues = ? WHERE queues <> ? RETURNING 1)"
+            + " UPDATE tidemark.consistent SET epoch = 0 FROM rebuilt",
+        layout.queues(),
+        layout.queues());
   }
 
   /** Begins a turn as the active head, not yet serving. It shuts out the gates of earlier turns. */
