@@ -29,10 +29,11 @@ public final class Fixtures {
         "public",
         "t" + id,
         List.of(
-            new Table.Column("id", 20, -1, "bigint"),
-            new Table.Column("small", 25, -1, "text"),
-            new Table.Column("large", 25, -1, "text")),
-        List.of(new Table.KeyColumn(0, "pg_catalog")),
+            new Table.Column(1, "id", 20, -1, "bigint"),
+            new Table.Column(2, "small", 25, -1, "text"),
+            new Table.Column(3, "large", 25, -1, "text")),
+        List.of(Table.KeyColumn.at(0)),
+        List.of(),
         List.of(),
         0);
   }
@@ -41,7 +42,7 @@ public final class Fixtures {
   public static Capture.Subject subject(int channels, Map<Integer, List<Integer>> slices) {
     List<Table> tables = slices.keySet().stream().sorted().map(Fixtures::table).toList();
     return new Capture.Subject(
-        new Catalog(tables, List.of(), "fingerprint"),
+        new Catalog(tables, List.of(), List.of(), "fingerprint"),
         new Plan(Lsn.ZERO, channels, slices),
         "tidemark");
   }

@@ -35,7 +35,7 @@ public final class Batch {
       add(new Stage.HandOver(table, change.row(), change.handover(), commit));
       return 0;
     }
-    return tables.computeIfAbsent(table.id(), id -> new TableBatch(table)).add(change, commit);
+    return tables.computeIfAbsent(table.id(), id -> TableBatch.of(table)).add(change, commit);
   }
 
   void add(Stage.Step step) {

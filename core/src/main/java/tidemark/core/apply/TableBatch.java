@@ -1,82 +1,17 @@
 package tidemark.core.apply;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import tidemark.core.ProblemException;
 import tidemark.core.log.Change;
-import tidemark.core.log.Key;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Tuple;
 import tidemark.core.schema.Table;
 
 /** Folds a table's changes, in order, into writes that set-based SQL can make all at once. */
-final class TableBatch {
-  /** What the batch has done to one key so far. */
-  private static final class History {
-    final boolean stored;
-    final Lsn first;
-    boolean exists;
-    Tuple row;
-    Lsn last;
-
-    History(Change change, Lsn commit) {
-      stored = change.kind() != Change.Kind.INSERT;
-      first = commit;
-      exists = change.kind() != Change.Kind.DELETE;
-      row = change.row();
-      last = commit;
-    }
-  }
-
-  private final Table table;
-  private final Map<Key, History> histories = new LinkedHashMap<>();
-  private final List<Writes.Version> passing = new ArrayList<>();
-
-  TableBatch(Table table) {
-    this.table = table;
+sealed interface TableBatch permits KeyedBatch, KeylessBatch {
+  static TableBatch of(Table table) {
+    return table.isKeyless() ? new KeylessBatch(table) : new KeyedBatch(table);
   }
 
   /** Returns how many bytes were copied into the change's kept columns. */
-  int add(Change change, Lsn commit) {
-    Key key = new Key(table, change.row());
-    History history = histories.putIfAbsent(key, new History(change, commit));
-    if (history == null) {
-      return 0;
-    }
-    if (history.exists == (change.kind() == Change.Kind.INSERT)) {
-      throw new ProblemException(
-          "the changes to table %s contradict each other".formatted(table.qualifiedName()),
-          "At %s there is a second %s for key %s."
-              .formatted(commit, history.exists ? "insert" : "change after the delete", key),
-          "This is a bug in Tidemark or damage to the source's index. Nothing was skipped.");
-    }
-    // A version that its own transaction replaced was never visible to anyone.
-    if (history.exists && !history.last.equals(commit)) {
-      passing.add(new Writes.Version(history.row, history.last, commit));
-    } else if (history.stored && !history.last.equals(commit)) {
-      // Deleted earlier and now back, it is written as an update that ended at the delete. This
-      // version, which no LSN shows, names the key for whoever has to take back the insert alone.
-      passing.add(new Writes.Version(change.row(), commit, commit));
-    }
-    history.exists = change.kind() != Change.Kind.DELETE;
-    history.row = change.row().filledFrom(history.row);
-    history.last = commit;
-    return history.row.sizeBytes() - change.row().sizeBytes();
-  }
+  int add(Change change, Lsn commit);
 
-  Writes writes() {
-    Writes writes =
-        new Writes(table, passing, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-    for (History history : histories.values()) {
-      if (history.stored) {
-        (history.exists ? writes.updated() : writes.deleted())
-            .add(new Writes.Version(history.row, history.last, history.first));
-      } else if (history.exists) {
-        writes.inserted().add(new Writes.Version(history.row, history.last, Lsn.MAX));
-      }
-    }
-    return writes;
-  }
+  Writes writes();
 }

@@ -7,7 +7,8 @@ import tidemark.core.schema.Table;
 
 /**
  * A batch's writes to one table, with at most one for each key outside {@code passing}. They are
- * made in the order of the fields. Kept columns take their value from the stored row.
+ * made in the order of the fields. Kept columns take their value from the stored row. A keyless
+ * table has no updates, and a write for each of several rows that are alike.
  *
  * @param passing versions that the batch both made and replaced: straight to the undo table
  * @param deleted stored rows that go to the undo table, ending at {@code to}

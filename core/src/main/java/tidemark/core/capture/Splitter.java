@@ -32,13 +32,22 @@ final class Splitter {
     }
   }
 
-  /** An update of the key is a delete and an insert, since the two keys may be on two channels. */
+  /**
+   * An update of the key is a delete and an insert, since the two keys may be on two channels. In a
+   * keyless table that is every update that changes anything.
+   */
   private void update(Event.Update update, Transaction into) {
     Table table = route(update).table();
     Tuple before = update.before().orElse(update.row());
     Tuple after = update.row().filledFrom(before);
+    if (table.isKeyless() && (update.before().isEmpty() || before.hasKept())) {
+      into.obstruct(update.scope().savepoint(), SchemaWatch.keyMissing(table));
+      return;
+    }
     if (update.before().isEmpty() || new Key(table, before).equals(new Key(table, after))) {
-      add(Change.Kind.UPDATE, update, 0, after, into);
+      if (!table.isKeyless()) {
+        add(Change.Kind.UPDATE, update, 0, after, into);
+      }
       return;
     }
     Tuple oldKey = before.keyOnly(table);

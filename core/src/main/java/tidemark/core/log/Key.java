@@ -3,7 +3,10 @@ package tidemark.core.log;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Table;
 
-/** The identity of a row: its key columns, compared as the source spelled them. */
+/**
+ * The identity of a row: its key columns, or all of them in a keyless table, compared as the source
+ * spelled them.
+ */
 public final class Key {
   private final Table table;
   private final Tuple row;
@@ -13,11 +16,11 @@ public final class Key {
     this.row = row;
   }
 
-  /** Writes the key as a tuple of its own, in the order of the key's index. */
+  /** Writes the key as a tuple of its own, in the order of {@link Table#identity()}. */
   public void writeTo(ByteWriter out) {
-    out.int16(table.key().size());
-    for (Table.KeyColumn column : table.key()) {
-      row.writeColumn(column.position(), out);
+    out.int16(table.identityWidth());
+    for (int nth = 0; nth < table.identityWidth(); nth++) {
+      row.writeColumn(table.identity(nth), out);
     }
   }
 
@@ -26,8 +29,8 @@ public final class Key {
     if (!(object instanceof Key other)) {
       return false;
     }
-    for (Table.KeyColumn column : table.key()) {
-      if (!row.sameAt(column.position(), other.row)) {
+    for (int nth = 0; nth < table.identityWidth(); nth++) {
+      if (!row.sameAt(table.identity(nth), other.row)) {
         return false;
       }
     }
@@ -37,8 +40,9 @@ public final class Key {
   @Override
   public int hashCode() {
     int hash = 0;
-    for (Table.KeyColumn column : table.key()) {
-      for (int i = row.from(column.position()); i < row.to(column.position()); i++) {
+    for (int nth = 0; nth < table.identityWidth(); nth++) {
+      int column = table.identity(nth);
+      for (int i = row.from(column); i < row.to(column); i++) {
         hash = hash * 31 + row.array()[i];
       }
     }
@@ -47,8 +51,8 @@ public final class Key {
 
   @Override
   public String toString() {
-    return table.key().stream()
-        .map(column -> row.text(column.position()))
+    return table.identity().stream()
+        .map(column -> row.hasValue(column) ? row.text(column) : "null")
         .collect(Collectors.joining(", ", "(", ")"));
   }
 }

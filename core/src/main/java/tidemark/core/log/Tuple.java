@@ -112,8 +112,11 @@ public final class Tuple {
     return parse(out);
   }
 
-  /** This row with null in every column outside the key. */
+  /** This row with null in every column outside the key; all of it if there is no key. */
   public Tuple keyOnly(Table table) {
+    if (table.isKeyless()) {
+      return this;
+    }
     ByteWriter out = new ByteWriter(32).int16(columns());
     for (int column = 0; column < columns(); column++) {
       if (table.isKey(column)) {

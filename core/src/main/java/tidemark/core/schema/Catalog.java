@@ -9,4 +9,5 @@ import java.util.List;
  * @param fingerprint a digest of every definition that decides what rows mean; the source reports
  *     it again after each DDL command
  */
-public record Catalog(List<Table> tables, List<String> types, String fingerprint) {}
+public record Catalog(
+    List<Table> tables, List<Parent> parents, List<String> types, String fingerprint) {}

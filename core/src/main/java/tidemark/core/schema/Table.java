@@ -1,12 +1,15 @@
 package tidemark.core.schema;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * A replicated table.
+ * A replicated table that holds rows. A partition is one; a partitioned table is a {@link Parent}.
  *
  * @param id the source's OID for it, which is also its name in the log and in frames
- * @param key the columns that identify a row, in the order of their index
+ * @param columns those whose values the log carries, in its order
+ * @param key the columns that identify a row, in the order of their index; none if it is keyless
+ * @param computed the generated columns that the log leaves out
  * @param indexes the other indexes, each as it would follow {@code CREATE INDEX ON t USING}
  * @param writes how busy it has been, in any unit common to all tables; guides the plan
  */
@@ -16,23 +19,61 @@ public record Table(
     String name,
     List<Column> columns,
     List<KeyColumn> key,
+    List<Computed> computed,
     List<String> indexes,
     long writes) {
 
   /**
    * A column of the table.
    *
+   * @param number the source's {@code attnum}, which outlasts a rename
    * @param type as written in {@code CREATE TABLE}, with any collation
    */
-  public record Column(String name, int typeOid, int typeModifier, String type) {}
+  public record Column(int number, String name, int typeOid, int typeModifier, String type) {}
 
   /**
    * A column of the key.
    *
    * @param position its index in {@link Table#columns}
    * @param operatorSchema where the {@code =} of its index lives; usually {@code pg_catalog}
+   * @param baseType for a domain, the type that this {@code =} takes; otherwise empty
    */
-  public record KeyColumn(int position, String operatorSchema) {}
+  public record KeyColumn(int position, String operatorSchema, String baseType) {
+    /** A column of a built-in type. */
+    public static KeyColumn at(int position) {
+      return new KeyColumn(position, "pg_catalog", "");
+    }
+  }
+
+  /**
+   * A generated column that the replica has to work out by itself.
+   *
+   * @param number as for a {@link Column}
+   * @param place its index among all the columns that a reader sees
+   * @param stored whether it is worked out when a row is written, or else when it is read
+   */
+  public record Computed(
+      int number, int place, String name, String type, String expression, boolean stored) {}
+
+  /** Whether rows are told apart only by all their values, so that several may be alike. */
+  public boolean isKeyless() {
+    return key.isEmpty();
+  }
+
+  /** How many columns identify a row: those of the key, or all if there is none. */
+  public int identityWidth() {
+    return isKeyless() ? columns.size() : key.size();
+  }
+
+  /** The position of the nth of those. */
+  public int identity(int nth) {
+    return isKeyless() ? nth : key.get(nth).position();
+  }
+
+  /** The positions of all of those. */
+  public List<Integer> identity() {
+    return IntStream.range(0, identityWidth()).mapToObj(this::identity).toList();
+  }
 
   public boolean isKey(int position) {
     for (KeyColumn column : key) {

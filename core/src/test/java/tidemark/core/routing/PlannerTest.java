@@ -67,8 +67,9 @@ class PlannerTest {
         id,
         "public",
         "t" + id,
-        List.of(new Table.Column("id", keyType, -1, "")),
-        List.of(new Table.KeyColumn(0, "pg_catalog")),
+        List.of(new Table.Column(1, "id", keyType, -1, "")),
+        List.of(Table.KeyColumn.at(0)),
+        List.of(),
         List.of(),
         writes);
   }

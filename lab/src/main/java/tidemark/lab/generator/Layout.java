@@ -42,7 +42,8 @@ record Layout(Workload workload, List<Keyspace> keys, List<Rows> rows, List<Batc
   }
 
   Catalog catalog() {
-    return new Catalog(rows.stream().map(Rows::definition).toList(), List.of(), "generator");
+    return new Catalog(
+        rows.stream().map(Rows::definition).toList(), List.of(), List.of(), "generator");
   }
 
   /** About what PostgreSQL would log for an average row change. */

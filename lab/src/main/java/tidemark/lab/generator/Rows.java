@@ -102,18 +102,19 @@ final class Rows {
 
   Table definition() {
     List<Table.Column> all = new ArrayList<>();
-    all.add(new Table.Column(spec.key().get(0), oid(ColumnType.BIGINT), -1, "bigint"));
+    all.add(
+        new Table.Column(all.size() + 1, spec.key().get(0), oid(ColumnType.BIGINT), -1, "bigint"));
     if (keyColumns == 2) {
-      all.add(new Table.Column(spec.key().get(1), 21, -1, "smallint"));
+      all.add(new Table.Column(all.size() + 1, spec.key().get(1), 21, -1, "smallint"));
     }
     for (Column column : columns) {
       String type = column.type().name().toLowerCase(Locale.ROOT);
-      all.add(new Table.Column(column.name(), oid(column.type()), -1, type));
+      all.add(new Table.Column(all.size() + 1, column.name(), oid(column.type()), -1, type));
     }
     List<Table.KeyColumn> key =
-        IntStream.range(0, keyColumns).mapToObj(i -> new Table.KeyColumn(i, "pg_catalog")).toList();
+        IntStream.range(0, keyColumns).mapToObj(i -> Table.KeyColumn.at(i)).toList();
     long writes = Math.round(spec.weight() * 1e6);
-    return new Table(id, "public", spec.name(), all, key, spec.indexes(), writes);
+    return new Table(id, "public", spec.name(), all, key, List.of(), spec.indexes(), writes);
   }
 
   private long bits(long key, int stamp, int column) {

@@ -40,18 +40,19 @@ class CommandLineTest {
       Database source = server.createDatabase("source");
       Database replica = server.createDatabase("replica");
       source.execute(
-          "CREATE TABLE keyless (v int)",
-          "CREATE TABLE deferred (k int PRIMARY KEY DEFERRABLE)",
+          "CREATE TABLE reserved (_tm_to int)",
+          "CREATE TABLE ours (_tm_key int PRIMARY KEY)",
           "CREATE TABLE parted (k int PRIMARY KEY) PARTITION BY RANGE (k)",
-          "CREATE TABLE computed (k int PRIMARY KEY, v int GENERATED ALWAYS AS (k) STORED)");
+          "CREATE UNLOGGED TABLE fleeting PARTITION OF parted DEFAULT",
+          "CREATE TABLE computed (k int, v int GENERATED ALWAYS AS (k) VIRTUAL)");
       replica.execute("CREATE TABLE precious (v int)");
       String said = refused("run", "--source", source.uri(), "--replica", replica.uri());
       assertThat(said)
           .contains(
               "wal_level = logical",
-              "public.keyless",
-              "public.deferred",
-              "public.parted",
+              "public.reserved",
+              "public.ours",
+              "public.fleeting",
               "public.computed",
               "not empty",
               "public.precious");

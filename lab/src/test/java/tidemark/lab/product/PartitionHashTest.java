@@ -31,13 +31,13 @@ class PartitionHashTest {
         "CREATE TABLE one (a %1$s) PARTITION BY HASH (a); CREATE TABLE two (a %1$s, b int) PARTITION BY HASH (a, b)"
             .formatted(type));
     List<Table.Column> columns =
-        List.of(new Table.Column("a", oid, -1, type), new Table.Column("b", 23, -1, "int4"));
-    List<Table.KeyColumn> key =
-        List.of(new Table.KeyColumn(0, "pg_catalog"), new Table.KeyColumn(1, "pg_catalog"));
+        List.of(new Table.Column(1, "a", oid, -1, type), new Table.Column(2, "b", 23, -1, "int4"));
+    List<Table.KeyColumn> key = List.of(Table.KeyColumn.at(0), Table.KeyColumn.at(1));
     PartitionHash one =
-        new PartitionHash(new Table(1, "public", "one", columns, key.subList(0, 1), List.of(), 0));
+        new PartitionHash(
+            new Table(1, "public", "one", columns, key.subList(0, 1), List.of(), List.of(), 0));
     PartitionHash two =
-        new PartitionHash(new Table(2, "public", "two", columns, key, List.of(), 0));
+        new PartitionHash(new Table(2, "public", "two", columns, key, List.of(), List.of(), 0));
     List<String> rows =
         database.rows(
             """

@@ -89,12 +89,20 @@ record Replication(Database source, Database replica, LocalCluster cluster)
 
   /** The number and a digest of the rows in {@code database}, for each table of the source. */
   static Map<String, String> contents(Database database, Database source) {
+    return contents(database, source, "%");
+  }
+
+  /** The same for the schemas that are {@code LIKE} the pattern. */
+  static Map<String, String> contents(Database database, Database source, String schemas) {
     Map<String, String> contents = new TreeMap<>();
     try (Connection connection = database.connect();
         Statement statement = connection.createStatement()) {
       statement.execute(ONE_SPELLING);
       for (String table :
-          source.rows("SELECT format('%I.%I', schemaname, relname) FROM pg_stat_user_tables")) {
+          source.rows(
+              "SELECT format('%I.%I', schemaname, relname) FROM pg_stat_user_tables WHERE schemaname LIKE '"
+                  + schemas
+                  + "'")) {
         try (ResultSet digest =
             statement.executeQuery(
                 "SELECT count(*) || ' rows, ' || coalesce(md5(string_agg(hash, '' ORDER BY hash)), '')"

@@ -33,7 +33,6 @@ class SchemaChangeTest {
       ALTER TYPE mood RENAME VALUE 'good' TO 'fine'        | ALTER TYPE on public.mood | t
       CREATE TABLE u AS SELECT 1 AS k, 1 AS v              | on public.u               | u
       ALTER TABLE t DROP CONSTRAINT t_pkey                 | public.t                  | t
-      ALTER TABLE t REPLICA IDENTITY NOTHING               | ALTER TABLE on public.t   | t
       DROP TABLE t                                         | DROP TABLE on public.t    | witness
       TRUNCATE t                                           | truncated public.t        | t
       ALTER TABLE t REPLICA IDENTITY FULL, ADD g int GENERATED ALWAYS AS (v) STORED | ALTER TABLE on public.t | t
@@ -101,6 +100,7 @@ class SchemaChangeTest {
           "CREATE TYPE unused AS ENUM ('a')",
           "CREATE TEMP TABLE scratch (k int); TRUNCATE scratch; ALTER TABLE scratch ALTER k TYPE int8; DROP TABLE scratch",
           "ALTER TABLE t ALTER v SET DEFAULT 7, ALTER v SET NOT NULL, ADD CHECK (v > 0), SET (fillfactor = 50)",
+          "ALTER TABLE t REPLICA IDENTITY NOTHING; UPDATE t SET v = v + 1",
           "ALTER TABLE t REPLICA IDENTITY FULL",
           "VACUUM FULL t",
           "CLUSTER t USING t_pkey",

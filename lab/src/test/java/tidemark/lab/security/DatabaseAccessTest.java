@@ -28,6 +28,7 @@ import tidemark.lab.rig.Scratch;
 import tidemark.lab.workload.Workload;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Selection;
 import tidemark.node.postgres.Session;
 import tidemark.node.security.Authority;
 import tidemark.node.security.CertificateFolder;
@@ -183,7 +184,8 @@ class DatabaseAccessTest {
   void theReplicationConnectionHonoursEverySslMode() throws Exception {
     Database either = server.createDatabase("either");
     either.execute(
-        "CREATE TABLE t (id int PRIMARY KEY)", Delegation.script("tidemark_source", List.of()));
+        "CREATE TABLE t (id int PRIMARY KEY)",
+        Delegation.script("tidemark_source", new Selection(List.of(), List.of())));
     Map<String, String> encrypted =
         Map.of(
             "disable",

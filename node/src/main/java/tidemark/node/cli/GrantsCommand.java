@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
@@ -19,18 +20,19 @@ final class GrantsCommand implements Callable<Integer> {
   @Option(names = "--source", paramLabel = "URI", description = "With the role as its user.")
   private Optional<String> source = Optional.empty();
 
-  @Option(names = "--config", paramLabel = "FILE", description = "For the source, and \"exclude\".")
+  @Option(names = "--config", paramLabel = "FILE", description = "For the source, and the tables.")
   private Optional<Path> file = Optional.empty();
+
+  @Mixin private TablePatterns tables;
 
   @Override
   public Integer call() {
     Optional<String> anyReplica = Optional.of("postgresql://");
-    Config config =
-        ConfigFile.read(file, new ConfigFile.Flags(source, anyReplica, Optional.empty()));
+    Config config = ConfigFile.read(file, tables.with(source, anyReplica, Optional.empty()));
     if (!(config.source() instanceof DatabaseUri uri)) {
       throw new ConfigException("a generator has no roles", "", "Name a PostgreSQL source.");
     }
-    System.out.print(Delegation.script(uri.user(), config.exclude()));
+    System.out.print(Delegation.script(uri.user(), config.selection()));
     return 0;
   }
 }

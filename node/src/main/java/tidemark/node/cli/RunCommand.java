@@ -45,11 +45,12 @@ final class RunCommand implements Callable<Integer> {
   @Option(names = "--config", paramLabel = "FILE", description = "More settings; flags beat it.")
   private Optional<Path> file = Optional.empty();
 
+  @Mixin private TablePatterns tables;
   @Mixin private Listen listen;
 
   @Override
   public Integer call() throws Exception {
-    Config given = ConfigFile.read(file, new ConfigFile.Flags(source, replica, channels));
+    Config given = ConfigFile.read(file, tables.with(source, replica, channels));
     if (!given.members().isEmpty()) {
       throw new ConfigException(
           "the configuration describes a cluster",

@@ -13,7 +13,6 @@ import tidemark.core.gate.Skew;
  *
  * @param channels empty unless the operator chose; the first start then takes 40
  * @param plan the channels of some tables, by qualified name
- * @param exclude tables that are not replicated, by qualified name
  * @param tick the shortest time between two cuts
  * @param tls the folder of certificates, if the links between nodes use TLS
  */
@@ -22,7 +21,7 @@ public record Config(
     List<Site> sites,
     OptionalInt channels,
     Map<String, List<Integer>> plan,
-    List<String> exclude,
+    Selection selection,
     Duration tick,
     Queue queue,
     Apply apply,
@@ -96,10 +95,11 @@ public record Config(
   }
 
   public Config withMembers(List<Member> others) {
-    return new Config(source, sites, channels, plan, exclude, tick, queue, apply, tls, others);
+    return new Config(source, sites, channels, plan, selection, tick, queue, apply, tls, others);
   }
 
   public Config withTls(Optional<Path> folder) {
-    return new Config(source, sites, channels, plan, exclude, tick, queue, apply, folder, members);
+    return new Config(
+        source, sites, channels, plan, selection, tick, queue, apply, folder, members);
   }
 }

@@ -25,9 +25,17 @@ import tidemark.core.routing.Plan;
 public final class ConfigFile {
   /** Options from the command line. They beat the file. */
   public record Flags(
-      Optional<String> source, Optional<String> replica, Optional<Integer> channels) {
+      Optional<String> source,
+      Optional<String> replica,
+      Optional<Integer> channels,
+      List<String> include,
+      List<String> exclude) {
     public static final Flags NONE =
         new Flags(Optional.empty(), Optional.empty(), Optional.empty());
+
+    public Flags(Optional<String> source, Optional<String> replica, Optional<Integer> channels) {
+      this(source, replica, channels, List.of(), List.of());
+    }
   }
 
   private final List<Problem> problems = new ArrayList<>();
@@ -54,13 +62,13 @@ public final class ConfigFile {
     return reader.config(
         reader.uri("source", flags.source(), SourceUri::parse),
         reader.uri("replica", flags.replica(), DatabaseUri::parse),
-        flags.channels());
+        flags);
   }
 
   /** Two databases, and nothing else chosen. */
   public static Config defaults(SourceUri source, DatabaseUri replica) {
     return new ConfigFile(Optional.empty())
-        .config(Optional.of(source), Optional.of(replica), Optional.empty());
+        .config(Optional.of(source), Optional.of(replica), Flags.NONE);
   }
 
   private static String text(Path file) {
@@ -71,18 +79,16 @@ public final class ConfigFile {
     }
   }
 
-  private Config config(
-      Optional<SourceUri> source, Optional<DatabaseUri> replica, Optional<Integer> flag) {
+  private Config config(Optional<SourceUri> source, Optional<DatabaseUri> replica, Flags flags) {
     Optional<Integer> inFile = root.get("channels", Section.number(1, Plan.MAX_CHANNELS));
-    Optional<Integer> channels = flag.or(() -> inFile);
+    Optional<Integer> channels = flags.channels().or(() -> inFile);
     if (channels.filter(count -> count < 1 || count > Plan.MAX_CHANNELS).isPresent()) {
       problems.add(new Problem("--channels is out of range", "", "Give a number from 1 to 1000."));
     }
     List<Member> members = members(root.section("nodes"));
     Map<String, List<Integer>> plan = plan(channels.orElse(Config.DEFAULT_CHANNELS));
-    List<String> exclude =
-        root.get("exclude", value -> Section.list(value).stream().map(Section::text).toList())
-            .orElse(List.of());
+    Selection selection =
+        new Selection(patterns("include", flags.include()), patterns("exclude", flags.exclude()));
     Duration tick = root.get("tick", ConfigFile::duration).orElse(Duration.ofMillis(3));
     List<Site> sites = SitesReader.read(root, replica);
     checkSites(members, sites);
@@ -95,7 +101,14 @@ public final class ConfigFile {
     }
     OptionalInt chosen = channels.map(OptionalInt::of).orElse(OptionalInt.empty());
     return new Config(
-        source.orElseThrow(), sites, chosen, plan, exclude, tick, queue, apply, tls, members);
+        source.orElseThrow(), sites, chosen, plan, selection, tick, queue, apply, tls, members);
+  }
+
+  private List<String> patterns(String key, List<String> flag) {
+    List<String> inFile =
+        root.get(key, value -> Section.list(value).stream().map(Section::text).toList())
+            .orElse(List.of());
+    return flag.isEmpty() ? inFile : flag;
   }
 
   private Optional<Path> tls(Section section) {

@@ -55,6 +55,9 @@ public record HeadLayout(Site site, Catalog catalog, Plan plan, String replicato
                 servers)));
     script.addAll(catalog.types());
     catalog.tables().forEach(table -> script.add(table(new Layout(table))));
+    catalog
+        .parents()
+        .forEach(parent -> script.add(new ParentLayout(parent, catalog).view(guard())));
     return String.join(";\n", script);
   }
 
@@ -124,8 +127,12 @@ public record HeadLayout(Site site, Catalog catalog, Plan plan, String replicato
                     remote(layout, shard)));
       }
     }
-    script.add(layout.view(Sql.template(HeadLayout.class, "shard-guard.sql", Map.of())));
+    script.add(layout.view(guard()));
     return String.join(";\n", script);
+  }
+
+  private static String guard() {
+    return Sql.template(HeadLayout.class, "shard-guard.sql", Map.of());
   }
 
   private String remote(Layout layout, int channel) {

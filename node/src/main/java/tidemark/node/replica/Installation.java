@@ -77,6 +77,11 @@ public final class Installation {
             "CREATE TYPE pg_temp.trial AS (c %s); DROP TYPE pg_temp.trial".formatted(column.type()),
             "column " + column.name() + " of " + table.qualifiedName());
       }
+      for (Table.Computed computed : table.computed()) {
+        trials.put(
+            new Layout(table).trial(computed),
+            "generated column " + computed.name() + " of " + table.qualifiedName());
+      }
     }
     List<Problem> problems = new ArrayList<>();
     session.execute("BEGIN");

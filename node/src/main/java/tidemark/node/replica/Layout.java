@@ -1,10 +1,13 @@
 package tidemark.node.replica;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -47,8 +50,10 @@ record Layout(Table table) {
     }
 
     values.put("name", Sql.literal(table.qualifiedName()));
-    values.put("definitions", definitions());
-    for (String alias : List.of("t", "b", "n")) {
+    values.put("definitions", carriedDefinitions());
+    values.put("storage", stored(Layout::generated));
+    values.put("columns", Sql.columns(table));
+    for (String alias : List.of("t", "b", "n", "s")) {
       values.put(alias + "_columns", each(i -> alias + "." + column(i)));
     }
     values.put("same_key", sameKey());
@@ -66,16 +71,61 @@ record Layout(Table table) {
             .filter(i -> !table.isKey(i))
             .mapToObj(i -> column(i) + " = " + orKept(i, "t." + column(i)) + ", ")
             .collect(Collectors.joining()));
-    values.put("apply_body", Sql.literal(Sql.template(Layout.class, "apply.sql", values)));
+    String body = table.isKeyless() ? "apply-keyless.sql" : "apply.sql";
+    values.put("apply_body", Sql.literal(Sql.template(Layout.class, body, values)));
     return Sql.template(Layout.class, "table.sql", values);
   }
 
+  /** The columns that are stored, as one who only reads them declares them. */
   String definitions() {
+    return stored(c -> Sql.name(c.name()) + " " + c.type());
+  }
+
+  /** Fails on a server that lacks something that this generated column needs. */
+  String trial(Table.Computed computed) {
+    return "CREATE TABLE pg_temp.trial (%s, %s); DROP TABLE pg_temp.trial"
+        .formatted(carriedDefinitions(), generated(computed));
+  }
+
+  private String carriedDefinitions() {
     return each(i -> column(i) + " " + table.columns().get(i).type());
+  }
+
+  /** The definitions of all columns but the virtual ones, in the source's order. */
+  private String stored(Function<Table.Computed, String> definition) {
+    Map<Integer, String> byNumber = new TreeMap<>();
+    table.columns().forEach(c -> byNumber.put(c.number(), Sql.name(c.name()) + " " + c.type()));
+    table.computed().stream()
+        .filter(Table.Computed::stored)
+        .forEach(computed -> byNumber.put(computed.number(), definition.apply(computed)));
+    return String.join(", ", byNumber.values());
+  }
+
+  private static String generated(Table.Computed computed) {
+    return "%s %s GENERATED ALWAYS AS (%s) STORED"
+        .formatted(Sql.name(computed.name()), computed.type(), computed.expression());
+  }
+
+  /**
+   * A select list that gives the named columns of a version, working out those that are virtual.
+   */
+  String shown(List<String> names) {
+    Map<String, String> virtual = new HashMap<>();
+    for (Table.Computed computed : table.computed()) {
+      if (!computed.stored()) {
+        virtual.put(
+            computed.name(), "(%s)::%s AS ".formatted(computed.expression(), computed.type()));
+      }
+    }
+    return names.stream()
+        .map(name -> virtual.getOrDefault(name, "") + Sql.name(name))
+        .collect(Collectors.joining(", "));
   }
 
   /** What readers use, on a lone server or a head. A head adds a condition for its shards. */
   String view(String shardGuard) {
+    List<String> names = new ArrayList<>(table.columns().stream().map(Table.Column::name).toList());
+    table.computed().forEach(computed -> names.add(computed.place(), computed.name()));
     return Sql.template(
         Layout.class,
         "view.sql",
@@ -85,7 +135,7 @@ record Layout(Table table) {
             "view",
             Sql.name(table),
             "columns",
-            Sql.columns(table),
+            shown(names),
             "versions",
             versions(),
             "shard_guard",
@@ -109,6 +159,10 @@ record Layout(Table table) {
    * The key is the only thing kept unique: any other constraint would order rows across channels.
    */
   String indexKey() {
+    if (table.isKeyless()) {
+      return "CREATE INDEX %s ON %s (tidemark_data.digest(ROW(%s)))"
+          .formatted(name("digest"), current(), Sql.columns(table));
+    }
     String key =
         table.key().stream().map(c -> column(c.position())).collect(Collectors.joining(", "));
     return "CREATE UNIQUE INDEX ON %s (%s); CREATE INDEX ON %s (%s)"
@@ -141,12 +195,21 @@ record Layout(Table table) {
             .formatted(position, stored, column(position));
   }
 
-  private String sameKey() {
+  /** Whether the stored row {@code s} has the identity of the write {@code n}, by its index. */
+  String sameKey() {
+    if (table.isKeyless()) {
+      return ("tidemark_data.digest(ROW(%1$s)) = tidemark_data.digest(ROW(%2$s))"
+              + " AND ROW(%1$s)::text COLLATE \"C\" = ROW(%2$s)::text")
+          .formatted(each(i -> "s." + column(i)), each(i -> "n." + column(i)));
+    }
     return table.key().stream()
         .map(
             key ->
-                "s.%1$s OPERATOR(%2$s.=) n.%1$s"
-                    .formatted(column(key.position()), Sql.name(key.operatorSchema())))
+                "s.%1$s%2$s OPERATOR(%3$s.=) n.%1$s%2$s"
+                    .formatted(
+                        column(key.position()),
+                        key.baseType().isEmpty() ? "" : "::" + key.baseType(),
+                        Sql.name(key.operatorSchema())))
         .collect(Collectors.joining(" AND "));
   }
 

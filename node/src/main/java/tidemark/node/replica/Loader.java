@@ -11,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Parent;
 import tidemark.core.schema.Table;
 import tidemark.node.config.Copy;
 import tidemark.node.postgres.Database;
@@ -83,6 +84,11 @@ public final class Loader {
       Layout layout = new Layout(table);
       // A shard has no view under the table's name: that would answer with a part of the rows.
       execute(layout.create() + (copy.behindHead() ? layout.shardView() : layout.view("")));
+    }
+    if (!copy.behindHead()) {
+      for (Parent parent : catalog.parents()) {
+        execute(new ParentLayout(parent, catalog).view(""));
+      }
     }
   }
 

@@ -119,7 +119,7 @@ public final class Preparation {
                 id,
                 snapshot.slot(),
                 snapshot.catalog(),
-                config.exclude(),
+                config.selection(),
                 config.shards(),
                 List.of(plan),
                 0,

@@ -3,7 +3,6 @@ package tidemark.node.setup;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Plan;
@@ -12,6 +11,7 @@ import tidemark.core.schema.Table;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
+import tidemark.node.config.Selection;
 import tidemark.node.source.Source;
 
 /**
@@ -28,12 +28,12 @@ public record Setup(
     String id,
     Source.Slot slot,
     Catalog catalog,
-    List<String> excluded,
+    Selection selection,
     int shards,
     List<Plan> plans,
     long queues,
     Lsn start) {
-  static final int FORMAT = 1;
+  static final int FORMAT = 2;
   static final String PATH = "/setup";
 
   public Setup {
@@ -59,7 +59,7 @@ public record Setup(
 
   Setup withNewQueues(Lsn from) {
     return new Setup(
-        format, id, slot, catalog, excluded, shards, plans, new SecureRandom().nextLong(), from);
+        format, id, slot, catalog, selection, shards, plans, new SecureRandom().nextLong(), from);
   }
 
   /** The plan decides what each queue holds, so the configuration cannot change it afterwards. */
@@ -81,11 +81,11 @@ public record Setup(
               "The replica was set up with " + shards + ".",
               hint));
     }
-    if (!Set.copyOf(config.exclude()).equals(Set.copyOf(excluded))) {
+    if (!config.selection().equals(selection)) {
       problems.add(
           new Problem(
-              "the excluded tables cannot change",
-              "The replica was set up without " + excluded + ".",
+              "the selection of tables cannot change",
+              "The replica was set up with " + selection + ".",
               hint));
     }
     for (Table table : catalog.tables()) {

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tidemark.node.config.Selection;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 
@@ -32,8 +32,8 @@ public final class Delegation {
   }
 
   /** What the superuser runs. */
-  public static String script(String role, List<String> exclude) {
-    return new Delegation(role, new SourceCatalog(exclude)).script();
+  public static String script(String role, Selection selection) {
+    return new Delegation(role, new SourceCatalog(selection)).script();
   }
 
   private String script() {
@@ -43,6 +43,7 @@ public final class Delegation {
         Map.of(
             "schema", schema(),
             "role", Sql.name(role),
+            "role_name", Sql.literal(role),
             "installation", Sql.literal(installation),
             "reading", Sql.literal(reading)));
   }

@@ -6,18 +6,24 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.node.config.DatabaseUri;
+import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.task.Complaint;
 
 /**
  * All that Tidemark puts on a source: a slot, a publication, and a schema with the function of
- * three event triggers. They share one name, which holds the number of the attempt at copying, so
- * that a deposed attempt can never remove what its successor made.
+ * three event triggers; and the replica identity of tables that had none. They share one name,
+ * which holds the number of the attempt at copying, so that a deposed attempt can never remove what
+ * its successor made.
  */
 public final class Footprint {
   private static final Pattern NAME = Pattern.compile("tidemark_([0-9a-f]{12})_(\\d+)");
+
+  private static final Complaint BUSY = new Complaint(LoggerFactory.getLogger(Footprint.class));
 
   private Footprint() {}
 
@@ -32,6 +38,26 @@ public final class Footprint {
       session.execute("BEGIN;\n" + script(name, purpose(replica), catalog) + "\nCOMMIT");
     } else {
       delegation(session, catalog).install(session, name, purpose(replica));
+    }
+    for (long table : catalog.unidentified(session)) {
+      persist(session, "SELECT true FROM %s.admit(%d::oid)".formatted(name, table));
+    }
+  }
+
+  /**
+   * Runs a function that gives up on a table's lock rather than hold up the source, until it can.
+   */
+  private static boolean persist(Session session, String query) throws SQLException {
+    while (true) {
+      try {
+        return session.holds(query);
+      } catch (SQLException e) {
+        if (!Database.isLockWait(e)) {
+          throw e;
+        }
+        BUSY.warn("waiting for a table on the source to be free, to change its replica identity");
+        session.execute("SELECT pg_sleep(1)");
+      }
     }
   }
 
@@ -60,6 +86,8 @@ public final class Footprint {
             "purpose", Sql.literal(purpose),
             "fingerprint", Sql.literal(catalog.query("fingerprint.sql", named)),
             "watch", Sql.literal(catalog.query("watch.sql", named)),
+            "admit", Sql.literal(catalog.query("admit.sql", named)),
+            "withdraw", Sql.literal(catalog.query("withdraw.sql", named)),
             "publish", Sql.literal(catalog.query("publish.sql", named))));
   }
 
@@ -98,6 +126,16 @@ public final class Footprint {
     session.call(
         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
         name);
+    // Anyone could make a schema of this name, so only a superuser's function is trusted.
+    boolean more =
+        session.holds(
+            "SELECT rolsuper FROM pg_proc f JOIN pg_roles r ON r.oid = proowner"
+                + " JOIN pg_namespace n ON n.oid = pronamespace AND nspowner = proowner"
+                + " WHERE nspname = ? AND proname = 'withdraw' AND has_function_privilege(f.oid, 'EXECUTE')",
+            name);
+    while (more) {
+      more = persist(session, "SELECT " + name + ".withdraw()");
+    }
     if (isSuperuser(session)) {
       session.execute(
           "DROP SCHEMA IF EXISTS %1$s CASCADE; DROP PUBLICATION IF EXISTS %1$s".formatted(name));

@@ -62,7 +62,7 @@ final class PostgresSnapshot implements Source.Snapshot {
       throw new ConfigException(problems);
     }
     Catalog read = reader.read(session);
-    catalog = new Catalog(read.tables(), read.types(), fingerprint(session));
+    catalog = new Catalog(read.tables(), read.parents(), read.types(), fingerprint(session));
     for (Table table : catalog.tables()) {
       pages.put(table.id(), publishedPages(session, table));
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Selection;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
@@ -25,9 +26,9 @@ final class PostgresSource implements Source {
   private final SourceCatalog catalog;
   private final DatabaseUri replica;
 
-  PostgresSource(DatabaseUri uri, List<String> exclude, DatabaseUri replica) {
+  PostgresSource(DatabaseUri uri, Selection selection, DatabaseUri replica) {
     database = new Database("source", uri);
-    catalog = new SourceCatalog(exclude);
+    catalog = new SourceCatalog(selection);
     this.replica = replica;
   }
 

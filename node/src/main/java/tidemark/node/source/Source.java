@@ -107,6 +107,6 @@ public interface Source {
   static Source of(Config config) {
     return config.source() instanceof SourceUri.Generator generator
         ? new GeneratorSource(generator)
-        : new PostgresSource((DatabaseUri) config.source(), config.exclude(), config.replica());
+        : new PostgresSource((DatabaseUri) config.source(), config.selection(), config.replica());
   }
 }

@@ -5,7 +5,7 @@ DECLARE
   _tm_done int8;
 BEGIN
   IF $1 IS NOT NULL THEN
-    INSERT INTO {undo} SELECT {passing_values}, n._tm_from, n._tm_to FROM unnest($1::{write}[]) n;
+    INSERT INTO {undo} ({columns}, _tm_from, _tm_to) SELECT {passing_values}, n._tm_from, n._tm_to FROM unnest($1::{write}[]) n;
   END IF;
 
   IF $2 IS NOT NULL THEN
@@ -14,7 +14,7 @@ BEGIN
       USING unnest($2::{write}[]) n, LATERAL (SELECT s.ctid AS _tm_tid FROM {current} s WHERE {same_key} LIMIT 1) b
       WHERE t.ctid = b._tm_tid
       RETURNING {t_columns}, t._tm_from, n._tm_to)
-    INSERT INTO {undo} SELECT * FROM gone;
+    INSERT INTO {undo} ({columns}, _tm_from, _tm_to) SELECT * FROM gone;
     GET DIAGNOSTICS _tm_done = ROW_COUNT;
     IF _tm_done <> cardinality($2) THEN
       PERFORM tidemark_data.missing({name}, cardinality($2) - _tm_done);
@@ -27,7 +27,7 @@ BEGIN
       FROM unnest($3::{write}[]) n, LATERAL (SELECT s.ctid AS _tm_tid, s.* FROM {current} s WHERE {same_key} LIMIT 1) b
       WHERE t.ctid = b._tm_tid
       RETURNING {b_columns}, b._tm_from, n._tm_to)
-    INSERT INTO {undo} SELECT * FROM replaced;
+    INSERT INTO {undo} ({columns}, _tm_from, _tm_to) SELECT * FROM replaced;
     GET DIAGNOSTICS _tm_done = ROW_COUNT;
     IF _tm_done <> cardinality($3) THEN
       PERFORM tidemark_data.missing({name}, cardinality($3) - _tm_done);
@@ -35,6 +35,6 @@ BEGIN
   END IF;
 
   IF $4 IS NOT NULL THEN
-    INSERT INTO {current} SELECT {n_columns}, n._tm_from FROM unnest($4::{write}[]) n;
+    INSERT INTO {current} ({columns}, _tm_from) SELECT {n_columns}, n._tm_from FROM unnest($4::{write}[]) n;
   END IF;
 END

@@ -1,7 +1,7 @@
 -- What a role that is no superuser lacks. The parameter is the schema of its delegation.
 SELECT format('user %I is not a superuser on the source, and has not been granted what it needs', current_user),
        string_agg(DISTINCT lack, ' '),
-       'Have a superuser run the SQL that "tidemark grants" prints, given the same source and "exclude".'
+       'Have a superuser run the SQL that "tidemark grants" prints, given the same source, "include" and "exclude".'
 FROM (
   SELECT 'It may not replicate.' FROM pg_roles WHERE rolname = current_user AND NOT rolreplication
   UNION ALL

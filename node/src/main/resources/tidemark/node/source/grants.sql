@@ -28,6 +28,7 @@ BEGIN
   END IF;
   EXECUTE replace({installation}, '@footprint@', footprint);
   EXECUTE format('COMMENT ON SCHEMA %I IS %L', footprint, purpose);
+  EXECUTE format('GRANT EXECUTE ON FUNCTION %1$I.admit, %1$I.withdraw TO %2$I', footprint, {role_name});
 END $function$;
 
 REVOKE ALL ON ALL FUNCTIONS IN SCHEMA {schema} FROM PUBLIC;

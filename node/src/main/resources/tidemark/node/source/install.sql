@@ -13,6 +13,26 @@ CREATE FUNCTION {name}.watch() RETURNS event_trigger LANGUAGE plpgsql SECURITY D
   SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on
   AS {watch};
 
+-- The source's own statements queue behind a wait for the second lock, so that wait is short. The first
+-- is in nobody's way, and lasts long enough to make autovacuum yield.
+CREATE FUNCTION {name}.lock_briefly(oid) RETURNS void LANGUAGE plpgsql
+  SET search_path = pg_catalog, pg_temp SET lock_timeout = '5s' AS $$
+BEGIN
+  EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', $1::regclass);
+  PERFORM set_config('lock_timeout', '200ms', true);
+  EXECUTE format('LOCK ONLY %s IN ACCESS EXCLUSIVE MODE', $1::regclass);
+END $$;
+
+CREATE FUNCTION {name}.admit(oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on
+  AS {admit};
+
+CREATE FUNCTION {name}.withdraw() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on
+  AS {withdraw};
+
+REVOKE ALL ON FUNCTION {name}.lock_briefly, {name}.admit, {name}.withdraw FROM PUBLIC;
+
 DO {publish};
 
 CREATE EVENT TRIGGER {name}_end ON ddl_command_end EXECUTE FUNCTION {name}.watch();

@@ -1,7 +1,8 @@
 -- Statements that create the types of the replicated columns, each after those it is built from.
 -- A domain comes without its constraints: the source has checked the values, and partial rows hold nulls.
 WITH RECURSIVE used(oid, depth) AS (
-  SELECT a.atttypid, 0 FROM ({tables}) t JOIN pg_attribute a ON a.attrelid = t.oid AND a.attnum > 0 AND NOT a.attisdropped
+  SELECT a.atttypid, 0 FROM ({selected}) t JOIN pg_attribute a ON a.attrelid = t.oid AND a.attnum > 0 AND NOT a.attisdropped
+  WHERE t.relkind <> 'f' AND t.relpersistence = 'p'
   UNION
   SELECT part.oid, depth + 1 FROM used JOIN pg_type y USING (oid), LATERAL (
     SELECT y.typelem UNION ALL SELECT y.typbasetype

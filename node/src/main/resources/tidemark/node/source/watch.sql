@@ -2,7 +2,6 @@
 -- make that DDL fail, so on any error it reports an unknown change, which holds the replica.
 DECLARE
   what text;
-  keyless regclass;
 BEGIN
   IF tg_event = 'table_rewrite' THEN
     -- The reasons 2 and 4 are a new default and a new type: both change values and send no rows.
@@ -16,23 +15,16 @@ BEGIN
     SELECT object_identity INTO what FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary;
   ELSE
     SELECT object_identity INTO what FROM pg_event_trigger_ddl_commands()
-    WHERE classid IS NOT NULL AND schema_name IS DISTINCT FROM 'pg_temp';
+    WHERE classid IS NOT NULL AND coalesce(schema_name, '') NOT IN ('pg_temp', '{name}');
   END IF;
   IF NOT FOUND THEN
     RETURN;
   END IF;
   PERFORM pg_logical_emit_message(true, '{name}', format('%s %s on %s', {name}.fingerprint(), tg_tag, what));
 
-  -- Updates of a published table would fail without a key, or with a generated column in its replica
-  -- identity. The notice has stopped the replica anyway.
-  LOOP
-    SELECT r.prrelid INTO keyless
-    FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid JOIN pg_class c ON c.oid = r.prrelid
-    WHERE p.pubname = '{name}' AND (c.oid NOT IN (SELECT t.oid FROM ({tables}) t WHERE t.key_index IS NOT NULL)
-      OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped));
-    EXIT WHEN NOT FOUND;
-    EXECUTE format('ALTER PUBLICATION {name} DROP TABLE ONLY %s', keyless);
-  END LOOP;
+  -- Updates of a published table would fail without a usable replica identity.
+  PERFORM {name}.admit(r.prrelid) FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
+  WHERE p.pubname = '{name}' AND r.prrelid NOT IN (SELECT t.oid FROM ({tables}) t WHERE t.identified AND t.publishable);
 EXCEPTION WHEN OTHERS THEN
   PERFORM pg_logical_emit_message(true, '{name}', format('unknown %s (%s)', tg_tag, SQLERRM));
 END

@@ -1,0 +1,60 @@
+package tidemark.core.apply;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tidemark.core.Invariant;
+import tidemark.core.log.Change;
+import tidemark.core.log.Key;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Table;
+
+/**
+ * The batch of a table without a key, whose changes are inserts and deletes of whole rows.
+ *
+ * <p>A delete ends exactly one of the rows that are alike. Which one does not matter: at any LSN a
+ * reader sees as many as had been inserted by then, less those that had been deleted.
+ */
+final class KeylessBatch implements TableBatch {
+  private final Table table;
+
+  /** The rows that the batch has inserted and not deleted again, oldest first among their like. */
+  private final Map<Key, List<Writes.Version>> inserted = new LinkedHashMap<>();
+
+  private final List<Writes.Version> passing = new ArrayList<>();
+  private final List<Writes.Version> deleted = new ArrayList<>();
+
+  KeylessBatch(Table table) {
+    this.table = table;
+  }
+
+  @Override
+  public int add(Change change, Lsn commit) {
+    Key key = new Key(table, change.row());
+    if (change.kind() == Change.Kind.INSERT) {
+      inserted
+          .computeIfAbsent(key, first -> new ArrayList<>(1))
+          .add(new Writes.Version(change.row(), commit, Lsn.MAX));
+      return 0;
+    }
+    Invariant.check(change.kind() == Change.Kind.DELETE, "a keyless row is never updated");
+    List<Writes.Version> alike = inserted.get(key);
+    if (alike == null || alike.isEmpty()) {
+      deleted.add(new Writes.Version(change.row(), commit, commit));
+      return 0;
+    }
+    Lsn from = alike.remove(alike.size() - 1).from();
+    // A row that its own transaction deleted was never visible to anyone.
+    if (!from.equals(commit)) {
+      passing.add(new Writes.Version(change.row(), from, commit));
+    }
+    return 0;
+  }
+
+  @Override
+  public Writes writes() {
+    List<Writes.Version> rows = inserted.values().stream().flatMap(List::stream).toList();
+    return new Writes(table, passing, deleted, List.of(), rows);
+  }
+}

@@ -1,0 +1,132 @@
+package tidemark.lab.product;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.Replication.contents;
+import static tidemark.lab.product.Replication.eventually;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
+
+/**
+ * Plays the stories in {@code data/}, and compares every table with the source's. A story makes its
+ * tables before Tidemark starts; each "then" in it is one transaction. It is told three times, in
+ * three schemas, since a change takes another way when it is batched with others or is streamed.
+ */
+class AnyDataTest {
+  private static final List<Story> STORIES =
+      Stream.of("keyless", "identities", "partitions", "generated", "keys")
+          .map(Story::read)
+          .toList();
+
+  /** More than the source decodes in memory, and more than capture holds. */
+  private static final String BALLAST =
+      "INSERT INTO public.ballast SELECT repeat('x', 1000) FROM generate_series(1, 10000)";
+
+  private record Story(String name, String beginning, List<String> steps) {
+    static Story read(String name) {
+      try (InputStream in = Story.class.getResourceAsStream("data/" + name + ".sql")) {
+        List<String> parts = List.of(new String(in.readAllBytes(), UTF_8).split("(?=-- then )"));
+        return new Story(name, parts.get(0), parts.subList(1, parts.size()));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    String in(String telling, String statements) {
+      return "SET search_path = %s_%s, public; %s".formatted(telling, name, statements);
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource
+  void theReplicaHoldsWhatTheSourceHolds(Pairing pairing) throws SQLException {
+    // A server of its own, since a transaction is held open.
+    try (Postgres server = Postgres.start(pairing.from, Map.of("shared_buffers", "32MB"))) {
+      Database source = server.createDatabase("source");
+      source.execute("CREATE TABLE ballast (filler text)");
+      for (Story story : STORIES) {
+        for (String telling : List.of("stepwise", "batched", "streamed")) {
+          source.execute(
+              "CREATE SCHEMA " + telling + "_" + story.name(),
+              story.in(telling, story.beginning()));
+        }
+      }
+      try (Pairing.Running running = pairing.start(source)) {
+        running.replication().assertSame();
+        tellStepwise(running.replication());
+        tellBatched(running.replication());
+        tellStreamed(running);
+      }
+    }
+  }
+
+  private static void tellStepwise(Replication replication) {
+    Database source = replication.source();
+    for (Story story : STORIES) {
+      String schema = "stepwise_" + story.name();
+      for (String step : story.steps()) {
+        source.execute(story.in("stepwise", "BEGIN; " + step + "; COMMIT"));
+        replication.catchUp();
+        assertThat(contents(replication.replica(), source, schema))
+            .as(step)
+            .isEqualTo(contents(source, source, schema));
+      }
+    }
+  }
+
+  /** While Tidemark is paused the transactions pile up, and are then applied together. */
+  private static void tellBatched(Replication replication) {
+    replication.run().pause();
+    replication
+        .source()
+        .execute(steps("batched").map("BEGIN; %s; COMMIT"::formatted).toArray(String[]::new));
+    replication.run().resume();
+    replication.assertSame();
+  }
+
+  /** All the stories in one transaction, which is in the replica's stage before it commits. */
+  private static void tellStreamed(Pairing.Running running) throws SQLException {
+    Replication replication = running.replication();
+    List<Database> copies =
+        running
+            .site()
+            .map(site -> site.copies().stream().map(Site.Server::database).toList())
+            .orElse(List.of(replication.replica()));
+    try (Connection connection = replication.source().connect();
+        Statement open = connection.createStatement()) {
+      open.execute("BEGIN");
+      for (String step : steps("streamed").toList()) {
+        open.execute(step);
+      }
+      open.execute(BALLAST + "; " + BALLAST);
+      replication.assertSame();
+      for (Database copy : copies) {
+        eventually(
+            () ->
+                assertThat(copy.value("SELECT count(*) FROM tidemark_data.stage"))
+                    .isNotEqualTo("0"));
+      }
+      open.execute("COMMIT");
+    }
+    replication.assertSame();
+  }
+
+  private static Stream<String> steps(String telling) {
+    return STORIES.stream()
+        .flatMap(story -> story.steps().stream().map(step -> story.in(telling, step)));
+  }
+}

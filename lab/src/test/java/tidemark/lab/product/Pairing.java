@@ -1,0 +1,63 @@
+package tidemark.lab.product;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.Site;
+
+/** A source of one version and a replica of the other, on one server or on shards behind a head. */
+enum Pairing {
+  OLD_TO_NEW(Postgres.Version.V15, Postgres.Version.V18, 1),
+  NEW_TO_OLD(Postgres.Version.V18, Postgres.Version.V15, 1),
+  OLD_TO_NEW_SHARDS(Postgres.Version.V15, Postgres.Version.V18, 2),
+  NEW_TO_OLD_SHARDS(Postgres.Version.V18, Postgres.Version.V15, 2);
+
+  /** A replication, and the servers that were started for it. */
+  record Running(Replication replication, Optional<Site> site) implements AutoCloseable {
+    @Override
+    public void close() {
+      try {
+        replication.close();
+      } finally {
+        site.ifPresent(Site::close);
+      }
+    }
+  }
+
+  final Postgres.Version from;
+  final Postgres.Version to;
+  private final int shards;
+
+  Pairing(Postgres.Version from, Postgres.Version to, int shards) {
+    this.from = from;
+    this.to = to;
+    this.shards = shards;
+  }
+
+  Running start(Database source) {
+    return start(source, UnaryOperator.identity());
+  }
+
+  Running start(Database source, UnaryOperator<LocalCluster.Builder> choices) {
+    if (shards == 1) {
+      return new Running(
+          Replication.between(source, Servers.newDatabase(to), choices), Optional.empty());
+    }
+    Site site =
+        Site.start(
+            Site.Layout.of(shards, 1), () -> Postgres.start(to, Map.of("shared_buffers", "32MB")));
+    LocalCluster.Builder usual =
+        LocalCluster.between(source.uri(), site)
+            .shape(Shape.RUN)
+            .channels(8)
+            .set("apply.connections", "4")
+            .jvmOption("-XX:TieredStopAtLevel=1");
+    Database head = site.heads().get(0).database();
+    return new Running(
+        new Replication(source, head, choices.apply(usual).start()), Optional.of(site));
+  }
+}
