@@ -17,8 +17,8 @@ can be a table partitioned by PostgreSQL's own hash. One foreign table for each 
 share a table there, so each row would have come back several times.
 
 **A copy is built from a peer's snapshot, cursors included.** It then reads the queues from where the peer stood. All but the first
-copy of a shard are made this way at the first start too, so the path is in everyday use. Building from the source, when no peer is
-left, is not done yet.
+copy of a shard are made this way at the first start too, so the path is in everyday use. With no peer left, it is
+[built from the source](rebuilding-from-the-source.md).
 
 ## One head at a time
 | Option | What goes wrong |
@@ -40,8 +40,8 @@ can give whole but stale answers for 2 s. The cost: with two heads, reads stop 2
 ## Giving up
 A copy that stands still for `give-up`, while another of its shard goes on, stops holding the queues. That is not stored; a new gate
 simply waits again. Nor does it trigger anything: a copy is rebuilt only when it is stuck and the chain shows that its frames are
-gone, which also covers an old disk. The last copy of a site's shard is never given up, so a site that is cut off fills the queues to
-their cap, and then throttles capture.
+gone, which also covers an old disk. The last copy of a site's shard is dearer to rebuild, so it is given up only when it has also
+filled the queues to their cap while another site is ahead.
 
 ## What went wrong
 - Asking the shards for estimates opens their snapshots while the head is still *planning*. Under `READ COMMITTED` it then runs with a

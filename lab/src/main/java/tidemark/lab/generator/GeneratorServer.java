@@ -136,6 +136,7 @@ public final class GeneratorServer implements AutoCloseable {
         Blocks.put(answer, log.identity()).int64(log.released());
         Blocks.put(answer, Json.write(log.layout().catalog())).drainTo(out);
       }
+      case 'P' -> answer.int64(log.present()).drainTo(out);
       case 'C' -> copy(in.readLong(), in.readInt(), in.readInt(), in.readInt(), out);
       case 'S' -> stream(in.readLong(), socket, in);
       case Control.REQUEST -> {
@@ -148,15 +149,16 @@ public final class GeneratorServer implements AutoCloseable {
 
   private void copy(long lsn, int tableId, int piece, int pieces, OutputStream socket)
       throws IOException {
-    log.requireAvailable(lsn);
+    log.requireWritten(lsn);
     int index = tableId - Rows.FIRST_TABLE_ID;
     if (index < 0 || index >= log.layout().tables() || piece < 0 || piece >= pieces) {
       throw new ProblemException(
           "there is no piece %d of %d of table %d".formatted(piece, pieces, tableId), "", "");
     }
+    socket.write('K');
     TableModel table = modelAt(lsn).table(index);
     Rows rows = log.layout().rows().get(index);
-    Bytes out = new Bytes().int8('K');
+    Bytes out = new Bytes();
     long end = table.extent() * (piece + 1) / pieces;
     int block = out.beginBlock();
     for (long key = table.extent() * piece / pieces; key < end; key++) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.LoadedSource;
@@ -95,12 +96,24 @@ final class SourceLog implements AutoCloseable {
           "",
           "");
     }
+    requireWritten(lsn);
+  }
+
+  synchronized void requireWritten(long lsn) {
     if (lsn > head.lsn() && lsn > end()) {
       throw new ProblemException(
           "LSN %s is beyond the log's end, %s".formatted(new Lsn(lsn), new Lsn(head.lsn())),
           "",
           "");
     }
+  }
+
+  /** The log's end, or zero while a batch is open there. */
+  synchronized long present() {
+    long end = end();
+    return IntStream.range(0, layout.batches().size()).anyMatch(i -> head.openRows(i) > 0)
+        ? 0
+        : end;
   }
 
   /** A cursor before the first step that ends above the LSN. */

@@ -139,8 +139,10 @@ class GeneratorTest {
       client.release(end);
       await().atMost(PATIENCE).until(() -> Client.describe(served.uri()).released() == end);
 
-      assertThatThrownBy(() -> Client.copy(served.uri(), end - 1, Rows.FIRST_TABLE_ID))
+      assertThatThrownBy(() -> Client.stream(served.uri(), end - 1))
           .hasMessageContaining("released");
+      assertThatThrownBy(() -> Client.copy(served.uri(), end + 1, Rows.FIRST_TABLE_ID))
+          .hasMessageContaining("beyond");
       assertThatThrownBy(() -> Client.stream(served.uri(), end + 1)).hasMessageContaining("beyond");
       assertThatThrownBy(() -> Client.copy(served.uri(), end, 1)).hasMessageContaining("table 1");
     }

@@ -1,5 +1,6 @@
 package tidemark.node.apply;
 
+import java.time.Duration;
 import java.util.Optional;
 import tidemark.core.apply.Progress;
 import tidemark.core.apply.Worker;
@@ -8,6 +9,7 @@ import tidemark.core.log.Moment;
 import tidemark.core.log.Tail;
 import tidemark.node.queue.QueueEnd;
 import tidemark.node.queue.QueueReader;
+import tidemark.node.replica.Handovers;
 import tidemark.node.replica.Position;
 
 /**
@@ -15,6 +17,11 @@ import tidemark.node.replica.Position;
  * dispatcher's lock, except for what is volatile.
  */
 final class Channel {
+  private static final long HANDOVER_REST_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** After so many rests in a row, some seconds, the gate is told: the row may never come. */
+  private static final int LONG_WAIT_RESTS = 2000;
+
   /** A clearance, and the queue's end that goes with it. */
   record Grant(Clearance clearance, QueueEnd end) {}
 
@@ -32,6 +39,7 @@ final class Channel {
   int strikes;
 
   long restUntilNanos = System.nanoTime();
+  private int rests;
   private Optional<Claim> claim = Optional.empty();
 
   Channel(int id, QueueReader queue) {
@@ -52,7 +60,15 @@ final class Channel {
     claim = Optional.of(new Claim(worker(), stored));
     reach = stored.progress().reach();
     strikes = 0;
+    rests = 0;
     trouble = "";
+  }
+
+  void awaitHandover() {
+    restUntilNanos = System.nanoTime() + HANDOVER_REST_NANOS;
+    if (++rests >= LONG_WAIT_RESTS) {
+      trouble = Handovers.AWAITED;
+    }
   }
 
   /** The worker has run ahead of what was committed, so only the replica knows where it stands. */

@@ -24,7 +24,6 @@ import tidemark.node.task.Retry;
 
 /** A thread and a connection: takes some channels, reads their frames, and commits one batch. */
 final class Lane {
-  private static final long HANDOVER_REST_NANOS = Duration.ofMillis(1).toNanos();
   private static final long FAILURE_REST_NANOS = Duration.ofMillis(500).toNanos();
   private static final long SLOW_NANOS = Duration.ofMillis(300).toNanos();
 
@@ -81,7 +80,7 @@ final class Lane {
       if (!progress.equals(channel.position().progress()) || batch.steps().size() > steps) {
         moved.put(channel, channel.position().next(progress));
       } else if (!hasRead) {
-        channel.restUntilNanos = System.nanoTime() + HANDOVER_REST_NANOS;
+        channel.awaitHandover();
       }
     }
     if (!moved.isEmpty()) {

@@ -118,7 +118,7 @@ final class Pacer {
         .map(
             reason ->
                 switch (reason) {
-                  case QUEUES_FULL -> "the queues have reached their cap";
+                  case QUEUES_FULL -> Message.Marks.QUEUES_FULL;
                   case QUEUES_NOT_ANSWERING ->
                       "the queues are not taking frames, or not fast enough";
                 });

@@ -62,7 +62,7 @@ final class Node {
         case QUEUE -> roles.spawn("queue", new QueueServer(config, self, coordinator)::run);
         case CAPTURE ->
             roles.spawn("capture", new CaptureRole(config, self, coordinator, ledgers)::run);
-        case GATE -> roles.spawn("gate", new GateRole(config, self, coordinator)::run);
+        case GATE -> roles.spawn("gate", new GateRole(config, self, coordinator, ledgers)::run);
         case APPLY -> roles.spawn("apply", new ApplyRole(config, self, coordinator, ledgers)::run);
       }
     }

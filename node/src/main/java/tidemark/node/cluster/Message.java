@@ -30,7 +30,9 @@ public sealed interface Message {
    * @param throttle why reading has stopped; empty if it has not
    */
   record Marks(Moment read, List<QueueEnd> ends, List<Trouble> troubles, String throttle)
-      implements Message {}
+      implements Message {
+    public static final String QUEUES_FULL = "the queues have reached their cap";
+  }
 
   /**
    * From the gate to capture: what the replica has durably finished.

@@ -1,5 +1,6 @@
 package tidemark.node.gate;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -7,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.publish.Publisher;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Copy;
+import tidemark.node.replica.Handovers;
 import tidemark.node.replica.PublishSession;
 import tidemark.node.task.Signal;
 
@@ -35,6 +38,13 @@ final class CopyState {
   private String failure = "";
   private Optional<PublishSession.Checkpoint> checkpoint = Optional.empty();
   private boolean cursorsMoved;
+  private boolean empty;
+  private boolean claimed;
+  private int builds;
+  private String whyNotBuilt = "";
+  private long awayNanos = System.nanoTime();
+  private volatile Lsn floor = Lsn.ZERO;
+  private volatile boolean abandoned;
   private volatile Moment consistent = Moment.ZERO;
   private volatile long fence;
   private volatile long contentNanos = System.nanoTime();
@@ -73,26 +83,108 @@ final class CopyState {
   }
 
   /** The server may be another than before, or have lost commits, so nothing known of it counts. */
-  synchronized void connected(PublishSession.Checkpoint first) {
+  synchronized void connected(int builds, PublishSession.Checkpoint first, Lsn floor)
+      throws IOException {
+    requireSame(builds);
     publisher = new Publisher(channels.size());
     phase = Phase.FOLLOWING;
     failure = "";
     fence = 0;
+    empty = false;
+    this.floor = floor;
     checkpointed(first);
   }
 
   synchronized void failed(String reason) {
-    phase = Phase.AWAY;
-    failure = reason;
+    if (!claimed) {
+      awayNanos = phase == Phase.AWAY ? awayNanos : System.nanoTime();
+      phase = Phase.AWAY;
+      failure = empty && !whyNotBuilt.isEmpty() ? whyNotBuilt : reason;
+    }
   }
 
-  /** From now on it holds the queues where the peer stood. */
-  synchronized void building(PublishSession.Checkpoint ofPeer) {
+  synchronized void foundEmpty(int builds) {
+    empty |= builds == this.builds;
+  }
+
+  /** Whether its database answers, but holds nothing that the queues could add to. */
+  synchronized boolean isEmpty() {
+    return empty;
+  }
+
+  synchronized boolean isAwayForLessThan(Duration time) {
+    return phase == Phase.AWAY && System.nanoTime() - awayNanos < time.toNanos();
+  }
+
+  /** From now on what its keeper and its workers have seen of it does not count. */
+  synchronized void beginBuilding() {
+    claimed = true;
+    empty = false;
+    builds++;
     phase = Phase.BUILDING;
-    failure = "it is being built from a peer";
-    checkpoint = Optional.of(ofPeer);
-    consistent = ofPeer.consistent();
+    building("it is being built");
     content();
+  }
+
+  /** While it is being built, it holds the queues here. */
+  synchronized void hold(PublishSession.Checkpoint start) {
+    checkpoint = Optional.of(start);
+    consistent = start.consistent();
+  }
+
+  synchronized void building(String activity) {
+    failure = activity;
+  }
+
+  synchronized void endBuilding(boolean built) {
+    claimed = false;
+    whyNotBuilt = "";
+    troubles.clear();
+    content();
+    if (!built) {
+      failed("it could not be built");
+    }
+    notifyAll();
+  }
+
+  synchronized void notBuilt(String reason) {
+    whyNotBuilt = "it cannot be built: " + reason;
+  }
+
+  /** Returns the number of builds so far. */
+  synchronized int awaitNotBuilding() throws InterruptedException {
+    while (claimed) {
+      wait();
+    }
+    return builds;
+  }
+
+  synchronized void requireSame(int builds) throws IOException {
+    if (builds != this.builds) {
+      throw new IOException("it is being built anew");
+    }
+  }
+
+  /**
+   * Whether a channel is stuck below the LSN for want of a handover, and none for another cause.
+   */
+  synchronized boolean awaitsHandoverBelow(Lsn lsn) {
+    return troubles.values().stream().allMatch(Handovers.AWAITED::equals)
+        && troubles.keySet().stream().anyMatch(channel -> !reach(channel).lsn().covers(lsn));
+  }
+
+  /** It knows nothing of the time before this LSN. */
+  Lsn floor() {
+    return floor;
+  }
+
+  /** It has filled the queues to their cap, and no longer holds them unless it moves again. */
+  void abandon() {
+    abandoned = true;
+  }
+
+  boolean isAbandoned() {
+    return abandoned;
   }
 
   synchronized boolean isPublishDue() {
@@ -107,6 +199,9 @@ final class CopyState {
   }
 
   synchronized void published(Moment now) {
+    if (phase == Phase.BUILDING) {
+      return;
+    }
     publisher.published(now);
     if (!consistent.covers(now)) {
       content();
@@ -115,6 +210,9 @@ final class CopyState {
   }
 
   synchronized void checkpointed(PublishSession.Checkpoint latest) {
+    if (phase == Phase.BUILDING) {
+      return;
+    }
     published(latest.consistent());
     if (latest.totalBytes() > finishedBytes()) {
       content();
@@ -124,11 +222,12 @@ final class CopyState {
 
   synchronized boolean mayServe(Proof proof) {
     proof.gate().ifPresent(publisher::mustReach);
-    return publisher.mayServe();
+    return publisher.mayServe() && consistent.lsn().covers(floor);
   }
 
   /** It has got further, or has no further to get. */
   void content() {
+    abandoned = false;
     contentNanos = System.nanoTime();
   }
 

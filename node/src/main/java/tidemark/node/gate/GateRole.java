@@ -18,6 +18,7 @@ import tidemark.node.cluster.Notes;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.monitor.Status;
+import tidemark.node.queue.Ledgers;
 import tidemark.node.security.Lobby;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Retry;
@@ -32,15 +33,17 @@ public final class GateRole {
   private final Config config;
   private final Member self;
   private final Coordinator coordinator;
+  private final Ledgers ledgers;
   private final Lobby lobby = new Lobby(256);
   private volatile Optional<Hub> hub = Optional.empty();
   private volatile Optional<Diagnosis> diagnosis = Optional.empty();
   private volatile Notes.Page notes = Notes.Page.BLANK;
 
-  public GateRole(Config config, Member self, Coordinator coordinator) {
+  public GateRole(Config config, Member self, Coordinator coordinator, Ledgers ledgers) {
     this.config = config;
     this.self = self;
     this.coordinator = coordinator;
+    this.ledgers = ledgers;
   }
 
   public void run() throws InterruptedException {
@@ -63,9 +66,10 @@ public final class GateRole {
     diagnosis = Optional.of(observer);
     hub = Optional.of(ready);
     term.keep(new Retry("placing channels"), scope -> ready.placer().run(leadership::nextEpoch));
-    Term shared = new Term(config, coordinator, leadership, ready);
+    Term shared = new Term(config, coordinator, ledgers, leadership, ready);
     for (SiteState site : ready.sites()) {
       site.copies().forEach(copy -> new CopyKeeper(shared, site, copy).start(term));
+      site.copies().forEach(copy -> new CopyBuilder(shared, site, copy).start(term));
       if (!site.site().heads().isEmpty()) {
         new HeadKeeper(shared, site).start(term);
       }

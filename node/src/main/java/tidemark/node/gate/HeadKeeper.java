@@ -102,7 +102,10 @@ final class HeadKeeper {
     for (int shard = 0; shard < site.site().shards(); shard++) {
       publisher.hint(shard, chooser.choose(shard));
     }
-    if (publisher.isDue()) {
+    if (!site.canShow(publisher.lowestHint())) {
+      site.closingIn(publisher.lowestHint());
+      term.hub().placer().wakeAll();
+    } else if (publisher.isDue()) {
       publisher.published(session.publish(epoch, publisher.lowestHint()));
     }
     term.hub().published(site, publisher.consistent());

@@ -75,6 +75,11 @@ final class Hub {
         copy.content();
       }
     }
+    if (marks.throttle().equals(Message.Marks.QUEUES_FULL)) {
+      for (SiteState well : sites.stream().filter(SiteState::isFollowing).toList()) {
+        sites.stream().filter(site -> !site.equals(well)).forEach(s -> s.abandonBehind(well));
+      }
+    }
     if (intake.take(from, marks)) {
       placer.wakeAll();
     }
@@ -139,12 +144,19 @@ final class Hub {
    * A copy of the same shard to build this one from: the furthest on, at the same site if possible.
    */
   Optional<CopyState> peerOf(Copy copy) {
-    return dependents().stream()
-        .filter(other -> !other.copy().equals(copy) && other.copy().shard().equals(copy.shard()))
+    return othersLike(copy).stream()
+        .filter(dependents()::contains)
         .filter(other -> other.phase() == CopyState.Phase.FOLLOWING)
         .max(
             Comparator.comparing((CopyState other) -> other.copy().site().equals(copy.site()))
                 .thenComparing(other -> other.consistent().lsn()));
+  }
+
+  /** The other copies of the same shard, at any site. */
+  List<CopyState> othersLike(Copy copy) {
+    return copies.values().stream()
+        .filter(other -> !other.copy().equals(copy) && other.copy().shard().equals(copy.shard()))
+        .toList();
   }
 
   private List<CopyState> dependents() {

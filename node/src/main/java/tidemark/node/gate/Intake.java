@@ -1,7 +1,6 @@
 package tidemark.node.gate;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.gate.Gate;
@@ -47,11 +46,12 @@ final class Intake {
   }
 
   synchronized Message.Cleared clear(Message.Placement placement, Moment limit) {
-    List<QueueEnd> ends = new ArrayList<>();
-    placement
-        .channels()
-        .forEach(channel -> ends.add(new QueueEnd(gate.tail(channel), segments[channel])));
+    List<QueueEnd> ends = placement.channels().stream().map(this::end).toList();
     return new Message.Cleared(placement, gate.position(), limit, ends);
+  }
+
+  synchronized QueueEnd end(int channel) {
+    return new QueueEnd(gate.tail(channel), segments[channel]);
   }
 
   /** Only the marks of capture's latest attempt are sure to cover all that was ever published. */

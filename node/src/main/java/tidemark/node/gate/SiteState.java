@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.node.config.Config;
@@ -28,6 +29,7 @@ final class SiteState {
   private final Map<Integer, CopyState> read = new ConcurrentHashMap<>();
   private Lsn expired = Lsn.ZERO;
   private volatile Moment consistent = Moment.ZERO;
+  private volatile Moment unshown = Moment.ZERO;
   private volatile long epoch;
   private volatile Optional<DatabaseUri> head = Optional.empty();
   private volatile String headFailure = "";
@@ -77,7 +79,17 @@ final class SiteState {
   }
 
   Moment limit() {
-    return settings.skew().limit(consistent);
+    return settings.skew().limit(consistent.max(unshown));
+  }
+
+  /** A copy that was filled from the source cannot show what came before its snapshot. */
+  boolean canShow(Moment lsn) {
+    return read.values().stream().allMatch(copy -> lsn.lsn().covers(copy.floor()));
+  }
+
+  /** All shards have come this far. In step, they count on from there while it cannot be shown. */
+  void closingIn(Moment reached) {
+    unshown = reached;
   }
 
   /** The number of the active head's turn, which every copy is to take as its fence. */
@@ -107,7 +119,8 @@ final class SiteState {
 
   /**
    * Whether the queues need not keep frames for this copy: it has stood still for the limit, while
-   * another of its shard went on. The last copy of a shard is never given up.
+   * another of its shard went on. The last copy of a shard is given up only for the sake of another
+   * site.
    */
   boolean isGivenUp(CopyState copy) {
     boolean overtaken =
@@ -115,7 +128,32 @@ final class SiteState {
             && copiesOf(copy.copy().shard().number()).stream()
                 .anyMatch(
                     other -> other.phase() == CopyState.Phase.FOLLOWING && other.isAheadOf(copy));
-    return overtaken && copy.isStuckFor(settings.giveUp());
+    return (overtaken || copy.isAbandoned()) && copy.isStuckFor(settings.giveUp());
+  }
+
+  /** Gives up the copies that have stood still for the limit, short of what another site shows. */
+  void abandonBehind(SiteState other) {
+    for (CopyState copy : copies) {
+      if (copy.phase() != CopyState.Phase.BUILDING
+          && copy.isStuckFor(settings.giveUp())
+          && !copy.consistent().covers(other.consistent())) {
+        copy.abandon();
+      }
+    }
+  }
+
+  /** Whether every shard has a copy that is applying. */
+  boolean isFollowing() {
+    return IntStream.range(0, site.shards())
+        .allMatch(
+            shard ->
+                copiesOf(shard).stream()
+                    .anyMatch(copy -> copy.phase() == CopyState.Phase.FOLLOWING));
+  }
+
+  /** Handovers below this may never have been made, or may have been collected. */
+  Lsn floor() {
+    return copies.stream().map(CopyState::floor).reduce(consistent.lsn(), Lsn::max);
   }
 
   /**

@@ -11,6 +11,7 @@ import org.apache.bookkeeper.client.api.LedgerEntry;
 import tidemark.core.Invariant;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Frame;
+import tidemark.core.log.Offset;
 import tidemark.node.cluster.Coordinator;
 
 /**
@@ -76,6 +77,19 @@ public final class QueueReader implements AutoCloseable {
         .whenComplete((frames, failure) -> failed = failure != null);
   }
 
+  /**
+   * The last place at which a reader could begin, between two bodies; none if that is the start.
+   */
+  public Optional<Offset> lastBreak(QueueEnd end) throws Exception {
+    for (long index = end.tail().frames() - 1; index >= 0; index--) {
+      Frame frame = read(index, end, 1).get().get(0);
+      if (!frame.continues()) {
+        return Optional.of(frame.end());
+      }
+    }
+    return Optional.empty();
+  }
+
   private List<Frame> learnSizes(List<Frame> frames, long maxBytes) {
     double average = frames.stream().mapToInt(Frame::sizeBytes).average().orElseThrow();
     mostFrames = (long) Math.min(MAX_FRAMES, 1 + 2 * maxBytes / average);
@@ -102,7 +116,7 @@ public final class QueueReader implements AutoCloseable {
         "the replica needs frames of channel %d that have been trimmed".formatted(queue),
         "It stands at frame %d, yet it had confirmed later ones: it has been restored from an old copy."
             .formatted(frame),
-        "Run \"tidemark destroy\" and start again with an empty replica.");
+        "Nothing need be done: it is about to be built anew.");
   }
 
   @Override

@@ -26,11 +26,21 @@ public record HeadLayout(Site site, Catalog catalog, Plan plan, String replicato
   private static final List<String> LOGIN_KEYWORDS = List.of("user", "password");
 
   /**
+   * An object that a shard has only while it has its tables. The head's connections name it in a
+   * setting, which the server checks as they open. So a shard that returns empty is, to readers,
+   * one that is still down, and not one that lacks a table.
+   */
+  static final String DOOR = "tidemark_data.door";
+
+  /**
    * Estimates are asked of the shards, since the guard keeps a foreign table from being analyzed.
    */
   private static final String SERVER_OPTIONS =
       "use_remote_estimate 'true', async_capable 'true', fetch_size '5000', updatable 'false',"
-          + " connect_timeout '2', tcp_user_timeout '3000', application_name 'tidemark reader'";
+          + " connect_timeout '2', tcp_user_timeout '3000', application_name 'tidemark reader',"
+          + " options '-c default_text_search_config="
+          + DOOR
+          + "'";
 
   String install() {
     String servers =

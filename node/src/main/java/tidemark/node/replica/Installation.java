@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
+import tidemark.core.apply.Progress;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
@@ -169,7 +170,34 @@ public final class Installation {
             .formatted(start.bits(), channels));
   }
 
+  /**
+   * The same for a copy that was filled from the source while the queues were running. It shows
+   * nothing below the LSN of its rows, and its consistent LSN gets there only as the gate does.
+   *
+   * @param positions all applied up to that LSN, and all with one reach, at or below the gate
+   */
+  public void attach(Stored expected, String setup, long queues, List<Position> positions)
+      throws SQLException {
+    RowArray rows = new RowArray(positions.size());
+    positions.forEach(position -> position.addTo(rows, 0));
+    Progress any = positions.get(0).progress();
+    beginAttaching(expected, setup, queues);
+    session.call(
+        "INSERT INTO tidemark_data.channel SELECT * FROM unnest(?::text[]::tidemark_data.channel[]);"
+            + " INSERT INTO tidemark.consistent VALUES (?, ?);"
+            + " UPDATE tidemark_data.shard SET collected = ?; COMMIT",
+        rows,
+        any.reach().lsn().bits(),
+        any.reach().micros(),
+        any.applied().lsn().bits());
+  }
+
   void attach(Stored expected, String setup, long queues, String script) throws SQLException {
+    beginAttaching(expected, setup, queues);
+    session.execute(script + "; COMMIT");
+  }
+
+  private void beginAttaching(Stored expected, String setup, long queues) throws SQLException {
     session.execute("BEGIN");
     if (!session.holds(
         "UPDATE tidemark_data.setup SET attempt = attempt + 1, queues = ?, setup = ? WHERE attempt = ? RETURNING true",
@@ -178,7 +206,6 @@ public final class Installation {
         expected.attempt())) {
       throw overtaken();
     }
-    session.execute(script + "; COMMIT");
   }
 
   private void endSessions(String condition) throws SQLException {

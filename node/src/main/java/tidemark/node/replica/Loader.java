@@ -61,6 +61,10 @@ public final class Loader {
 
   /** Removes the tables of an earlier attempt, and creates them empty, with their views. */
   public void create(Catalog catalog) throws SQLException {
+    execute("DROP TEXT SEARCH CONFIGURATION IF EXISTS " + HeadLayout.DOOR);
+    execute(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
+            + " AND application_name = 'tidemark reader' AND pg_has_role(usesysid, 'USAGE')");
     for (String table :
         texts(
             "SELECT substr(relname, length('versions_') + 1) FROM pg_class"
@@ -90,6 +94,7 @@ public final class Loader {
         execute(new ParentLayout(parent, catalog).view(""));
       }
     }
+    execute("CREATE TEXT SEARCH CONFIGURATION " + HeadLayout.DOOR + " (COPY = simple)");
   }
 
   /** Keeps the source's definitions, as they are from this LSN on, for a promotion. */

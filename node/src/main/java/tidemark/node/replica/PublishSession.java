@@ -41,6 +41,11 @@ public final class PublishSession {
         .orElseThrow();
   }
 
+  /** The lowest LSN that its rows can show. After a build from the source, that lies ahead. */
+  public Lsn floor() throws SQLException {
+    return new Lsn(Long.parseLong(session.text("SELECT collected FROM tidemark_data.shard")));
+  }
+
   /** Lets readers in, until the server next starts. */
   public void serve() throws SQLException {
     session.execute(

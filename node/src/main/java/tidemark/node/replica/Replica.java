@@ -43,16 +43,19 @@ public final class Replica {
 
   Session open(Scope scope, String purpose) throws SQLException, UnbuiltException {
     Session session = database.open(scope, purpose);
-    if (Installation.exists(session)
+    boolean installed = Installation.exists(session);
+    if (installed
         && session.holds(
             "SELECT queues = ? AND place = ? FROM tidemark_data.setup", queues, copy.place())) {
       return session;
     }
-    if (onlyCopy) {
+    if (onlyCopy
+        && installed
+        && session.holds("SELECT queues <> ? FROM tidemark_data.setup", queues)) {
       throw new ConfigException(
           "the replica is not the one that these queues were feeding",
-          database.uri() + " is empty, or has been set up or taken over by another Tidemark.",
-          "Check the replica's URI. To start over, run \"tidemark destroy\" first.");
+          database.uri() + " has been set up or taken over by another Tidemark.",
+          "Check the replica's URI. An empty database in its place is filled from the source.");
     }
     throw new UnbuiltException(copy);
   }

@@ -6,6 +6,6 @@ import tidemark.node.config.Copy;
 /** A copy's database does not hold what these queues feed: it is new, emptied, or half built. */
 public final class UnbuiltException extends IOException {
   UnbuiltException(Copy copy) {
-    super("copy " + copy.name() + " at " + copy.uri() + " has to be built from a peer");
+    super("copy " + copy.name() + " at " + copy.uri() + " has to be built");
   }
 }

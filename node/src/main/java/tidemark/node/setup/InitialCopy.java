@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +19,6 @@ import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
-import tidemark.node.cluster.Notes;
 import tidemark.node.replica.Loader;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
@@ -31,13 +32,14 @@ final class InitialCopy {
   private final Source.Snapshot snapshot;
   private final Router router;
   private final Map<Shard, Loader> loaders;
-  private final Notes notes;
+  private final Consumer<String> progress;
   private final AtomicLong rows = new AtomicLong();
 
-  InitialCopy(Source.Snapshot snapshot, Plan plan, Map<Shard, Loader> loaders, Notes notes) {
+  InitialCopy(
+      Source.Snapshot snapshot, Plan plan, Map<Shard, Loader> loaders, Consumer<String> progress) {
     this.snapshot = snapshot;
     this.loaders = loaders;
-    this.notes = notes;
+    this.progress = progress;
     router = new Router(snapshot.catalog(), plan);
   }
 
@@ -45,7 +47,7 @@ final class InitialCopy {
     long started = System.nanoTime();
     Catalog catalog = snapshot.catalog();
     LOG.info("copying {} tables as of {}", catalog.tables().size(), snapshot.lsn());
-    notes.obstacle("copying the existing rows");
+    progress.accept("copying the existing rows");
     List<Task> indexes = new ArrayList<>();
     for (Loader loader : loaders.values()) {
       loader.create(catalog);
@@ -61,7 +63,7 @@ final class InitialCopy {
     }
     scope.runAll("copy", CONNECTIONS, loads);
     snapshot.verify();
-    notes.obstacle("building the indexes");
+    progress.accept("building the indexes");
     scope.runAll("index", CONNECTIONS, indexes);
     LOG.info(
         "copied {} rows in {} ms",
@@ -79,10 +81,14 @@ final class InitialCopy {
     }
     Router.Route route = router.route(table.id()).orElseThrow();
     snapshot.copy(
-        table, piece, loads.size() == 1 ? loads.get(0).rows() : new RowDealer(route, shards));
+        table,
+        piece,
+        shards.keySet().equals(Set.of(Shard.WHOLE))
+            ? loads.get(0).rows()
+            : new RowDealer(route, shards));
     for (Loader.Load load : loads) {
       rows.addAndGet(load.finish());
     }
-    notes.obstacle("copying the existing rows: %,d so far".formatted(rows.get()));
+    progress.accept("copying the existing rows: %,d so far".formatted(rows.get()));
   }
 }

@@ -112,7 +112,7 @@ public final class Preparation {
     Source.Snapshot snapshot =
         source.snapshot(scope, id, targets.get(targets.size() - 1).stored().attempt());
     Plan plan = planner(config).plan(snapshot.catalog().tables(), snapshot.lsn());
-    new InitialCopy(snapshot, plan, loaders, notes).run(scope);
+    new InitialCopy(snapshot, plan, loaders, notes::obstacle).run(scope);
     Setup setup =
         new Setup(
                 Setup.FORMAT,

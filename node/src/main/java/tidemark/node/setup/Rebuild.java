@@ -1,11 +1,22 @@
 package tidemark.node.setup;
 
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
+import tidemark.core.apply.Progress;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.log.Offset;
+import tidemark.core.routing.Shard;
+import tidemark.node.Json;
 import tidemark.node.cluster.Leadership;
 import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
@@ -13,55 +24,127 @@ import tidemark.node.postgres.Database;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.Loader;
 import tidemark.node.replica.PeerSnapshot;
+import tidemark.node.replica.Position;
 import tidemark.node.replica.Replica;
+import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
 
-/** Builds a copy from a peer that holds the same shard and goes on applying meanwhile. */
+/**
+ * Fills copies anew while the queues are running. The caller sees to it that they keep the frames.
+ */
 public final class Rebuild {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuild.class);
   private static final int CONNECTIONS = 4;
 
+  /**
+   * Where copies that are filled from the source take up the queues.
+   *
+   * @param cursors for each channel, a place that its queue has already reached
+   */
+  public record Start(Moment gate, Map<Integer, Offset> cursors) {}
+
+  private record Target(Copy copy, Installation installation, Installation.Stored attempt) {}
+
   private final Config config;
   private final Setup setup;
-  private final Copy copy;
+  private final Leadership leadership;
 
-  public Rebuild(Config config, Setup setup, Copy copy) {
+  public Rebuild(Config config, Setup setup, Leadership leadership) {
     this.config = config;
     this.setup = setup;
-    this.copy = copy;
+    this.leadership = leadership;
   }
 
   /**
-   * Gives an empty database the tables, without rows or an LSN. A head that has no other copy to
+   * Gives an empty database the tables, without rows or an LSN. A reader that has no other copy to
    * ask is then refused with an error to retry on, and not told that there is no such table.
    */
-  public void holdPlace(Scope scope) throws Exception {
-    Installation target =
-        new Installation(new Database("replica", copy.uri()).open(scope, "setup"));
+  public void holdPlace(Scope scope, Copy copy) throws Exception {
+    Installation target = open(scope, copy);
     if (target.stored().isEmpty() && target.problems(config.apply().connections()).isEmpty()) {
       Installation.Stored attempt = target.beginCopy(setup.id(), copy, Optional.empty());
       new Loader(scope, copy, attempt.attempt()).create(setup.catalog());
     }
   }
 
-  /** The caller sees to it that the queues keep the frames beyond the peer's cursors. */
-  public void from(Scope scope, Copy peer, Leadership leadership) throws Exception {
-    Database database = new Database("replica", copy.uri());
-    Installation target = new Installation(database.open(scope, "setup"));
+  /** The peer holds the same shard, and goes on applying. The copy gets its cursors too. */
+  public void fromPeer(Scope scope, Copy copy, Copy peer) throws Exception {
+    PeerSnapshot snapshot = new PeerSnapshot(scope, new Replica(config, peer, setup.queues()));
+    LOG.info("building copy {} from {}", copy.name(), peer.name());
+    Target target = begin(scope, copy);
+    Loader loader = new Loader(scope, copy, target.attempt().attempt());
+    loader.create(setup.catalog());
+    scope.runAll("rebuild", CONNECTIONS, snapshot.copyInto(loader, setup.catalog()));
+    scope.runAll("index", CONNECTIONS, loader.indexTasks(setup.catalog()));
+    snapshot.attach(target.installation(), target.attempt());
+    LOG.info("copy {} is built", copy.name());
+  }
+
+  /**
+   * Fills copies of different shards from one snapshot. Their workers then pass over the parts up
+   * to its LSN. No chunk before the cursors is missed either: the snapshot is taken after they were
+   * chosen, and lies beyond the end of every transaction that was open by then.
+   */
+  public void fromSource(Scope scope, List<Copy> copies, Start start, Consumer<String> progress)
+      throws Exception {
+    LOG.info("building {} from the source", copies.stream().map(Copy::name).toList());
+    progress.accept("taking a snapshot, which waits for the source's open transactions to end");
+    // Before anything is emptied: if the source is gone, an old state is better than none.
+    Source.Snapshot snapshot = Source.of(config).snapshot(scope, setup.slot());
+    check(snapshot, start);
+    List<Target> targets = new ArrayList<>();
+    Map<Shard, Loader> loaders = new LinkedHashMap<>();
+    for (Copy copy : copies) {
+      Target target = begin(scope, copy);
+      targets.add(target);
+      loaders.put(copy.shard(), new Loader(scope, copy, target.attempt().attempt()));
+    }
+    new InitialCopy(snapshot, setup.plan(), loaders, progress).run(scope);
+    for (Target target : targets) {
+      List<Position> positions =
+          target.copy().shard().channels(setup.channels()).stream()
+              .map(channel -> position(channel, snapshot.lsn(), start))
+              .toList();
+      target.installation().attach(target.attempt(), Json.write(setup), setup.queues(), positions);
+      LOG.info("copy {} is built, as of {}", target.copy().name(), snapshot.lsn());
+    }
+  }
+
+  private void check(Source.Snapshot snapshot, Start start) {
+    if (!snapshot.catalog().fingerprint().equals(setup.catalog().fingerprint())) {
+      throw new ProblemException(
+          "the source's schema is not the one that the queues hold changes to",
+          "",
+          "Run \"tidemark destroy\" and start again with an empty replica.");
+    }
+    Moment queued =
+        start.cursors().values().stream().map(Offset::mark).reduce(start.gate(), Moment::max);
+    if (!snapshot.lsn().covers(queued.lsn())) {
+      throw new ProblemException(
+          "the source is behind the queues",
+          "It is at %s, and they are at %s.".formatted(snapshot.lsn(), queued),
+          "It may have been restored from a backup.");
+    }
+  }
+
+  private static Position position(int channel, Lsn filledAt, Start start) {
+    Moment applied = new Moment(filledAt, 0);
+    Progress.Cursor cursor = Progress.Cursor.start(start.cursors().get(channel));
+    return new Position(channel, 0, new Progress(applied, 0, start.gate(), cursor));
+  }
+
+  private Target begin(Scope scope, Copy copy) throws Exception {
+    Installation target = open(scope, copy);
     Optional<Installation.Stored> found = target.stored();
     List<Problem> problems = target.problems(config.apply().connections());
     if (!problems.isEmpty()) {
       throw new ProblemException(problems);
     }
-    PeerSnapshot snapshot = new PeerSnapshot(scope, new Replica(config, peer, setup.queues()));
     leadership.confirm();
-    LOG.info("building copy {} from {}", copy.name(), peer.name());
-    Installation.Stored attempt = target.beginCopy(snapshot.stored().id(), copy, found);
-    Loader loader = new Loader(scope, copy, attempt.attempt());
-    loader.create(setup.catalog());
-    scope.runAll("rebuild", CONNECTIONS, snapshot.copyInto(loader, setup.catalog()));
-    scope.runAll("index", CONNECTIONS, loader.indexTasks(setup.catalog()));
-    snapshot.attach(target, attempt);
-    LOG.info("copy {} is built", copy.name());
+    return new Target(copy, target, target.beginCopy(setup.id(), copy, found));
+  }
+
+  private static Installation open(Scope scope, Copy copy) throws SQLException {
+    return new Installation(new Database("replica", copy.uri()).open(scope, "setup"));
   }
 }

@@ -28,6 +28,10 @@ final class GeneratorSource implements Source {
   private static final int SILENCE_MILLIS = 10_000;
   private static final int MAX_BLOCK_BYTES = 1 << 28;
   private static final int PIECES = 4;
+  private static final int POLL_MILLIS = 100;
+
+  /** Before its first row, the generator plays its log from the start. */
+  private static final int COPY_SILENCE_MILLIS = 300_000;
 
   private record Description(String system, Lsn released, Catalog catalog) {}
 
@@ -45,6 +49,25 @@ final class GeneratorSource implements Source {
   @Override
   public Snapshot snapshot(Scope scope, String replicator, int attempt) throws IOException {
     Description start = describe(scope);
+    return snapshot(start, start.released());
+  }
+
+  @Override
+  public Snapshot snapshot(Scope scope, Slot slot) throws IOException, InterruptedException {
+    Description now = describe(scope);
+    SlotProblems.checkSystem(slot, now.system());
+    while (true) {
+      try (Scope asking = new Scope()) {
+        Lsn present = new Lsn(new Exchange(asking, new ByteWriter(1).int8('P')).in.readLong());
+        if (!present.equals(Lsn.ZERO)) {
+          return snapshot(now, present);
+        }
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+
+  private Snapshot snapshot(Description start, Lsn lsn) {
     return new Snapshot() {
       @Override
       public Slot slot() {
@@ -53,7 +76,7 @@ final class GeneratorSource implements Source {
 
       @Override
       public Lsn lsn() {
-        return start.released();
+        return lsn;
       }
 
       @Override
@@ -71,6 +94,7 @@ final class GeneratorSource implements Source {
         ByteWriter request = new ByteWriter(24).int8('C').int64(lsn().bits()).int32(table.id());
         try (Scope copying = new Scope()) {
           Exchange exchange = new Exchange(copying, request.int32(piece).int32(PIECES));
+          exchange.socket.setSoTimeout(COPY_SILENCE_MILLIS);
           for (byte[] rows = exchange.next(); rows.length > 0; rows = exchange.next()) {
             out.write(rows);
           }

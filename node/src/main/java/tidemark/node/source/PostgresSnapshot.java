@@ -2,65 +2,40 @@ package tidemark.node.source;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
-import tidemark.node.config.ConfigException;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.task.Scope;
 
-/** The snapshot that a new slot exports. It lasts as long as the scope that it was taken in. */
+/** The tables as an {@link Export} shows them. */
 final class PostgresSnapshot implements Source.Snapshot {
   private static final long PAGES_PER_PIECE = 4096;
 
   private final Scope scope;
   private final Database database;
   private final Source.Slot slot;
-  private final Lsn lsn;
-  private final String exported;
+  private final Export export;
   private final Catalog catalog;
   private final String definitions;
   private final Map<Integer, Long> pages = new HashMap<>();
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
-  PostgresSnapshot(Scope scope, Database database, SourceCatalog reader, Source.Slot slot)
+  PostgresSnapshot(
+      Scope scope, Database database, SourceCatalog reader, Source.Slot slot, Export export)
       throws SQLException {
     this.scope = scope;
     this.database = database;
     this.slot = slot;
-    // This connection must stay open and idle, or the snapshot is gone.
-    Connection exporter = database.open(scope, "snapshot", PostgresSource.REPLICATION).connection();
-    // From 17 on, standbys can keep a copy of the slot, so that it outlives a failover.
-    String failover = exporter.getMetaData().getDatabaseMajorVersion() >= 17 ? ", FAILOVER" : "";
-    try (Statement statement = exporter.createStatement();
-        ResultSet created =
-            statement.executeQuery(
-                "CREATE_REPLICATION_SLOT "
-                    + slot.name()
-                    + " LOGICAL pgoutput (SNAPSHOT 'export'"
-                    + failover
-                    + ")")) {
-      created.next();
-      lsn = Lsn.parse(created.getString("consistent_point"));
-      exported = created.getString("snapshot_name");
-    }
+    this.export = export;
     Session session = begin();
-    List<Problem> problems = reader.problems(session);
-    if (!problems.isEmpty()) {
-      throw new ConfigException(problems);
-    }
     Catalog read = reader.read(session);
     catalog = new Catalog(read.tables(), read.parents(), read.types(), fingerprint(session));
     for (Table table : catalog.tables()) {
@@ -89,7 +64,7 @@ final class PostgresSnapshot implements Source.Snapshot {
 
   @Override
   public Lsn lsn() {
-    return lsn;
+    return export.lsn();
   }
 
   @Override
@@ -141,9 +116,7 @@ final class PostgresSnapshot implements Source.Snapshot {
     if (session == null) {
       session = database.open(scope, "copy");
     }
-    session.execute(
-        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "
-            + Sql.literal(exported));
+    session.execute(export.begin());
     return session;
   }
 

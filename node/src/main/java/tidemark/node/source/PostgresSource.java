@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
+import tidemark.node.config.ConfigException;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Selection;
 import tidemark.node.postgres.Database;
@@ -52,7 +53,18 @@ final class PostgresSource implements Source {
     Footprint.removeEarlier(session, replicator, attempt);
     String name = Footprint.name(replicator, attempt);
     Footprint.install(session, name, catalog, replica);
-    return new PostgresSnapshot(scope, database, catalog, new Slot(system(session), name));
+    Export export = Export.ofNewSlot(scope, database, name);
+    List<Problem> problems = catalog.problems(export.holder());
+    if (!problems.isEmpty()) {
+      throw new ConfigException(problems);
+    }
+    return new PostgresSnapshot(scope, database, catalog, new Slot(system(session), name), export);
+  }
+
+  @Override
+  public Snapshot snapshot(Scope scope, Slot slot) throws SQLException {
+    released(scope, slot);
+    return new PostgresSnapshot(scope, database, catalog, slot, Export.ofPresent(scope, database));
   }
 
   @Override

@@ -27,7 +27,9 @@ public interface Source {
    */
   record Slot(String system, String name) {}
 
-  /** The rows at the LSN where a new slot begins. */
+  /**
+   * The rows at an LSN. Every transaction that was open when it was asked for has ended by then.
+   */
   interface Snapshot {
     Slot slot();
 
@@ -92,6 +94,9 @@ public interface Source {
 
   /** Makes a slot for this attempt at copying, and removes those of earlier ones. */
   Snapshot snapshot(Scope scope, String replicator, int attempt) throws IOException, SQLException;
+
+  /** The present rows of the source that has this slot. The slot stays where it is. */
+  Snapshot snapshot(Scope scope, Slot slot) throws IOException, SQLException, InterruptedException;
 
   /** Where the slot stands. Fails if it is gone, or if this is not the source that it was on. */
   Lsn released(Scope scope, Slot slot) throws IOException, SQLException;

@@ -1,0 +1,63 @@
+package tidemark.node.source;
+
+import java.security.SecureRandom;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import tidemark.core.log.Lsn;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.task.Scope;
+
+/**
+ * A snapshot that other sessions can take on, with the LSN that it stands for. Only the making of a
+ * slot gives the two together. It lasts as long as the scope that it was taken in.
+ *
+ * @param holder is in a transaction with that snapshot, and must stay so
+ */
+record Export(Lsn lsn, String name, Session holder) {
+  static Export ofNewSlot(Scope scope, Database database, String slot) throws SQLException {
+    Session holder = database.open(scope, "snapshot");
+    // From 17 on, standbys can keep a copy of the slot, so that it outlives a failover.
+    boolean failover = holder.connection().getMetaData().getDatabaseMajorVersion() >= 17;
+    return of(
+        scope,
+        database,
+        holder,
+        slot + " LOGICAL pgoutput (SNAPSHOT 'export'" + (failover ? ", FAILOVER)" : ")"));
+  }
+
+  /** The slot is gone again at once, so that it keeps none of the source's log. */
+  static Export ofPresent(Scope scope, Database database) throws SQLException {
+    String slot = "tidemark_snapshot_" + Long.toHexString(new SecureRandom().nextLong());
+    Session holder = database.open(scope, "snapshot");
+    return of(scope, database, holder, slot + " TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')");
+  }
+
+  private static Export of(Scope scope, Database database, Session holder, String slot)
+      throws SQLException {
+    try (Scope making = scope.own(new Scope());
+        Statement statement =
+            database
+                .open(making, "snapshot", PostgresSource.REPLICATION)
+                .connection()
+                .createStatement();
+        ResultSet made = statement.executeQuery("CREATE_REPLICATION_SLOT " + slot)) {
+      made.next();
+      holder.execute(begin(made.getString("snapshot_name")));
+      Lsn lsn = Lsn.parse(made.getString("consistent_point"));
+      return new Export(lsn, holder.text("SELECT pg_export_snapshot()"), holder);
+    }
+  }
+
+  /** Starts a transaction that sees the snapshot. */
+  String begin() {
+    return begin(name);
+  }
+
+  private static String begin(String name) {
+    return "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "
+        + Sql.literal(name);
+  }
+}
