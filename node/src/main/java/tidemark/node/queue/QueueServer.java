@@ -3,6 +3,7 @@ package tidemark.node.queue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
 import org.apache.bookkeeper.common.component.LifecycleComponentStack;
@@ -25,6 +26,8 @@ public final class QueueServer {
   private static final Logger LOG = LoggerFactory.getLogger(QueueServer.class);
   private static final int FILE_MEGABYTES = 64;
   private static final long FREE_TO_START_BYTES = 32 << 20;
+  private static final int PROBE_BYTES = 1 << 20;
+  private static final long WATCH_MILLIS = 100;
 
   private final Config config;
   private final Member self;
@@ -39,18 +42,16 @@ public final class QueueServer {
   public void run() throws InterruptedException {
     new Retry("queue").run(this::serve);
     throw new ProblemException(
-        "the queue's storage has failed, and cannot be opened again in this process",
-        "That happens after its disk was completely full, which may also have cost it frames.",
-        "Remove its queue folder, or with one copy every node's data directory, and start it again.");
+        "the queue's index could not be opened, and cannot be tried again in this process",
+        "That happens if its disk fills up again just as it is being opened.",
+        "Make room, and start this node again.");
   }
 
   /** Returns only if the storage cannot be started again. */
   private void serve(Scope scope) throws Exception {
     // BookKeeper remembers the folder as text, so it must always be spelled alike.
     Path folder = Files.createDirectories(self.dataDir().resolve("queue")).toRealPath();
-    if (Files.getFileStore(folder).getUsableSpace() < FREE_TO_START_BYTES) {
-      throw new IOException("the disk is full at " + folder);
-    }
+    checkRoom(folder);
     ServerConfiguration settings = settings(folder);
     // The registration of our last run would linger until its session expires.
     coordinator.deletePath("/ledgers/available/" + settings.getBookieId());
@@ -63,32 +64,56 @@ public final class QueueServer {
     try {
       server = EmbeddedServer.builder(new BookieConfiguration(settings)).build();
     } catch (IOException e) {
-      // A bookie that could not flush as it stopped keeps its index open, and each try leaks a
-      // cache.
+      // There are two indexes, and if the second fails to open, nothing can close the first.
       if (String.valueOf(e.getMessage()).contains("RocksDB")) {
         return;
       }
       throw e;
     }
     UnpackedLibraries.remove();
+    Bookie bookie = server.getBookieService().getServer().getBookie();
+    Storage storage = (Storage) bookie.getLedgerStorage();
+    // A server that has failed to start closes neither.
+    scope.own(storage::shutdown);
+    scope.own(bookie::shutdown);
     LifecycleComponentStack components = scope.own(server.getLifecycleComponentStack());
-    components.setExceptionHandler((thread, cause) -> scope.fail(new IOException(cause)));
+    components.setExceptionHandler((thread, cause) -> scope.fail(stopped(cause)));
     Cookies.sync(folder);
     if (config.queue().copies() > 1) {
       Repair repair =
           new Repair(
               scope.own(new Ledgers(config, coordinator)),
-              server.getBookieService().getServer().getBookie(),
+              bookie,
               BookieId.parse(settings.getBookieId()));
       components.start();
       scope.keep(new Retry("repairing the queues"), unused -> repair.run());
     } else {
       components.start();
     }
-    while (server.getBookieService().getServer().isBookieRunning()) {
-      Thread.sleep(500);
+    while (bookie.isRunning()) {
+      storage.check();
+      Thread.sleep(WATCH_MILLIS);
     }
-    throw new IOException("the storage server has stopped");
+    throw stopped(null);
+  }
+
+  private static IOException stopped(Throwable cause) {
+    return new IOException("the storage server has stopped, perhaps on a full disk", cause);
+  }
+
+  /** Also by writing, since a quota does not show in the free space. */
+  private static void checkRoom(Path folder) throws IOException {
+    if (Files.getFileStore(folder).getUsableSpace() < FREE_TO_START_BYTES) {
+      throw new IOException("the disk is full at " + folder);
+    }
+    Path probe = folder.resolve("probe");
+    try {
+      Files.write(probe, new byte[PROBE_BYTES]);
+    } catch (IOException e) {
+      throw new IOException("cannot write in %s: %s".formatted(folder, e.getMessage()), e);
+    } finally {
+      Files.deleteIfExists(probe);
+    }
   }
 
   /** BookKeeper refuses a node that it knows, if that comes back with an empty disk. */
@@ -136,7 +161,7 @@ public final class QueueServer {
     settings.setMaxJournalSizeMB(FILE_MEGABYTES).setMaxBackupJournals(0);
 
     settings.setLedgerDirNames(new String[] {folder.resolve("ledgers").toString()});
-    settings.setLedgerStorageClass(LimboStorage.class.getName()).setFlushInterval(1000);
+    settings.setLedgerStorageClass(Storage.class.getName()).setFlushInterval(1000);
     settings.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 64);
     settings.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 16);
     settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
