@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import tidemark.core.log.Change;
 import tidemark.core.log.CorruptException;
+import tidemark.core.log.Fragment;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Table;
 
@@ -17,6 +18,7 @@ public final class Batch {
   private final Map<Integer, TableBatch> tables = new TreeMap<>();
 
   private final List<Stage.Step> steps = new ArrayList<>();
+  private final List<Fragment> fragments = new ArrayList<>();
   private Lsn newestCommit = Lsn.ZERO;
 
   /** {@code catalog} has every table by its id. */
@@ -25,7 +27,12 @@ public final class Batch {
   }
 
   /** Returns how many bytes the batch grew by beyond the change's own. */
-  int add(Change change, Lsn commit) {
+  long add(Change change, Lsn commit) {
+    if (change.kind() == Change.Kind.FRAGMENT) {
+      newestCommit = newestCommit.max(commit);
+      fragments.add(Fragment.of(change));
+      return 0;
+    }
     Table table = catalog.get(change.table());
     if (table == null || table.columns().size() != change.row().columns()) {
       throw new CorruptException("a change", "It fits no table with OID " + change.table() + ".");
@@ -35,11 +42,17 @@ public final class Batch {
       add(new Stage.HandOver(table, change.row(), change.handover(), commit));
       return 0;
     }
-    return tables.computeIfAbsent(table.id(), id -> TableBatch.of(table)).add(change, commit);
+    return tables.computeIfAbsent(table.id(), id -> TableBatch.of(table)).add(change, commit)
+        + change.row().largeBytes();
   }
 
   void add(Stage.Step step) {
     steps.add(step);
+  }
+
+  /** To be stored before the writes, and kept until {@link #newestCommit} is published. */
+  public List<Fragment> fragments() {
+    return fragments;
   }
 
   public List<Writes> writes() {

@@ -172,6 +172,10 @@ public final class Capture {
     return full && read.covers(readBefore) ? Optional.of(Throttle.QUEUES_FULL) : Optional.empty();
   }
 
+  public long unacknowledgedBytes() {
+    return unacknowledgedBytes;
+  }
+
   public long unappliedBytes() {
     return queuedBytes - appliedBytes;
   }

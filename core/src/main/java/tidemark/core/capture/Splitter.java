@@ -20,7 +20,8 @@ final class Splitter {
   }
 
   void split(Event.Content event, Transaction into) {
-    Optional<Problem> obstacle = schema.obstacle(event);
+    Optional<Problem> obstacle =
+        schema.obstacle(event instanceof Event.Ahead ahead ? ahead.of() : event);
     if (obstacle.isPresent()) {
       into.obstruct(event.scope().savepoint(), obstacle.get());
     } else if (event instanceof Event.Insert insert) {
@@ -29,7 +30,30 @@ final class Splitter {
       add(Change.Kind.DELETE, delete, 0, delete.row().keyOnly(route(delete).table()), into);
     } else if (event instanceof Event.Update update) {
       update(update, into);
+    } else if (event instanceof Event.Ahead ahead) {
+      sendAhead(ahead, into);
     }
+  }
+
+  /** Old values are needed only to find a keyless row. The rest go where the new row will go. */
+  private void sendAhead(Event.Ahead ahead, Transaction into) {
+    Router.Route route = route(ahead.of());
+    Tuple row = ahead.of().row();
+    if (hasKey(route.table(), row) && (!ahead.old() || route.table().isKeyless())) {
+      into.add(
+          route.channel(row),
+          ahead.fragment().asChange(ahead.of().table(), ahead.scope().savepoint()));
+      into.spill();
+    }
+  }
+
+  private static boolean hasKey(Table table, Tuple row) {
+    for (Table.KeyColumn column : table.key()) {
+      if (!row.hasValue(column.position())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
@@ -66,11 +90,9 @@ final class Splitter {
 
   private void add(Change.Kind kind, Event.Row event, long handover, Tuple row, Transaction into) {
     Router.Route route = route(event);
-    for (Table.KeyColumn column : route.table().key()) {
-      if (!row.hasValue(column.position())) {
-        into.obstruct(event.scope().savepoint(), SchemaWatch.keyMissing(route.table()));
-        return;
-      }
+    if (!hasKey(route.table(), row)) {
+      into.obstruct(event.scope().savepoint(), SchemaWatch.keyMissing(route.table()));
+      return;
     }
     Change change = new Change(kind, event.table(), event.scope().savepoint(), handover, row);
     into.add(route.channel(row), change);

@@ -8,7 +8,8 @@ import java.util.List;
  * @param savepoint 0 outside any savepoint; otherwise a number that is higher for one that was set
  *     later, so that a rollback to savepoint n undoes exactly the changes so far with n or more
  * @param handover the name that a {@code HAND_OVER} and its {@code TAKE_OVER} share: the place of
- *     their update in the source's log, which is the same whenever it is read again; otherwise 0
+ *     their update in the source's log, which is the same whenever it is read again. For a {@code
+ *     FRAGMENT}, its offset; otherwise 0
  */
 public record Change(Kind kind, int table, int savepoint, long handover, Tuple row) {
   /** The ordinals are part of the frame format. */
@@ -19,7 +20,9 @@ public record Change(Kind kind, int table, int savepoint, long handover, Tuple r
     /** An update changed this row's key: set its values aside for the new key's channel. */
     HAND_OVER,
     /** An insert whose kept columns are among the values that were handed over. */
-    TAKE_OVER
+    TAKE_OVER,
+    /** Not a row, but a {@link Fragment} of a value in one that follows. */
+    FRAGMENT
   }
 
   private static final List<Kind> KINDS = List.of(Kind.values());

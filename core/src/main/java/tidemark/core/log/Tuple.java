@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import tidemark.core.schema.Table;
 
@@ -12,12 +13,13 @@ import tidemark.core.schema.Table;
  * from source to replica as text, uninterpreted, which is what makes every type work.
  *
  * <p>A column holds a value, is null, or is <em>kept</em>: an update left a large value unchanged,
- * so the source did not send it.
+ * so the source did not send it. A value may be only a reference to a {@link LargeValue}.
  */
 public final class Tuple {
   private static final int VALUE = 't';
   private static final int NULL = 'n';
   private static final int KEPT = 'u';
+  private static final int LARGE = 'L';
   private static final int VALUE_HEADER_BYTES = 5;
 
   private final byte[] bytes;
@@ -37,6 +39,10 @@ public final class Tuple {
       int state = in.int8();
       if (state == VALUE) {
         in.skip(in.int32());
+      } else if (state == LARGE) {
+        int length = in.int32();
+        in.skip(Integer.BYTES);
+        in.skip(length - Integer.BYTES);
       } else if (state != NULL && state != KEPT) {
         throw in.corrupt("a column has the unknown state " + state);
       }
@@ -49,8 +55,7 @@ public final class Tuple {
     ByteWriter out = new ByteWriter(64).int16(values.size());
     for (Optional<String> value : values) {
       if (value.isPresent()) {
-        byte[] text = value.get().getBytes(UTF_8);
-        out.int8(VALUE).int32(text.length).bytes(text, 0, text.length);
+        writeValue(value.get().getBytes(UTF_8), out);
       } else {
         out.int8(NULL);
       }
@@ -67,7 +72,38 @@ public final class Tuple {
   }
 
   public boolean hasValue(int column) {
-    return bytes[starts[column]] == VALUE;
+    return bytes[starts[column]] == VALUE || isLarge(column);
+  }
+
+  public boolean isLarge(int column) {
+    return bytes[starts[column]] == LARGE;
+  }
+
+  public LargeValue large(int column) {
+    return LargeValue.decode(bytes, from(column), to(column));
+  }
+
+  /** The length of all the large values that it refers to. */
+  public long largeBytes() {
+    long sum = 0;
+    for (int column = 0; column < columns(); column++) {
+      sum += isLarge(column) ? large(column).length() : 0;
+    }
+    return sum;
+  }
+
+  /** This row, with references in place of the values in the given columns. */
+  public Tuple referringTo(Map<Integer, LargeValue> values) {
+    ByteWriter out = new ByteWriter(256).int16(columns());
+    for (int column = 0; column < columns(); column++) {
+      if (values.containsKey(column)) {
+        byte[] reference = values.get(column).encode();
+        out.int8(LARGE).int32(reference.length).bytes(reference, 0, reference.length);
+      } else {
+        writeColumn(column, out);
+      }
+    }
+    return parse(out);
   }
 
   public boolean isKept(int column) {
@@ -137,7 +173,11 @@ public final class Tuple {
     out.int16(columns()).bytes(bytes, starts[0], sizeBytes());
   }
 
-  private static Tuple parse(ByteWriter out) {
+  static void writeValue(byte[] value, ByteWriter out) {
+    out.int8(VALUE).int32(value.length).bytes(value, 0, value.length);
+  }
+
+  static Tuple parse(ByteWriter out) {
     return read(new ByteReader("a row", out.toArray()));
   }
 

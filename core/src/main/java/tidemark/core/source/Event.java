@@ -2,6 +2,7 @@ package tidemark.core.source;
 
 import java.util.List;
 import java.util.Optional;
+import tidemark.core.log.Fragment;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tuple;
@@ -33,6 +34,18 @@ public sealed interface Event {
   record Update(Scope scope, int table, Lsn at, Optional<Tuple> before, Tuple row) implements Row {}
 
   record Delete(Scope scope, int table, Tuple row) implements Row {}
+
+  /**
+   * Part of a large value of a change that follows.
+   *
+   * @param old only the row as it was before has that value
+   */
+  record Ahead(Row of, boolean old, Fragment fragment) implements Content {
+    @Override
+    public Scope scope() {
+      return of.scope();
+    }
+  }
 
   record Truncate(Scope scope, List<Integer> tables) implements Content {}
 

@@ -27,7 +27,7 @@ import tidemark.lab.rig.Site;
  */
 class AnyDataTest {
   private static final List<Story> STORIES =
-      Stream.of("keyless", "identities", "partitions", "generated", "keys")
+      Stream.of("keyless", "identities", "partitions", "generated", "keys", "large")
           .map(Story::read)
           .toList();
 

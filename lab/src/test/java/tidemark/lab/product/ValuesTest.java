@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 
@@ -185,18 +186,33 @@ class ValuesTest {
     }
   }
 
+  /** Together they are more than the heap of 512 MB, and as text the bytea is twice its size. */
   @SideBySide
-  @Test
-  void aValueOfTwentyMegabytesArrives() {
-    try (Replication replication =
-        Replication.of(
-            "CREATE TABLE docs (k int PRIMARY KEY, n int, body text)",
-            "INSERT INTO docs VALUES (1, 0, repeat('0123456\"\\', 2400000))")) {
-      replication.assertSame();
-      replication.assertSameAfter(
-          "INSERT INTO docs SELECT 2, 0, body || 'x' FROM docs",
-          "UPDATE docs SET n = 1",
-          "UPDATE docs SET k = k + 2");
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
+  void valuesOfAHundredMegabytesArrive(Pairing pairing) {
+    // A server of its own: others' slots would have to decode all this too.
+    try (Postgres server = Postgres.start(pairing.from, Map.of())) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          "CREATE FUNCTION large(seed int) RETURNS text RETURN repeat(seed || repeat('x', 97) || '\"\\', 1 << 20)",
+          "CREATE TABLE docs (k int PRIMARY KEY, n int, body text, raw bytea)",
+          "CREATE TABLE keyless (n int, body text)",
+          "INSERT INTO docs VALUES (1, 0, large(1))",
+          "INSERT INTO keyless VALUES (0, large(2))");
+      try (Pairing.Running running = pairing.start(source)) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        source.execute(
+            "INSERT INTO docs VALUES (2, 0, large(3), NULL), (3, 0, NULL, convert_to(large(4), 'UTF8'))",
+            "UPDATE docs SET n = 1",
+            "UPDATE docs SET k = k + 2 WHERE k = 2",
+            "UPDATE keyless SET n = 1, body = large(5)");
+        replication.catchUp();
+        String digests =
+            "SELECT k, n, md5(body), md5(raw) FROM docs UNION ALL SELECT 0, n, md5(body), '' FROM keyless ORDER BY 1";
+        assertThat(replication.replica().rows(digests)).hasSize(4).isEqualTo(source.rows(digests));
+      }
     }
   }
 

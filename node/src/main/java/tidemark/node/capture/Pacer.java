@@ -124,6 +124,10 @@ final class Pacer {
                 });
   }
 
+  synchronized long unacknowledgedBytes() {
+    return capture.unacknowledgedBytes();
+  }
+
   synchronized Optional<Problem> obstacle() {
     return capture.obstacle();
   }

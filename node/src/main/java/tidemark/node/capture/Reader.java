@@ -10,7 +10,9 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.capture.Release;
+import tidemark.core.log.LargeValue;
 import tidemark.core.source.Event;
+import tidemark.core.source.Fragmenter;
 import tidemark.core.source.PgOutput;
 import tidemark.node.cluster.Notes;
 import tidemark.node.config.ConfigException;
@@ -25,6 +27,7 @@ import tidemark.node.task.Scope;
 final class Reader {
   private static final Logger LOG = LoggerFactory.getLogger(Reader.class);
   private static final long RELEASE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long BESIDE_LARGE_BYTES = 8 << 20;
   private static final long THROTTLED_MILLIS = 5;
   private static final long WATCH_MILLIS = 1000;
 
@@ -89,17 +92,43 @@ final class Reader {
       throws IOException, SQLException, InterruptedException {
     PgOutput decoder = new PgOutput();
     while (true) {
-      byte[] message = stream.next();
-      Optional<Event> event = decoder.decode(message);
-      event.ifPresent(lineage::see);
-      if (event.isPresent() && !pacer.accept(event.get())) {
+      // In a method of its own, so that a large message is let go before the next one is read.
+      if (!feed(stream.next(), decoder, stream, release)) {
         Optional<Problem> obstacle = pacer.obstacle();
         if (obstacle.isPresent()) {
           return obstacle.get();
         }
         waitOutThrottle(stream, release);
       }
-      release(stream, release, PgOutput.wantsReply(message));
+    }
+  }
+
+  /** Returns whether reading may go on at once. */
+  private boolean feed(byte[] message, PgOutput decoder, Source.Stream stream, Release release)
+      throws IOException, SQLException, InterruptedException {
+    Optional<Event> event = decoder.decode(message);
+    event.ifPresent(lineage::see);
+    boolean free = true;
+    if (message.length >= LargeValue.LEAST_BYTES && event.orElse(null) instanceof Event.Row row) {
+      feed(new Fragmenter(row), stream, release);
+    } else if (event.isPresent()) {
+      free = pacer.accept(event.get());
+    }
+    release(stream, release, PgOutput.wantsReply(message));
+    return free;
+  }
+
+  /** The message may fill half of the heap, so little else is let in beside it. */
+  private void feed(Fragmenter fragments, Source.Stream stream, Release release)
+      throws IOException, SQLException, InterruptedException {
+    while (fragments.hasNext()) {
+      pacer.accept(fragments.next());
+      waitOutThrottle(stream, release);
+      while (pacer.unacknowledgedBytes() > BESIDE_LARGE_BYTES) {
+        Thread.sleep(THROTTLED_MILLIS);
+        release(stream, release, false);
+      }
+      release(stream, release, false);
     }
   }
 

@@ -30,7 +30,7 @@ public final class ApplySession implements Stage {
   private final Session session;
   private final Handovers handovers;
   private final long epoch;
-  private final Map<Integer, String> applyCalls = new HashMap<>();
+  private final Map<Integer, String> applyFunctions = new HashMap<>();
 
   /** {@code epoch} numbers the placement under which this node has its channels. */
   public ApplySession(
@@ -42,7 +42,7 @@ public final class ApplySession implements Stage {
     session = replica.openForKeys(scope, "apply " + epoch);
     session.execute("SET synchronous_commit = off; SET lock_timeout = '" + SHORT_WAIT + "'");
     for (Table table : catalog.tables()) {
-      applyCalls.put(table.id(), "SELECT " + new Layout(table).apply() + "(?, ?, ?, ?)");
+      applyFunctions.put(table.id(), new Layout(table).apply());
     }
   }
 
@@ -71,7 +71,7 @@ public final class ApplySession implements Stage {
     RowArray rows = new RowArray(positions.size());
     positions.forEach(position -> position.addTo(rows, epoch));
     try {
-      new Script(rows, patient ? LONG_WAIT : SHORT_WAIT, batch, applyCalls::get).run(session);
+      new Script(rows, patient ? LONG_WAIT : SHORT_WAIT, batch, applyFunctions::get).run(session);
     } catch (SQLException e) {
       if (!Database.isAway(e)) {
         session.execute("ROLLBACK");
@@ -95,7 +95,8 @@ public final class ApplySession implements Stage {
 
   @Override
   public Optional<Tuple> handedOver(long handover) {
-    return unchecked(() -> Handovers.read(session, handover)).or(() -> handovers.fetch(handover));
+    return unchecked(() -> Handovers.read(session, handover))
+        .or(() -> handovers.fetch(handover, session));
   }
 
   public int backendPid() throws SQLException {

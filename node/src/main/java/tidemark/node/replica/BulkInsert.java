@@ -14,7 +14,7 @@ import tidemark.node.postgres.Session;
  * at a time, so lanes that insert into one table get in each other's way far less.
  */
 final class BulkInsert {
-  static final int WORTHWHILE_ROWS = 400;
+  private static final int WORTHWHILE_ROWS = 400;
 
   private final String statement;
   private final byte[] rows;
@@ -35,6 +35,11 @@ final class BulkInsert {
       out.decimal(version.from().bits()).int8('\n');
     }
     rows = out.toArray();
+  }
+
+  static boolean suits(List<Writes.Version> inserted) {
+    return inserted.size() >= WORTHWHILE_ROWS
+        && inserted.stream().allMatch(version -> version.row().largeBytes() == 0);
   }
 
   void run(Session session) throws SQLException {

@@ -69,6 +69,7 @@ public final class Collector {
       statistics = readStatistics();
       collect("inserted", versions);
       collect("handover", bounds.handovers().min(consistent));
+      collect("fragment", bounds.handovers().min(consistent));
       for (Layout layout : layouts) {
         collect(layout.name("undo"), versions);
         analyze(layout);

@@ -176,14 +176,15 @@ record Layout(Table table) {
 
   /** Takes the handover's name, its commit LSN, and the old key as a write. */
   String handOver() {
-    return ("INSERT INTO tidemark_data.handover SELECT ?, ?, ARRAY[%s]"
-            + " FROM unnest(?::text[]::%s[]) n JOIN %s s ON %s")
-        .formatted(each(i -> asText("s." + column(i))), object("write"), current(), sameKey());
+    return ("INSERT INTO tidemark_data.handover SELECT h.name, h.until, ARRAY[%s]"
+            + " FROM (SELECT ?::int8, ?::int8) h(name, until), unnest(?::text[]::%s[]) n JOIN %s s ON %s")
+        .formatted(each(this::setAside), object("write"), current(), sameKey());
   }
 
   /** By the type's output function. A cast is not the same: it drops a char value's last blanks. */
-  private static String asText(String value) {
-    return "CASE WHEN num_nulls(%1$s) = 0 THEN concat(%1$s) END".formatted(value);
+  private String setAside(int position) {
+    return "CASE WHEN num_nulls(s.%1$s) = 0 THEN tidemark_data.set_aside(concat(s.%1$s), h.name || '.%2$d', h.until) END"
+        .formatted(column(position), position);
   }
 
   private String orKept(int position, String stored) {

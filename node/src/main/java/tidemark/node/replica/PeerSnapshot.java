@@ -22,6 +22,7 @@ public final class PeerSnapshot {
           "tidemark_data.channel",
           "tidemark_data.stage",
           "tidemark_data.handover",
+          "tidemark_data.fragment",
           "tidemark_data.inserted",
           "tidemark.definitions");
 

@@ -9,6 +9,7 @@ import org.postgresql.util.PGBinaryObject;
 import org.postgresql.util.PGobject;
 import tidemark.core.apply.Writes;
 import tidemark.core.log.ByteWriter;
+import tidemark.core.log.LargeValue;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
 
@@ -16,6 +17,8 @@ import tidemark.core.log.Tuple;
  * A {@code text[]} parameter whose elements are row literals such as {@code ("1","a",)}. The array
  * is sent in binary, so values are escaped once and never decoded into Java strings. The server
  * casts it to a composite type, which calls each column's own input function.
+ *
+ * <p>A literal with a large value is sent in segments, which the server joins with that value.
  */
 final class RowArray extends PGobject implements PGBinaryObject {
   private static final int TEXT_OID = 25;
@@ -23,6 +26,7 @@ final class RowArray extends PGobject implements PGBinaryObject {
 
   private final transient ByteWriter out;
   private int rows;
+  private boolean segmented;
 
   RowArray(int expectedRows) {
     setType("text[]");
@@ -49,7 +53,9 @@ final class RowArray extends PGobject implements PGBinaryObject {
     int start = begin();
     Tuple row = version.row();
     for (int column = 0; column < row.columns(); column++) {
-      if (row.hasValue(column)) {
+      if (row.isLarge(column)) {
+        start = refer(row.large(column), start);
+      } else if (row.hasValue(column)) {
         quote(row.array(), row.from(column), row.to(column));
       }
       out.int8(',');
@@ -70,6 +76,24 @@ final class RowArray extends PGobject implements PGBinaryObject {
     }
     out.int8(')');
     end(start);
+  }
+
+  /**
+   * Ends the segment at {@code start}, adds one for the value, and returns where the next starts.
+   */
+  private int refer(LargeValue value, int start) {
+    segmented = true;
+    out.int8('"');
+    end(start);
+    byte[] reference = ("@" + value.length() + " " + value.name()).getBytes(UTF_8);
+    out.int32(reference.length).bytes(reference, 0, reference.length);
+    rows++;
+    return out.int32(0).int8('"').size() - 1;
+  }
+
+  /** What stands for it in a statement. */
+  String placeholder() {
+    return segmented ? "tidemark_data.assemble(?)" : "?";
   }
 
   private void quote(byte[] bytes, int from, int to) {

@@ -8,6 +8,7 @@ import tidemark.core.apply.Batch;
 import tidemark.core.apply.Stage;
 import tidemark.core.apply.Writes;
 import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Fragment;
 import tidemark.core.log.Key;
 import tidemark.core.log.Lsn;
 import tidemark.node.postgres.Session;
@@ -20,16 +21,24 @@ final class Script {
   private final List<BulkInsert> bulkInserts = new ArrayList<>();
 
   /** The positions go first, so that a deposed worker fails before it has locked any row. */
-  Script(RowArray positions, String patience, Batch batch, IntFunction<String> applyCalls) {
+  Script(RowArray positions, String patience, Batch batch, IntFunction<String> applyFunctions) {
     add("SELECT tidemark_data.advance(?, ?)", positions, patience);
+    for (Fragment fragment : batch.fragments()) {
+      add(
+          Fragments.INSERT,
+          fragment.name(),
+          fragment.offset(),
+          fragment.bytes(),
+          batch.newestCommit().bits());
+    }
     ByteWriter insertedKeys = new ByteWriter(0);
     for (Writes writes : batch.writes()) {
-      boolean bulk = writes.inserted().size() >= BulkInsert.WORTHWHILE_ROWS;
+      boolean bulk = BulkInsert.suits(writes.inserted());
       if (bulk) {
         bulkInserts.add(new BulkInsert(writes.table(), writes.inserted()));
       }
-      add(
-          applyCalls.apply(writes.table().id()),
+      call(
+          applyFunctions.apply(writes.table().id()),
           RowArray.of(writes.passing()),
           RowArray.of(writes.deleted()),
           RowArray.of(writes.updated()),
@@ -104,6 +113,14 @@ final class Script {
           hand.commit().bits(),
           RowArray.of(List.of(new Writes.Version(hand.key(), Lsn.ZERO, Lsn.MAX))));
     }
+  }
+
+  private void call(String function, RowArray... lists) {
+    sql.append("SELECT ").append(function);
+    for (int i = 0; i < lists.length; i++) {
+      sql.append(i == 0 ? "(" : ", ").append(lists[i].placeholder());
+    }
+    add(")", (Object[]) lists);
   }
 
   private void add(String statement, Object... values) {

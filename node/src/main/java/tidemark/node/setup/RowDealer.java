@@ -36,7 +36,10 @@ final class RowDealer extends OutputStream {
   public void write(byte[] bytes, int offset, int length) throws IOException {
     int from = offset;
     for (int i = offset; i < offset + length; i++) {
-      if (bytes[i] == '\n') {
+      if (bytes[i] == '\n' && line.size() == 0 && from == 0 && i + 1 == bytes.length) {
+        deal(bytes); // As the driver gives it: one row, which may be too large to copy.
+        return;
+      } else if (bytes[i] == '\n') {
         line.write(bytes, from, i + 1 - from);
         deal(line.toByteArray());
         line.reset();

@@ -73,7 +73,8 @@ public final class PacedSockets extends AbortableSockets {
 
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
-      if (BEHIND.get() && in.available() == 0) {
+      // The driver asks for more than a window only within a large message, which is cheap to send.
+      if (length <= WINDOW_BYTES && BEHIND.get() && in.available() == 0) {
         LockSupport.parkNanos(PAUSE_NANOS);
       }
       return in.read(buffer, offset, length);

@@ -30,7 +30,12 @@ CREATE TABLE tidemark_data.stage (
 ) WITH (vacuum_truncate = off);
 ALTER TABLE tidemark_data.stage ALTER changes SET STORAGE EXTERNAL;
 
--- Rows whose key changed, on their way to the new key's channel.
+-- Large values, on their way into a row. The name stands for the content, so a repeat does no harm.
+CREATE TABLE tidemark_data.fragment (name text COLLATE "C" NOT NULL, start int NOT NULL, bytes bytea NOT NULL, _tm_to int8 NOT NULL);
+ALTER TABLE tidemark_data.fragment ALTER bytes SET STORAGE EXTERNAL;
+CREATE INDEX ON tidemark_data.fragment (name, start);
+
+-- Rows whose key changed, on their way to the new key's channel. The columns are as set_aside() gives them.
 CREATE TABLE tidemark_data.handover (handover int8 PRIMARY KEY, _tm_to int8 NOT NULL, columns text[] NOT NULL);
 
 -- The keys that a batch inserted, until it is published. With the undo tables, they name every row
@@ -103,6 +108,50 @@ CREATE FUNCTION tidemark_data.digest(record) RETURNS int8 LANGUAGE plpgsql IMMUT
   SET lc_monetary = 'C' SET search_path = pg_catalog SET quote_all_identifiers = off AS $$
 BEGIN
   RETURN hashtextextended($1::text COLLATE "C", 0);
+END $$;
+
+-- A large value, as it is written between the quotes of a row literal.
+CREATE FUNCTION tidemark_data.large_value(wanted text, length int) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  whole bytea := (SELECT string_agg(bytes, '') FROM (
+    SELECT DISTINCT ON (start) bytes FROM tidemark_data.fragment WHERE name = wanted COLLATE "C" ORDER BY start) each_once);
+BEGIN
+  IF octet_length(whole) IS DISTINCT FROM length THEN
+    RAISE 'a large value has % of its % bytes', coalesce(octet_length(whole), 0), length USING ERRCODE = 'TM002';
+  END IF;
+  RETURN replace(replace(convert_from(whole, 'UTF8') COLLATE "C", '\', '\\'), '"', '""');
+END $$;
+
+-- Row literals, from segments that begin one ("("), continue it (a quote), or name a large value in it ("@length name").
+CREATE FUNCTION tidemark_data.assemble(segments text[]) RETURNS text[] LANGUAGE plpgsql STRICT AS $$
+DECLARE
+  segment text;
+  literals text[] := '{}';
+BEGIN
+  FOREACH segment IN ARRAY segments LOOP
+    IF ascii(segment) = ascii('(') THEN
+      literals := literals || segment;
+      CONTINUE;
+    ELSIF ascii(segment) = ascii('@') THEN
+      segment := tidemark_data.large_value(split_part(segment, ' ', 2), substr(split_part(segment, ' ', 1), 2)::int);
+    END IF;
+    literals[cardinality(literals)] := literals[cardinality(literals)] || segment;
+  END LOOP;
+  RETURN literals;
+END $$;
+
+-- A value for the handover table: "=" and itself, or if it is large, "@length name" of the fragments that it becomes.
+CREATE FUNCTION tidemark_data.set_aside(value text, name text, until int8) RETURNS text LANGUAGE plpgsql STRICT AS $$
+DECLARE
+  whole bytea;
+BEGIN
+  IF octet_length(value) < 262144 THEN
+    RETURN '=' || value;
+  END IF;
+  whole := convert_to(value, 'UTF8');
+  INSERT INTO tidemark_data.fragment
+  SELECT name, start, substr(whole, start + 1, 262144), until FROM generate_series(0, octet_length(whole) - 1, 262144) start;
+  RETURN format('@%s %s', octet_length(whole), name);
 END $$;
 
 CREATE FUNCTION tidemark_data.missing(name text, missing int8) RETURNS void LANGUAGE plpgsql AS $$

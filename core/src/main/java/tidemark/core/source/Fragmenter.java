@@ -1,0 +1,95 @@
+package tidemark.core.source;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.log.Fragment;
+import tidemark.core.log.LargeValue;
+import tidemark.core.log.Tuple;
+
+/**
+ * Turns a change with large values into their fragments, and then the change with references. The
+ * fragments are cut one at a time, so the source's message is the only whole copy in memory.
+ */
+public final class Fragmenter implements Iterator<Event> {
+  private record Found(LargeValue value, Tuple row, int column) {}
+
+  private final Deque<Found> unsent = new ArrayDeque<>();
+  private final Set<LargeValue> seen = new HashSet<>();
+  private final Set<LargeValue> inNewRow = new HashSet<>();
+  private final Event.Row change;
+  private int offset;
+  private boolean done;
+
+  public Fragmenter(Event.Row whole) {
+    Tuple row = withReferences(whole.row());
+    if (whole instanceof Event.Update update) {
+      Optional<Tuple> before = update.before().map(this::withReferences);
+      row =
+          before
+              .filter(old -> old.columns() == whole.row().columns())
+              .map(row::filledFrom)
+              .orElse(row);
+      change = new Event.Update(update.scope(), update.table(), update.at(), before, row);
+    } else if (whole instanceof Event.Insert) {
+      change = new Event.Insert(whole.scope(), whole.table(), row);
+    } else {
+      change = new Event.Delete(whole.scope(), whole.table(), row);
+      return;
+    }
+    for (int column = 0; column < row.columns(); column++) {
+      if (row.isLarge(column)) {
+        inNewRow.add(row.large(column));
+      }
+    }
+  }
+
+  private Tuple withReferences(Tuple row) {
+    Map<Integer, LargeValue> references = new HashMap<>();
+    for (int column = 0; column < row.columns(); column++) {
+      if (row.hasValue(column) && row.to(column) - row.from(column) >= LargeValue.LEAST_BYTES) {
+        LargeValue value = LargeValue.of(row, column);
+        references.put(column, value);
+        if (seen.add(value)) {
+          unsent.add(new Found(value, row, column));
+        }
+      }
+    }
+    return row.referringTo(references);
+  }
+
+  @Override
+  public boolean hasNext() {
+    return !done;
+  }
+
+  @Override
+  public Event next() {
+    if (done) {
+      throw new NoSuchElementException();
+    }
+    if (unsent.isEmpty()) {
+      done = true;
+      return change;
+    }
+    Found found = unsent.getFirst();
+    int from = found.row().from(found.column()) + offset;
+    int to = Math.min(from + Fragment.MAX_BYTES, found.row().to(found.column()));
+    Fragment fragment =
+        new Fragment(
+            found.value().name(), offset, Arrays.copyOfRange(found.row().array(), from, to));
+    offset += to - from;
+    if (offset == found.value().length()) {
+      unsent.removeFirst();
+      offset = 0;
+    }
+    return new Event.Ahead(change, !inNewRow.contains(found.value()), fragment);
+  }
+}

@@ -1,0 +1,30 @@
+package tidemark.node.replica;
+
+import java.sql.SQLException;
+import java.util.Optional;
+import tidemark.core.log.LargeValue;
+import tidemark.node.postgres.Session;
+
+/** The table in which large values wait for their rows. */
+final class Fragments {
+  static final String INSERT = "INSERT INTO tidemark_data.fragment VALUES (?, ?, ?, ?)";
+
+  private record Stored(byte[] bytes, long until) {}
+
+  private Fragments() {}
+
+  /** Brings a value from another shard, a fragment at a time. */
+  static void copy(LargeValue value, Session from, Session to) throws SQLException {
+    for (int offset = 0; offset < value.length(); ) {
+      Optional<Stored> next =
+          from.first(
+              "SELECT bytes, _tm_to FROM tidemark_data.fragment WHERE name = ? AND start = ? LIMIT 1",
+              row -> new Stored(row.getBytes(1), row.getLong(2)),
+              value.name(),
+              offset);
+      Stored stored = next.orElseThrow(() -> new SQLException("a fragment is gone", "TM002"));
+      to.call(INSERT, value.name(), offset, stored.bytes(), stored.until());
+      offset += stored.bytes().length;
+    }
+  }
+}
