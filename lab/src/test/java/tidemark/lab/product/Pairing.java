@@ -6,7 +6,6 @@ import java.util.function.UnaryOperator;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 
 /** A source of one version and a replica of the other, on one server or on shards behind a head. */
@@ -43,19 +42,20 @@ enum Pairing {
   }
 
   Running start(Database source, UnaryOperator<LocalCluster.Builder> choices) {
+    return start(source, 1, choices);
+  }
+
+  /** {@code copies} is for each shard, if there are shards. */
+  Running start(Database source, int copies, UnaryOperator<LocalCluster.Builder> choices) {
     if (shards == 1) {
       return new Running(
           Replication.between(source, Servers.newDatabase(to), choices), Optional.empty());
     }
     Site site =
         Site.start(
-            Site.Layout.of(shards, 1), () -> Postgres.start(to, Map.of("shared_buffers", "32MB")));
-    LocalCluster.Builder usual =
-        LocalCluster.between(source.uri(), site)
-            .shape(Shape.RUN)
-            .channels(8)
-            .set("apply.connections", "4")
-            .jvmOption("-XX:TieredStopAtLevel=1");
+            new Site.Layout(shards, copies, 1, false),
+            () -> Postgres.start(to, Map.of("shared_buffers", "32MB")));
+    LocalCluster.Builder usual = Replication.usual(LocalCluster.between(source.uri(), site));
     Database head = site.heads().get(0).database();
     return new Running(
         new Replication(source, head, choices.apply(usual).start()), Optional.of(site));

@@ -30,12 +30,11 @@ class SourceFaultsTest {
 
   @SideBySide
   @ParameterizedTest
-  @CsvSource({"V15, false", "V18, true"})
-  void aRestartAndACrashThatLosesCommitsAndSetsTheSlotBack(Version version, boolean sharded)
-      throws IOException {
-    try (Postgres server = Postgres.start(version, Map.of("synchronous_commit", "off"));
-        Target target = Target.of(version, sharded);
-        Replication replication = target.follow(create(server, Transfers.SCHEMA))) {
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
+  void aRestartAndACrashThatLosesCommitsAndSetsTheSlotBack(Pairing pairing) throws IOException {
+    try (Postgres server = Postgres.start(pairing.from, Map.of("synchronous_commit", "off"));
+        Pairing.Running running = pairing.start(create(server, Transfers.SCHEMA))) {
+      Replication replication = running.replication();
       Database source = replication.source();
       try (Transfers load = new Transfers(replication)) {
         load.awaitProgress();
@@ -66,15 +65,14 @@ class SourceFaultsTest {
 
   @SideBySide
   @ParameterizedTest
-  @CsvSource({"true, false", "false, true"})
-  void aFailoverToAStandbyThatHasTheSlot(boolean listsBothHosts, boolean sharded) {
-    Version version = Version.NEWEST;
-    try (Pair pair = new Pair(version, Transfers.SCHEMA, "standby");
-        Target target = Target.of(version, sharded);
-        Replication replication =
-            target.follow(
+  @CsvSource({"true, NEW_TO_OLD", "false, NEW_TO_OLD_SHARDS"})
+  void aFailoverToAStandbyThatHasTheSlot(boolean listsBothHosts, Pairing pairing) {
+    try (Pair pair = new Pair(pairing.from, Transfers.SCHEMA, "standby");
+        Pairing.Running running =
+            pairing.start(
                 pair.address(),
                 usual -> listsBothHosts ? usual.set("source", pair.uri()) : usual)) {
+      Replication replication = running.replication();
       try (Transfers load = new Transfers(replication)) {
         load.awaitProgress();
         pair.awaitSlotOnStandby();
@@ -110,8 +108,8 @@ class SourceFaultsTest {
   @Test
   void aTimelineThatForkedBelowOurPositionStopsIt() throws IOException {
     try (Pair pair = new Pair(Version.NEWEST, TABLE, "");
-        Target target = Target.shardsFor(Version.NEWEST, 1);
-        Replication replication = target.follow(pair.address())) {
+        Pairing.Running running = Pairing.NEW_TO_OLD_SHARDS.start(pair.address())) {
+      Replication replication = running.replication();
       replication.catchUp();
       pair.awaitSlotOnStandby();
       pair.standby.stop();
@@ -131,7 +129,7 @@ class SourceFaultsTest {
   @Test
   void aFailoverToAStandbyWithoutTheSlotStopsIt() {
     try (Pair pair = new Pair(Version.V15, TABLE, "");
-        Replication replication = Target.oneServerFor(Version.V15).follow(pair.address())) {
+        Replication replication = Pairing.OLD_TO_NEW.start(pair.address()).replication()) {
       replication.catchUp();
       pair.primary.stop();
       pair.port.set(pair.standby.port());
@@ -144,10 +142,10 @@ class SourceFaultsTest {
 
   @SideBySide
   @ParameterizedTest
-  @EnumSource
-  void aSourceThatIsRestoredFromAnImageStopsIt(Version version) throws IOException {
-    try (Postgres server = Postgres.start(version, Map.of());
-        Replication replication = Target.oneServerFor(version).follow(create(server, TABLE))) {
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
+  void aSourceThatIsRestoredFromAnImageStopsIt(Pairing pairing) throws IOException {
+    try (Postgres server = Postgres.start(pairing.from, Map.of());
+        Replication replication = pairing.start(create(server, TABLE)).replication()) {
       replication.catchUp();
       server.stop();
       new Disk(server.dataFolder()).keepImage();
@@ -174,8 +172,7 @@ class SourceFaultsTest {
   @Test
   void aRestoredSourceStopsItThoughNoCommitWasLost() {
     try (Postgres server = Postgres.start();
-        Replication replication =
-            Target.oneServerFor(Version.NEWEST).follow(create(server, TABLE))) {
+        Replication replication = Pairing.NEW_TO_OLD.start(create(server, TABLE)).replication()) {
       Database source = replication.source();
       replication.catchUp();
       server.stop();
@@ -199,7 +196,7 @@ class SourceFaultsTest {
   @Test
   void anotherClusterAndASlotThatIsAheadOrInvalidStopIt() {
     try (Postgres server = Postgres.start(Version.V15, Map.of());
-        Replication replication = Target.oneServerFor(Version.V15).follow(create(server, TABLE))) {
+        Replication replication = Pairing.OLD_TO_NEW.start(create(server, TABLE)).replication()) {
       Database source = replication.source();
       replication.catchUp();
       server.stop();
