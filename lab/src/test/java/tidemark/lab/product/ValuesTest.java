@@ -280,7 +280,7 @@ class ValuesTest {
             .toArray(String[]::new));
   }
 
-  private static void setDefaults(Database database, String... settings) {
+  static void setDefaults(Database database, String... settings) {
     database.execute(
         Stream.of(settings)
             .map(setting -> "ALTER DATABASE " + database.name() + " SET " + setting)

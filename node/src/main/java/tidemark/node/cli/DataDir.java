@@ -18,6 +18,7 @@ import tidemark.node.config.ConfigException;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Member;
+import tidemark.node.config.Site;
 import tidemark.node.config.SourceUri;
 
 /** A node's folder, held by one process at a time. */
@@ -32,7 +33,7 @@ final class DataDir implements AutoCloseable {
   private record Run(
       DatabaseUri sourceDatabase,
       SourceUri.Generator sourceGenerator,
-      DatabaseUri replica,
+      List<Site> sites,
       int port,
       String tls) {}
 
@@ -85,7 +86,7 @@ final class DataDir implements AutoCloseable {
         new Run(
             config.source() instanceof DatabaseUri database ? database : null,
             config.source() instanceof SourceUri.Generator generator ? generator : null,
-            config.replica(),
+            config.sites(),
             config.members().get(0).port(),
             config.tls().map(Path::toString).orElse(null));
     Path draft = path.resolve(RUN + ".new");
@@ -103,7 +104,8 @@ final class DataDir implements AutoCloseable {
       Run run = Json.read(Files.readString(path.resolve(RUN)), Run.class);
       SourceUri source =
           run.sourceDatabase() == null ? run.sourceGenerator() : run.sourceDatabase();
-      return ConfigFile.defaults(source, run.replica())
+      return ConfigFile.defaults(source, run.sites().get(0).copies().get(0).uri())
+          .withSites(run.sites())
           .withTls(Optional.ofNullable(run.tls()).map(Path::of))
           .withMembers(List.of(member(path, run.port())));
     } catch (IOException e) {

@@ -23,6 +23,17 @@ final class Locator {
   @Option(names = "--json", description = "Print JSON.")
   boolean json;
 
+  /**
+   * For a command that needs no node. A {@code run} is then also found by its configuration file
+   * alone, and has no members.
+   */
+  Config databases() {
+    return file.filter(path -> !DataDir.wasUsed(dataDir))
+        .map(path -> ConfigFile.read(file, ConfigFile.Flags.NONE))
+        .filter(read -> read.members().isEmpty())
+        .orElseGet(this::config);
+  }
+
   /** Also takes on a certificate, if the replicator's nodes ask for one. */
   Config config() {
     Config config =

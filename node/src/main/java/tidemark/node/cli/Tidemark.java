@@ -16,6 +16,7 @@ import tidemark.node.config.ConfigException;
       RunCommand.class,
       NodeCommand.class,
       StatusCommand.class,
+      VerifyCommand.class,
       DestroyCommand.class,
       CertsCommand.class,
       GrantsCommand.class

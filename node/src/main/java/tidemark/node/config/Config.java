@@ -98,6 +98,10 @@ public record Config(
     return new Config(source, sites, channels, plan, selection, tick, queue, apply, tls, others);
   }
 
+  public Config withSites(List<Site> others) {
+    return new Config(source, others, channels, plan, selection, tick, queue, apply, tls, members);
+  }
+
   public Config withTls(Optional<Path> folder) {
     return new Config(
         source, sites, channels, plan, selection, tick, queue, apply, folder, members);

@@ -1,6 +1,8 @@
 package tidemark.node.replica;
 
 import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,8 @@ public final class Collector {
    */
   private static final long SHRINK_ABOVE_BYTES = 64 << 20;
 
+  private static final int ROUNDS_HELD_BACK = 30;
+
   private static final long ANALYZE_AFTER_WRITES = 1000;
 
   /** How far each may be collected, beside the copy's own consistent LSN. */
@@ -40,6 +44,7 @@ public final class Collector {
   private final Map<String, Long> emptyAt = new HashMap<>();
 
   private final Map<String, Statistics> analyzedAt = new HashMap<>();
+  private final Deque<Lsn> recent = new ArrayDeque<>();
   private Map<String, Statistics> statistics = Map.of();
 
   public Collector(Scope scope, Replica replica, Catalog catalog)
@@ -55,7 +60,7 @@ public final class Collector {
       long started = System.nanoTime();
       Lsn consistent = new Installation(session).consistent().orElse(Lsn.ZERO);
       Bounds bounds = allowed.get();
-      Lsn versions = bounds.versions().min(consistent);
+      Lsn versions = bounds.versions().min(unwanted(consistent));
       List<?> state = List.of(consistent, versions, bounds.handovers());
       if (!state.equals(last)) {
         last = state;
@@ -78,6 +83,15 @@ public final class Collector {
       Thread.sleep(
           Math.max(PAUSE_MILLIS, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started)));
     }
+  }
+
+  /** Stays back while a {@link PastSnapshot} waits for its LSN, but never far. */
+  private Lsn unwanted(Lsn consistent) throws SQLException {
+    recent.addLast(consistent);
+    if (recent.size() > ROUNDS_HELD_BACK) {
+      recent.removeFirst();
+    }
+    return PastSnapshot.isWanted(session) ? recent.getFirst() : consistent;
   }
 
   private void collect(String name, Lsn bound) throws SQLException {

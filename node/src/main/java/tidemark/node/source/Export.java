@@ -16,7 +16,7 @@ import tidemark.node.task.Scope;
  *
  * @param holder is in a transaction with that snapshot, and must stay so
  */
-record Export(Lsn lsn, String name, Session holder) {
+public record Export(Lsn lsn, String name, Session holder) {
   static Export ofNewSlot(Scope scope, Database database, String slot) throws SQLException {
     Session holder = database.open(scope, "snapshot");
     // From 17 on, standbys can keep a copy of the slot, so that it outlives a failover.
@@ -29,7 +29,7 @@ record Export(Lsn lsn, String name, Session holder) {
   }
 
   /** The slot is gone again at once, so that it keeps none of the source's log. */
-  static Export ofPresent(Scope scope, Database database) throws SQLException {
+  public static Export ofPresent(Scope scope, Database database) throws SQLException {
     String slot = "tidemark_snapshot_" + Long.toHexString(new SecureRandom().nextLong());
     Session holder = database.open(scope, "snapshot");
     return of(scope, database, holder, slot + " TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')");
@@ -52,7 +52,7 @@ record Export(Lsn lsn, String name, Session holder) {
   }
 
   /** Starts a transaction that sees the snapshot. */
-  String begin() {
+  public String begin() {
     return begin(name);
   }
 

@@ -1,0 +1,70 @@
+package tidemark.node.cli;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tidemark.node.Json;
+import tidemark.node.config.ConfigException;
+import tidemark.node.verify.Report;
+import tidemark.node.verify.ReportText;
+import tidemark.node.verify.Request;
+import tidemark.node.verify.Verification;
+
+@Command(
+    name = "verify",
+    description = "Compare the source and the replica at one LSN, and name the rows that differ.")
+final class VerifyCommand implements Callable<Integer> {
+  private static final int MOST_ROWS = 1000;
+
+  @Mixin private Locator locator;
+
+  @Option(names = "--table", arity = "1..*", paramLabel = "NAME", description = "Only these.")
+  private List<String> tables = new ArrayList<>();
+
+  @Option(
+      names = "--copy",
+      arity = "1..*",
+      paramLabel = "NAME",
+      description = "Only these copies or sites, named as in \"tidemark status\".")
+  private List<String> copies = new ArrayList<>();
+
+  @Option(
+      names = "--jobs",
+      paramLabel = "N",
+      description = "Queries at once on each server (default: ${DEFAULT-VALUE}).",
+      defaultValue = "4")
+  private int jobs;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "Rows to name for each table (default: ${DEFAULT-VALUE}).",
+      defaultValue = "100")
+  private int limit;
+
+  @Option(
+      names = "--patience",
+      paramLabel = "SECONDS",
+      description = "How long a copy may stand still (default: ${DEFAULT-VALUE}).",
+      defaultValue = "30")
+  private int patience;
+
+  @Override
+  public Integer call() throws Exception {
+    if (jobs < 1 || patience < 1 || limit < 1 || limit > MOST_ROWS) {
+      throw new ConfigException(
+          "--jobs and --patience must be at least 1, and --limit from 1 to " + MOST_ROWS, "", "");
+    }
+    Request request = new Request(tables, copies, jobs, limit, Duration.ofSeconds(patience));
+    Report report =
+        new Verification(
+                locator.databases(), request, locator.json ? step -> {} : System.err::println)
+            .run();
+    System.out.print(locator.json ? Json.write(report) + "\n" : ReportText.of(report));
+    return report.verdict() == Report.Verdict.SAME ? 0 : 1;
+  }
+}

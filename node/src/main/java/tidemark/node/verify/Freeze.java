@@ -1,0 +1,139 @@
+package tidemark.node.verify;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.node.Json;
+import tidemark.node.config.Config;
+import tidemark.node.config.Copy;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.replica.Installation;
+import tidemark.node.replica.PastSnapshot;
+import tidemark.node.setup.Setup;
+import tidemark.node.source.Export;
+import tidemark.node.source.Source;
+import tidemark.node.task.Scope;
+import tidemark.node.task.Task;
+
+/** The source in a snapshot, and as many copies as can be read at that snapshot's LSN. */
+final class Freeze {
+  /** A copy that can be read at the LSN. */
+  record Frozen(Copy copy, Side side, PastSnapshot snapshot, Setup setup) {}
+
+  private record Waiting(PastSnapshot snapshot, Setup setup) {}
+
+  @FunctionalInterface
+  private interface Step {
+    void take(Copy copy) throws SQLException, InterruptedException;
+  }
+
+  private final Scope scope;
+  private final List<Copy> wanted;
+  private final Map<Copy, Frozen> frozen = new ConcurrentHashMap<>();
+  private final Map<Copy, SQLException> failures =
+      new ConcurrentSkipListMap<>(Comparator.comparing(Copy::name));
+  private final Lsn lsn;
+  private final Side source;
+
+  Freeze(Scope scope, Config config, DatabaseUri uri, Request request) throws Exception {
+    this.scope = scope;
+    wanted = request.copiesIn(config);
+    Map<Copy, Waiting> waiting = new ConcurrentHashMap<>();
+    forEachCopy(copy -> waiting.put(copy, announce(copy, request.patience())));
+    if (waiting.isEmpty()) {
+      throw noCopy();
+    }
+    Database database = new Database("source", uri);
+    Export export;
+    try {
+      for (Source.Slot slot :
+          waiting.values().stream().map(w -> w.setup().slot()).distinct().toList()) {
+        Source.of(config).released(scope, slot);
+      }
+      export = Export.ofPresent(scope, database);
+    } catch (SQLException e) {
+      throw new ProblemException(List.of(database.cannotUse(e)));
+    }
+    lsn = export.lsn();
+    source = new Side(scope, "the source", database, export.begin(), request.jobs());
+    forEachCopy(
+        copy -> {
+          PastSnapshot snapshot = waiting.get(copy).snapshot();
+          String begin = snapshot.takeAt(lsn, request.patience());
+          Side side = new Side(scope, copy.name(), database(copy), begin, request.jobs());
+          frozen.put(copy, new Frozen(copy, side, snapshot, waiting.get(copy).setup()));
+        });
+  }
+
+  Lsn lsn() {
+    return lsn;
+  }
+
+  Side source() {
+    return source;
+  }
+
+  /** In the order of the configuration. */
+  List<Frozen> copies() {
+    return wanted.stream().filter(frozen::containsKey).map(frozen::get).toList();
+  }
+
+  /** Why each of the other copies cannot be read. */
+  List<String> absences() {
+    return failures.entrySet().stream()
+        .map(each -> "copy " + each.getKey().name() + ": " + Side.reason(each.getValue()))
+        .toList();
+  }
+
+  /** Whether a copy is absent that a later LSN may well suit. */
+  boolean isUnlucky() {
+    return failures.values().stream().anyMatch(failure -> "40001".equals(failure.getSQLState()));
+  }
+
+  ProblemException noCopy() {
+    return new ProblemException(
+        "no copy can be read at the source's LSN",
+        String.join("; ", absences()) + ".",
+        "Tidemark has to be running, and the replica following the source.");
+  }
+
+  private Waiting announce(Copy copy, Duration patience) throws SQLException {
+    Session holder = database(copy).open(scope, "verify").impatient(patience);
+    String setup =
+        new Installation(holder)
+            .stored()
+            .flatMap(Installation.Stored::setup)
+            .orElseThrow(() -> new SQLException("it has not been built yet", "55000"));
+    return new Waiting(new PastSnapshot(holder), Json.read(setup, Setup.class));
+  }
+
+  private static Database database(Copy copy) {
+    return new Database("replica", copy.uri());
+  }
+
+  /** Side by side. A copy that fails is left out from then on. */
+  private void forEachCopy(Step step) throws Exception {
+    List<Task> tasks =
+        wanted.stream()
+            .filter(copy -> !failures.containsKey(copy))
+            .<Task>map(
+                copy ->
+                    () -> {
+                      try {
+                        step.take(copy);
+                      } catch (SQLException e) {
+                        failures.put(copy, e);
+                      }
+                    })
+            .toList();
+    scope.runAll("freeze", tasks.size(), tasks);
+  }
+}

@@ -1,0 +1,73 @@
+package tidemark.node.verify;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * The answer to {@code tidemark verify}. It is written as JSON, so what is absent is null.
+ *
+ * @param copies those that were asked for, by name
+ */
+public record Report(Verdict verdict, List<String> copies, List<Outcome> tables, long millis) {
+  /** In the order of their weight. */
+  public enum Verdict {
+    SAME,
+    INCOMPLETE,
+    DIFFERENT;
+
+    @JsonValue
+    String word() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /**
+   * One table.
+   *
+   * @param rows on the source
+   * @param more whether more rows may differ than are named
+   * @param unchecked why it was not compared, or not on all copies
+   */
+  public record Outcome(
+      String table,
+      Verdict verdict,
+      String lsn,
+      Long rows,
+      List<Difference> differences,
+      boolean more,
+      List<String> unchecked) {
+    static Outcome notCompared(String table, String reason) {
+      return new Outcome(table, Verdict.INCOMPLETE, null, null, List.of(), false, List.of(reason));
+    }
+  }
+
+  /**
+   * A row that a copy lacks, has though the source does not, or has with other values.
+   *
+   * @param key the whole row if the table has none. Long values are cut short.
+   * @param columns those that differ, if it is changed
+   * @param count how many such rows; more than one only among duplicates
+   */
+  public record Difference(
+      Kind kind, String copy, Map<String, String> key, List<String> columns, long count) {}
+
+  public enum Kind {
+    MISSING,
+    EXTRA,
+    CHANGED;
+
+    @JsonValue
+    String word() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  static Report of(List<String> copies, List<Outcome> tables, long millis) {
+    Verdict worst =
+        tables.stream().map(Outcome::verdict).max(Comparator.naturalOrder()).orElse(Verdict.SAME);
+    return new Report(worst, copies, tables, millis);
+  }
+}

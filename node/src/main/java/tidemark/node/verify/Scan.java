@@ -1,0 +1,148 @@
+package tidemark.node.verify;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.task.Task;
+
+/** One table on one side, read in pieces of its files, several at a time. */
+final class Scan {
+  private static final long PAGES_PER_PIECE = 4096;
+  private static final String DEFINITION = Sql.template(Scan.class, "definition.sql", Map.of());
+
+  /**
+   * Where a side has a table's rows.
+   *
+   * @param relations each is read without those that inherit from it
+   * @param columns a select list that gives the columns under their names
+   * @param condition picks the rows that count
+   */
+  record Place(List<String> relations, String columns, String condition) {}
+
+  /** How many rows there are, and the sum of their hashes, which wraps around. */
+  record Sum(long rows, long hashes) {
+    static final Sum NONE = new Sum(0, 0);
+
+    Sum plus(Sum other) {
+      return new Sum(rows + other.rows, hashes + other.hashes);
+    }
+  }
+
+  /** A row, by the hash and the text of its key, and the hash of each of its values. */
+  record Row(long keyHash, List<String> key, List<Long> values) {}
+
+  private final Side side;
+  private final Place place;
+  private final Columns columns;
+  private Map<Long, Sum> sumsOfAll;
+
+  Scan(Side side, Place place, Columns columns) {
+    this.side = side;
+    this.place = place;
+    this.columns = columns;
+  }
+
+  String name() {
+    return side.name();
+  }
+
+  /** A sum for each part of these buckets that has rows. */
+  synchronized Map<Long, Sum> sums(Buckets buckets) throws Exception {
+    if (buckets.equals(Buckets.ALL) && sumsOfAll != null) {
+      return sumsOfAll;
+    }
+    Map<Long, Sum> sums = new ConcurrentHashMap<>();
+    read(
+        buckets.part(columns.keyHash()) + ", count(*), sum(" + columns.rowHash() + ")",
+        "WHERE " + buckets.holds(columns.keyHash()) + " GROUP BY 1",
+        row ->
+            sums.merge(
+                row.getLong(1),
+                new Sum(row.getLong(2), row.getBigDecimal(3).longValue()),
+                Sum::plus));
+    sumsOfAll = buckets.equals(Buckets.ALL) ? sums : sumsOfAll;
+    return sums;
+  }
+
+  /** The rows in these buckets, and how often each is there. */
+  Map<Row, Long> rows(Buckets buckets) throws Exception {
+    Map<Row, Long> rows = new ConcurrentHashMap<>();
+    read(
+        String.join(", ", columns.keyHash(), columns.keyTexts(), columns.hashes(), "count(*)"),
+        "WHERE " + buckets.holds(columns.keyHash()) + " GROUP BY 1, 2, 3",
+        row -> rows.merge(row(row), row.getLong(4), Long::sum));
+    return rows;
+  }
+
+  /** Whether the relations still are what they were in the snapshot, in all but their rows. */
+  boolean isUnaltered() throws SQLException {
+    Side.Query<String> definitions =
+        session -> {
+          List<String> each = new ArrayList<>();
+          for (String relation : place.relations()) {
+            each.add(session.first(DEFINITION, row -> row.getString(1), relation).orElse(null));
+          }
+          return each.contains(null) ? "" : String.join("", each);
+        };
+    String then = side.inSnapshot(definitions);
+    return !then.isEmpty() && then.equals(side.atPresent(definitions));
+  }
+
+  private static Row row(ResultSet row) throws SQLException {
+    return new Row(
+        row.getLong(1),
+        Arrays.asList((String[]) row.getArray(2).getArray()),
+        List.of((Long[]) row.getArray(3).getArray()));
+  }
+
+  private void read(String select, String rest, Session.RowReader<?> taker) throws Exception {
+    List<Task> pieces = new ArrayList<>();
+    for (String relation : place.relations()) {
+      long pages = side.inSnapshot(session -> pages(session, relation));
+      for (long page = 0; page < pages; page += PAGES_PER_PIECE) {
+        String query =
+            ("SELECT %s FROM (SELECT %s FROM ONLY %s"
+                    + " WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)' AND %s) r %s")
+                .formatted(
+                    select,
+                    place.columns(),
+                    relation,
+                    page,
+                    page + PAGES_PER_PIECE,
+                    place.condition(),
+                    rest);
+        pieces.add(() -> side.inSnapshot(session -> each(session, query, taker)));
+      }
+    }
+    side.runAll(pieces);
+  }
+
+  /** Not as a prepared statement: a generated column's expression may hold a question mark. */
+  private static boolean each(Session session, String query, Session.RowReader<?> taker)
+      throws SQLException {
+    try (var statement = session.connection().createStatement()) {
+      statement.setEscapeProcessing(false);
+      try (ResultSet rows = statement.executeQuery(query)) {
+        while (rows.next()) {
+          taker.read(rows);
+        }
+      }
+    }
+    return true;
+  }
+
+  private static long pages(Session session, String relation) throws SQLException {
+    return session
+        .first(
+            "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::int",
+            row -> row.getLong(1),
+            relation)
+        .orElseThrow();
+  }
+}

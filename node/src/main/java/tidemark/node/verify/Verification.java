@@ -1,0 +1,88 @@
+package tidemark.node.verify;
+
+import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import tidemark.core.ProblemException;
+import tidemark.core.schema.Table;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigException;
+import tidemark.node.config.Copy;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.task.Scope;
+
+/** One round for all tables, and a few more for those that changed under it. */
+public final class Verification {
+  private static final int ROUNDS = 4;
+  private static final long PAUSE_MILLIS = 1000;
+
+  private final Config config;
+  private final Request request;
+  private final Consumer<String> progress;
+  private final Map<Integer, Report.Outcome> outcomes = new HashMap<>();
+
+  /** The ids of the tables without a final outcome; not known until a catalog has been read. */
+  private Optional<Set<Integer>> pending = Optional.empty();
+
+  /** {@code progress} hears what is being done. */
+  public Verification(Config config, Request request, Consumer<String> progress) {
+    this.config = config;
+    this.request = request;
+    this.progress = progress;
+  }
+
+  public Report run() throws Exception {
+    if (!(config.source() instanceof DatabaseUri source)) {
+      throw new ConfigException("a generator cannot be verified", "", "Name a PostgreSQL source.");
+    }
+    long started = System.nanoTime();
+    for (int number = 0; number < ROUNDS && !pending.map(Set::isEmpty).orElse(false); number++) {
+      Thread.sleep(number * PAUSE_MILLIS);
+      progress.accept("taking a snapshot, which waits for the source's open transactions to end");
+      try (Scope scope = new Scope()) {
+        Freeze freeze = new Freeze(scope, config, source, request);
+        Round round = new Round(freeze, request.limit());
+        if (round.hasAWholeSite()) {
+          compare(round);
+        } else if (!freeze.isUnlucky() || number == ROUNDS - 1) {
+          throw freeze.noCopy();
+        }
+      } catch (SQLException | ProblemException e) {
+        if (outcomes.isEmpty()) {
+          throw e instanceof SQLException ? new ProblemException(e.getMessage(), "", "") : e;
+        }
+        progress.accept(e.getMessage());
+        break; // What has been found so far still holds.
+      }
+    }
+    return Report.of(
+        request.copiesIn(config).stream().map(Copy::name).toList(),
+        outcomes.values().stream().sorted(Comparator.comparing(Report.Outcome::table)).toList(),
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started));
+  }
+
+  private void compare(Round round) throws Exception {
+    Set<Integer> ids = pending.orElseGet(() -> request.tablesIn(round.catalog()));
+    pending = Optional.of(ids);
+    List<Table> tables =
+        round.catalog().tables().stream().filter(t -> ids.contains(t.id())).toList();
+    // What is left over has been dropped since the last round.
+    ids.forEach(outcomes::remove);
+    ids.retainAll(tables.stream().map(Table::id).collect(Collectors.toSet()));
+    for (Table table : tables) {
+      progress.accept("comparing " + table.qualifiedName());
+      Round.Result result = round.compare(table);
+      outcomes.put(table.id(), result.outcome());
+      if (result.isFinal()) {
+        ids.remove(table.id());
+      }
+    }
+  }
+}
