@@ -120,6 +120,7 @@ class DatabaseAccessTest {
         assertThat(report.readsChecked()).isPositive();
       }
       checkReader(reader);
+      assertThat(finish(tidemark.start("verify"), 0)).contains("No difference");
       checkSourceRole(open(scope, source));
 
       ledger.execute("ALTER TABLE accounts ADD note text");
@@ -128,6 +129,7 @@ class DatabaseAccessTest {
       run.stop();
       finish(tidemark.start("destroy", "--yes"), 0);
       assertThat(ledger.rows("TABLE pg_event_trigger")).isEmpty();
+      assertThat(ledger.rows("SELECT FROM pg_namespace WHERE nspname ~ '^tidemark'")).isEmpty();
       assertThat(tidemark.output()).doesNotContain(SECRET, "command line");
     }
   }

@@ -1,23 +1,21 @@
 package tidemark.node.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.BufferedReader;
-import java.io.IOException;
-import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.node.Json;
 import tidemark.node.config.Config;
+import tidemark.node.config.ConfigFile;
+import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Member;
 import tidemark.node.monitor.StatusClient;
@@ -25,6 +23,7 @@ import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.Installation;
 import tidemark.node.source.Footprint;
+import tidemark.node.source.Removal;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
 
@@ -32,71 +31,107 @@ import tidemark.node.task.Scope;
     name = "destroy",
     description = "Remove Tidemark from the source, and its queues. The replica is left as it is.")
 final class DestroyCommand implements Callable<Integer> {
-  private record Removed(List<String> fromSource, List<String> folders) {}
+  /** {@code others} are the slots of other replicators, which stay. */
+  private record Removed(List<String> fromSource, List<String> folders, List<String> others) {}
 
   @Mixin private Locator locator;
+  @Mixin private Consent consent;
 
-  @Option(names = "--yes", description = "Do not ask.")
-  private boolean yes;
+  @Option(
+      names = "--source",
+      paramLabel = "URI",
+      description = "If neither the data directory nor the configuration is left.")
+  private Optional<String> source = Optional.empty();
+
+  @Option(names = "--slot", paramLabel = "NAME", description = "Picks among several replicators.")
+  private Optional<String> slot = Optional.empty();
+
+  @Option(
+      names = "--keep-grants",
+      description = "Keep what \"tidemark grants\" made, to start again.")
+  private boolean keepGrants;
 
   @Override
   public Integer call() throws Exception {
-    Config config = locator.config();
-    if (StatusClient.ask(config).isPresent()) {
+    Config config = source.isPresent() ? sourceAlone() : locator.databases();
+    if (!config.members().isEmpty() && StatusClient.ask(config).isPresent()) {
       throw new ProblemException("Tidemark is running", "", "Stop it first.");
     }
     try (Scope scope = new Scope()) {
-      List<DataDir> folders = new ArrayList<>();
       List<Path> paths =
           config.members().stream().map(Member::dataDir).filter(Files::isDirectory).toList();
-      paths.forEach(path -> folders.add(scope.own(new DataDir(path))));
-      Optional<Session> source = openSource(scope, config);
-      List<String> names =
-          source.isEmpty()
-              ? List.of()
-              : Footprint.find(source.get(), replicatorId(scope, config), config.replica());
-      names.forEach(
-          name ->
-              System.err.println(
-                  "On the source: the slot, publication, schema and event triggers " + name));
-      paths.forEach(path -> System.err.println("On this machine: the queues and state in " + path));
-      if (!confirmed()) {
-        throw new ProblemException("nothing was removed", "", "Answer \"yes\", or give --yes.");
+      List<DataDir> folders = paths.stream().map(path -> scope.own(new DataDir(path))).toList();
+      Optional<Removal> removal = plan(scope, config);
+      Removed removed =
+          new Removed(
+              removal.map(Removal::objects).orElse(List.of()),
+              paths.stream().map(Path::toString).toList(),
+              removal.map(Removal::others).orElse(List.of()));
+      boolean any = show(removed);
+      if (any) {
+        consent.ask(
+            "Remove these? The replica cannot be resumed afterwards.", "nothing was removed");
       }
-      for (String name : names) {
-        Footprint.remove(source.orElseThrow(), name);
+      if (removal.isPresent()) {
+        removal.get().carryOut();
       }
+      // Last, so that this command can be repeated if the source fails it.
       for (DataDir folder : folders) {
         folder.clear();
       }
-      Removed removed = new Removed(names, paths.stream().map(Path::toString).toList());
-      System.out.println(locator.json ? Json.write(removed) : "Removed.");
+      System.out.println(
+          locator.json ? Json.write(removed) : any ? "Removed." : "Nothing to remove.");
       return 0;
     } catch (SQLException e) {
-      throw new ProblemException(List.of(Source.of(config).cannotUse(e)));
+      Problem cause = Source.of(config).cannotUse(e);
+      String gone = " If the source is gone for good, just delete the data directories.";
+      throw new ProblemException(
+          cause.message(), cause.detail(), cause.hint() + (Database.isAway(e) ? gone : ""));
     }
   }
 
-  private static Optional<Session> openSource(Scope scope, Config config) throws SQLException {
-    return config.source() instanceof DatabaseUri uri
-        ? Optional.of(new Database("source", uri).open(scope, "destroy"))
-        : Optional.empty();
+  private Config sourceAlone() {
+    Optional<String> anyReplica = Optional.of("postgresql://");
+    return ConfigFile.read(
+        Optional.empty(), new ConfigFile.Flags(source, anyReplica, Optional.empty()));
   }
 
-  private static Optional<String> replicatorId(Scope scope, Config config) {
+  private Optional<Removal> plan(Scope scope, Config config)
+      throws SQLException, InterruptedException {
+    if (!(config.source() instanceof DatabaseUri uri)) {
+      return Optional.empty();
+    }
+    Session session = new Database("source", uri).open(scope, "destroy");
+    return Optional.of(Removal.plan(session, ours(scope, config), keepGrants));
+  }
+
+  private Predicate<Footprint.Found> ours(Scope scope, Config config) {
+    if (slot.isPresent()) {
+      return found -> found.name().equals(slot.get());
+    } else if (source.isPresent()) {
+      return found -> true;
+    }
+    Optional<String> id =
+        config.copies().stream().flatMap(copy -> replicatorOf(scope, copy).stream()).findFirst();
+    return found -> id.equals(Optional.of(found.replicator())) || found.isFor(config.replica());
+  }
+
+  private static Optional<String> replicatorOf(Scope scope, Copy copy) {
     try {
-      Session replica = new Database("replica", config.replica()).open(scope, "destroy");
+      Session replica = new Database("replica", copy.uri()).open(scope, "destroy");
       return new Installation(replica).stored().map(Installation.Stored::id);
     } catch (SQLException e) {
       return Optional.empty(); // A replica that is gone is a common reason to be here.
     }
   }
 
-  private boolean confirmed() throws IOException {
-    if (yes) {
-      return true;
-    }
-    System.err.print("Remove these? The replica cannot be resumed afterwards. (yes/no) ");
-    return "yes".equals(new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine());
+  /** Returns whether there is anything to remove. */
+  private static boolean show(Removed plan) {
+    plan.fromSource().forEach(object -> System.err.println("On the source: " + object));
+    plan.folders()
+        .forEach(path -> System.err.println("On this machine: the queues and state in " + path));
+    plan.others()
+        .forEach(other -> System.err.println("Stays, unless it is named with --slot: " + other));
+    return !plan.fromSource().isEmpty() || !plan.folders().isEmpty();
   }
 }

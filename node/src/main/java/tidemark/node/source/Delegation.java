@@ -4,16 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import tidemark.node.config.Selection;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 
 /**
  * How a role that is no superuser gets a {@link Footprint}, whose event triggers need one. A
- * superuser creates two functions once, which install and remove a footprint in the superuser's
- * name and can do nothing else.
+ * superuser creates three functions once, which install and remove a footprint in the superuser's
+ * name, remove themselves, and can do nothing else.
  */
 public final class Delegation {
   /** Stand-ins for the functions' arguments, with no character that quoting would change. */
@@ -60,17 +60,23 @@ public final class Delegation {
 
   /** Any delegation to this role will do: all remove alike. */
   static void remove(Session session, String name) throws SQLException {
-    Optional<String> schema =
-        session
-            .texts(
-                "SELECT nspname FROM pg_namespace n JOIN pg_roles r ON r.oid = nspowner"
-                    + " WHERE nspname ~ '^tidemark_grants_[0-9a-f]+$' AND rolsuper"
-                    + " AND has_schema_privilege(n.oid, 'USAGE')")
-            .stream()
-            .findFirst();
-    if (schema.isEmpty()) {
+    List<String> schemas = usable(session);
+    if (schemas.isEmpty()) {
       throw new SQLException("only a superuser can remove " + name, "42501");
     }
-    session.call("SELECT " + schema.get() + ".remove(?)", name);
+    session.call("SELECT " + schemas.get(0) + ".remove(?)", name);
+  }
+
+  /** The schemas of the delegations that this session's role may use; for a superuser, all. */
+  public static List<String> usable(Session session) throws SQLException {
+    return session.texts(
+        "SELECT nspname FROM pg_namespace n JOIN pg_roles r ON r.oid = nspowner"
+            + " WHERE nspname ~ '^tidemark_grants_[0-9a-f]+$' AND rolsuper"
+            + " AND has_schema_privilege(n.oid, 'USAGE')");
+  }
+
+  /** Drops one of those. The role keeps its {@code REPLICATION} and {@code SELECT}. */
+  public static void resign(Session session, String schema) throws SQLException {
+    session.call("SELECT " + schema + ".resign()");
   }
 }

@@ -1,9 +1,9 @@
 package tidemark.node.source;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
@@ -24,6 +24,21 @@ public final class Footprint {
   private static final Pattern NAME = Pattern.compile("tidemark_([0-9a-f]{12})_(\\d+)");
 
   private static final Complaint BUSY = new Complaint(LoggerFactory.getLogger(Footprint.class));
+
+  private static final String PURPOSE = "Tidemark's watch on schema changes, for ";
+
+  /**
+   * A footprint as it is now.
+   *
+   * @param replica the address that it was made for; empty if that is no longer known
+   * @param objects what it consists of, in words
+   */
+  public record Found(
+      String name, String replicator, String replica, boolean inUse, List<String> objects) {
+    public boolean isFor(DatabaseUri uri) {
+      return replica.equals(place(uri));
+    }
+  }
 
   private Footprint() {}
 
@@ -98,18 +113,24 @@ public final class Footprint {
         name);
   }
 
-  /** The footprints of the replicator with this id, if known, or that were made for the replica. */
-  public static List<String> find(Session session, Optional<String> replicator, DatabaseUri replica)
-      throws SQLException {
-    List<String> described =
-        session.texts(
-            "SELECT nspname FROM pg_namespace WHERE obj_description(oid, 'pg_namespace') = ?",
-            purpose(replica));
-    return all(session).stream()
-        .filter(
-            name -> replicator.map(name.group(1)::equals).orElse(described.contains(name.group())))
-        .map(Matcher::group)
-        .toList();
+  /** All footprints in the database, whoever made them, and however little is left of them. */
+  public static List<Found> find(Session session) throws SQLException {
+    String query = Sql.template(Footprint.class, "footprint.sql", Map.of());
+    List<Found> found = new ArrayList<>();
+    for (Matcher name : all(session)) {
+      found.addAll(
+          session.list(
+              query,
+              row ->
+                  new Found(
+                      name.group(),
+                      name.group(1),
+                      row.getString(1).replaceFirst("^" + PURPOSE, ""),
+                      row.getBoolean(2),
+                      List.of((String[]) row.getArray(3).getArray())),
+              name.group()));
+    }
+    return found;
   }
 
   static void removeEarlier(Session session, String replicator, int attempt) throws SQLException {
@@ -170,9 +191,10 @@ public final class Footprint {
   }
 
   private static String purpose(DatabaseUri replica) {
-    return "Tidemark's watch on schema changes, for "
-        + replica.address()
-        + "/"
-        + replica.database();
+    return PURPOSE + place(replica);
+  }
+
+  private static String place(DatabaseUri replica) {
+    return replica.address() + "/" + replica.database();
   }
 }

@@ -31,6 +31,13 @@ BEGIN
   EXECUTE format('GRANT EXECUTE ON FUNCTION %1$I.admit, %1$I.withdraw TO %2$I', footprint, {role_name});
 END $function$;
 
+-- For "tidemark destroy", which leaves nothing behind.
+CREATE FUNCTION {schema}.resign() RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp AS $function$
+BEGIN
+  DROP SCHEMA {schema} CASCADE;
+END $function$;
+
 REVOKE ALL ON ALL FUNCTIONS IN SCHEMA {schema} FROM PUBLIC;
 GRANT USAGE ON SCHEMA {schema} TO {role};
 GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA {schema} TO {role};

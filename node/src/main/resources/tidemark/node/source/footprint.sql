@@ -1,0 +1,13 @@
+-- The footprint of this name: its purpose, whether its slot is being read, and all that belongs to it.
+SELECT coalesce(obj_description(n.oid, 'pg_namespace'), ''),
+       EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = name AND active),
+       ARRAY(
+         SELECT 'replication slot ' || slot_name FROM pg_replication_slots WHERE slot_name = name
+         UNION ALL SELECT 'publication ' || pubname FROM pg_publication WHERE pubname = name
+         UNION ALL SELECT 'event trigger ' || evtname FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid
+                   WHERE pronamespace = n.oid
+         UNION ALL SELECT 'function ' || oid::regproc FROM pg_proc WHERE pronamespace = n.oid
+         UNION ALL SELECT 'schema ' || nspname WHERE n.oid IS NOT NULL
+         UNION ALL SELECT 'the replica identity that was given to table ' || c.oid::regclass
+                   FROM pg_type JOIN pg_class c ON typname = 'identity_' || c.oid WHERE typnamespace = n.oid)
+FROM (SELECT ?::name) given(name) LEFT JOIN pg_namespace n ON nspname = name
