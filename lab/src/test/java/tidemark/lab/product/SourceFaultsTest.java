@@ -127,6 +127,32 @@ class SourceFaultsTest {
 
   @SideBySide
   @Test
+  void aLostReplicaIsNotFilledFromAForkedSource() {
+    try (Pair pair = new Pair(Version.NEWEST, TABLE, "");
+        Postgres replica = Postgres.start(Version.V15, Map.of());
+        Replication replication =
+            Replication.between(pair.address(), replica.createDatabase("replica"))) {
+      replication.catchUp();
+      pair.awaitSlotOnStandby();
+      pair.standby.stop();
+      replication.assertSameAfter("INSERT INTO t VALUES (2)");
+      pair.primary.kill();
+      pair.standby.restart();
+      pair.promote();
+      overtake(replication.source());
+      replica.stop();
+      replica.wipe("replica");
+      replica.restart();
+      eventually(() -> assertThat(replication.run().log()).contains("has not accepted its log"));
+
+      pair.primary.restart();
+      pair.port.set(pair.primary.port());
+      replication.assertSameAfter("INSERT INTO t VALUES (3)");
+    }
+  }
+
+  @SideBySide
+  @Test
   void aFailoverToAStandbyWithoutTheSlotStopsIt() {
     try (Pair pair = new Pair(Version.V15, TABLE, "");
         Replication replication = Pairing.OLD_TO_NEW.start(pair.address()).replication()) {

@@ -15,6 +15,7 @@ import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
 import tidemark.node.postgres.Database;
 import tidemark.node.replica.Extent;
+import tidemark.node.setup.Admission;
 import tidemark.node.setup.Setup;
 import tidemark.node.source.Landmarks;
 import tidemark.node.source.Source;
@@ -28,10 +29,7 @@ import tidemark.node.task.Task;
  * source is read until it has shown that its log continues ours, and ZooKeeper has noted it.
  */
 final class Lineage {
-  private static final String PATH = "/lineage";
   private static final long NOTE_MILLIS = 5000;
-
-  private record Noted(Source.Incarnation incarnation, Trail.Landmark landmark) {}
 
   private record Refusal(Source.Incarnation incarnation, ProblemException reason) {}
 
@@ -40,7 +38,7 @@ final class Lineage {
   private final Leadership leadership;
   private final Moment queued;
   private final Landmarks landmarks;
-  private Optional<Noted> noted;
+  private Optional<Admission> noted;
 
   /** Asking again would have the source decode the same log, for the same answer. */
   private volatile Optional<Refusal> refusal = Optional.empty();
@@ -52,15 +50,15 @@ final class Lineage {
     this.setup = setup;
     this.leadership = leadership;
     this.queued = queued;
-    noted = coordinator.read(PATH, Noted.class);
+    noted = Admission.read(coordinator);
     Trail.Landmark none = new Trail.Landmark(setup.start(), Moment.ZERO);
-    landmarks = new Landmarks(noted.map(Noted::landmark).orElse(none));
+    landmarks = new Landmarks(noted.map(Admission::landmark).orElse(none));
   }
 
   /** Returns if this log may be read. */
   synchronized void admit(Scope scope, Source.Log log) throws Exception {
     Source.Incarnation now = log.incarnation();
-    if (noted.map(Noted::incarnation).equals(Optional.of(now))) {
+    if (noted.map(Admission::incarnation).equals(Optional.of(now))) {
       return;
     } else if (refusal.isPresent() && refusal.get().incarnation().equals(now)) {
       throw refusal.get().reason();
@@ -71,7 +69,7 @@ final class Lineage {
       refusal = Optional.of(new Refusal(now, e));
       throw e;
     }
-    note(new Noted(now, landmarks.latest()));
+    note(new Admission(now, landmarks.latest()));
   }
 
   void see(Event event) {
@@ -84,14 +82,14 @@ final class Lineage {
       Thread.sleep(NOTE_MILLIS);
       synchronized (this) {
         if (noted.isPresent() && !noted.get().landmark().equals(landmarks.latest())) {
-          note(new Noted(noted.get().incarnation(), landmarks.latest()));
+          note(new Admission(noted.get().incarnation(), landmarks.latest()));
         }
       }
     }
   }
 
-  private void note(Noted next) throws Exception {
-    leadership.write(PATH, next);
+  private void note(Admission next) throws Exception {
+    next.write(leadership);
     noted = Optional.of(next);
   }
 
@@ -113,7 +111,7 @@ final class Lineage {
         landmark = new Trail.Landmark(landmark.after(), extent.lastCommit());
       }
     }
-    return new Trail(noted.map(Noted::incarnation), landmark, queued, furthest);
+    return new Trail(noted.map(Admission::incarnation), landmark, queued, furthest);
   }
 
   private Optional<Extent> extent(Scope scope, Copy copy) {

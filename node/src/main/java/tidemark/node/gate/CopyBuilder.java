@@ -15,6 +15,7 @@ import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.node.queue.QueueReader;
 import tidemark.node.replica.PublishSession;
+import tidemark.node.setup.Admission;
 import tidemark.node.setup.Rebuild;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -193,7 +194,7 @@ final class CopyBuilder {
     rebuild.fromSource(
         scope,
         crew.stream().map(CopyState::copy).toList(),
-        new Rebuild.Start(gate, cursors),
+        new Rebuild.Start(gate, cursors, Admission.read(term.coordinator())),
         step -> crew.forEach(copy -> copy.building("it is being built from the source: " + step)));
   }
 

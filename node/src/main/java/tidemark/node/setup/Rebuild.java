@@ -1,5 +1,6 @@
 package tidemark.node.setup;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -40,8 +41,9 @@ public final class Rebuild {
    * Where copies that are filled from the source take up the queues.
    *
    * @param cursors for each channel, a place that its queue has already reached
+   * @param admission as it stood before the snapshot was asked for
    */
-  public record Start(Moment gate, Map<Integer, Offset> cursors) {}
+  public record Start(Moment gate, Map<Integer, Offset> cursors, Optional<Admission> admission) {}
 
   private record Target(Copy copy, Installation installation, Installation.Stored attempt) {}
 
@@ -91,6 +93,7 @@ public final class Rebuild {
     progress.accept("taking a snapshot, which waits for the source's open transactions to end");
     // Before anything is emptied: if the source is gone, an old state is better than none.
     Source.Snapshot snapshot = Source.of(config).snapshot(scope, setup.slot());
+    checkAdmitted(scope, start);
     check(snapshot, start);
     List<Target> targets = new ArrayList<>();
     Map<Shard, Loader> loaders = new LinkedHashMap<>();
@@ -100,6 +103,7 @@ public final class Rebuild {
       loaders.put(copy.shard(), new Loader(scope, copy, target.attempt().attempt()));
     }
     new InitialCopy(snapshot, setup.plan(), loaders, progress).run(scope);
+    checkAdmitted(scope, start); // Capture could not know yet how far these rows reach.
     for (Target target : targets) {
       List<Position> positions =
           target.copy().shard().channels(setup.channels()).stream()
@@ -107,6 +111,16 @@ public final class Rebuild {
               .toList();
       target.installation().attach(target.attempt(), Json.write(setup), setup.queues(), positions);
       LOG.info("copy {} is built, as of {}", target.copy().name(), snapshot.lsn());
+    }
+  }
+
+  /** Rows from a source that was restored, or has forked, do not fit the frames in the queues. */
+  private void checkAdmitted(Scope parent, Start start) throws IOException, SQLException {
+    try (Scope scope = parent.own(new Scope())) {
+      Source.Incarnation now = Source.of(config).log(scope, setup.slot()).incarnation();
+      if (!start.admission().map(Admission::incarnation).equals(Optional.of(now))) {
+        throw new IOException("the source has restarted, and capture has not accepted its log");
+      }
     }
   }
 

@@ -1,0 +1,25 @@
+package tidemark.node.setup;
+
+import java.util.Optional;
+import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.Leadership;
+import tidemark.node.source.Source;
+import tidemark.node.source.Trail;
+
+/**
+ * Capture's word, kept in ZooKeeper, that this incarnation of the source has the log that the
+ * queues hold. Rows may be taken from no other.
+ *
+ * @param landmark a recent commit, which the next incarnation has to show
+ */
+public record Admission(Source.Incarnation incarnation, Trail.Landmark landmark) {
+  private static final String PATH = "/admission";
+
+  public static Optional<Admission> read(Coordinator coordinator) throws Exception {
+    return coordinator.read(PATH, Admission.class);
+  }
+
+  public void write(Leadership capture) throws Exception {
+    capture.write(PATH, this);
+  }
+}
