@@ -23,11 +23,13 @@ public final class Wire implements AutoCloseable {
   /** The JDBC driver sends this in its greeting. A head's {@code postgres_fdw} does not. */
   private static final String NODE_GREETING = "\0DateStyle\0";
 
+  private static final String HEAD_GREETING = "\0tidemark reader\0";
   private static final int GREETING_BYTES = 1024;
 
   private enum Cut {
     NONE,
     NODES,
+    HEADS,
     EVERYONE
   }
 
@@ -63,6 +65,11 @@ public final class Wire implements AutoCloseable {
     change(Cut.NODES);
   }
 
+  /** In front of a copy: cuts off the heads, and lets Tidemark's nodes through. */
+  public void cutFromHeads() {
+    change(Cut.HEADS);
+  }
+
   public void heal() {
     change(Cut.NONE);
   }
@@ -87,7 +94,12 @@ public final class Wire implements AutoCloseable {
   }
 
   private boolean stops(Connection connection) {
-    return cut == Cut.EVERYONE || (cut == Cut.NODES && connection.fromNode);
+    return switch (cut) {
+      case NONE -> false;
+      case NODES -> connection.fromNode;
+      case HEADS -> connection.fromHead;
+      case EVERYONE -> true;
+    };
   }
 
   private void accept() {
@@ -106,6 +118,7 @@ public final class Wire implements AutoCloseable {
     private final Socket server = new Socket();
     private final StringBuilder greeting = new StringBuilder();
     private volatile boolean fromNode;
+    private volatile boolean fromHead;
 
     Connection(Socket client) {
       this.client = client;
@@ -145,6 +158,7 @@ public final class Wire implements AutoCloseable {
         if (from.equals(client) && length > 0 && greeting.length() < GREETING_BYTES) {
           greeting.append(new String(buffer, 0, Math.min(length, GREETING_BYTES), ISO_8859_1));
           fromNode = greeting.indexOf(NODE_GREETING) >= 0;
+          fromHead = greeting.indexOf(HEAD_GREETING) >= 0;
         }
         return length;
       } finally {

@@ -4,6 +4,7 @@ import static tidemark.lab.scenario.Fault.CUT;
 import static tidemark.lab.scenario.Fault.EMPTY_DISK;
 import static tidemark.lab.scenario.Fault.GIVEN_UP;
 import static tidemark.lab.scenario.Fault.HALF_CUT;
+import static tidemark.lab.scenario.Fault.HEAD_CUT;
 import static tidemark.lab.scenario.Fault.KILL;
 import static tidemark.lab.scenario.Fault.OLD_DISK;
 import static tidemark.lab.scenario.Fault.PAUSE;
@@ -41,7 +42,8 @@ final class Failover {
       return switch (this) {
         case QUEUE -> List.of(KILL, PAUSE, CUT, ROLLING, OLD_DISK, EMPTY_DISK);
         case CAPTURE, GATE, APPLY -> List.of(KILL, PAUSE, ROLLING);
-        case COPY -> List.of(KILL, PAUSE, CUT, HALF_CUT, ROLLING, OLD_DISK, EMPTY_DISK, GIVEN_UP);
+        case COPY ->
+            List.of(KILL, PAUSE, CUT, HALF_CUT, ROLLING, OLD_DISK, EMPTY_DISK, GIVEN_UP, HEAD_CUT);
         case HEAD -> List.of(KILL, PAUSE, HALF_CUT, ROLLING, OLD_DISK, EMPTY_DISK);
         case SITE -> List.of(KILL, PAUSE, CUT);
       };

@@ -10,6 +10,8 @@ enum Fault {
   CUT,
   /** Tidemark's nodes cannot reach it, but heads and readers can. */
   HALF_CUT,
+  /** Heads cannot reach it, but Tidemark's nodes can. */
+  HEAD_CUT,
   /** A copy stays dead until it has been given up. */
   GIVEN_UP,
   OLD_DISK,
@@ -23,6 +25,7 @@ enum Fault {
       case PAUSE -> machine.victim().freezer().pause().run();
       case CUT -> machine.wire().orElseThrow().cut();
       case HALF_CUT -> machine.wire().orElseThrow().cutFromNodes();
+      case HEAD_CUT -> machine.wire().orElseThrow().cutFromHeads();
       case OLD_DISK -> {
         machine.halt().run();
         machine.disk().restoreImage();
@@ -38,13 +41,13 @@ enum Fault {
   void undo(Machine machine) {
     switch (this) {
       case PAUSE -> machine.victim().freezer().resume().run();
-      case CUT, HALF_CUT -> machine.wire().orElseThrow().heal();
+      case CUT, HALF_CUT, HEAD_CUT -> machine.wire().orElseThrow().heal();
       case KILL, GIVEN_UP, OLD_DISK, EMPTY_DISK, ROLLING -> machine.victim().start().run();
     }
   }
 
   boolean isCut() {
-    return this == CUT || this == HALF_CUT;
+    return this == CUT || this == HALF_CUT || this == HEAD_CUT;
   }
 
   /** Whether what the machine holds after its return has yet to be shown right. */

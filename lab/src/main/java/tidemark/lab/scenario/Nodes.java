@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import tidemark.node.config.Member;
 import tidemark.node.monitor.Status;
+import tidemark.node.monitor.StatusClient;
 
 /** Tidemark's nodes of one role. */
 record Nodes(Run run, Member.Role role) implements Crew {
@@ -34,7 +35,7 @@ record Nodes(Run run, Member.Role role) implements Crew {
     return switch (role) {
       case COORDINATION, QUEUE -> listens(member.queuePort());
       case CAPTURE -> statusSays(status -> name.equals(status.capture()));
-      case GATE -> listens(member.port());
+      case GATE -> tellsTheStatus(member);
       case APPLY -> statusSays(status -> workers(status).contains(name));
     };
   }
@@ -76,6 +77,15 @@ record Nodes(Run run, Member.Role role) implements Crew {
 
   private static List<String> workers(Status status) {
     return status.channels().stream().map(Status.Channel::node).filter(Objects::nonNull).toList();
+  }
+
+  private static boolean tellsTheStatus(Member gate) {
+    try {
+      StatusClient.ask(gate);
+      return true;
+    } catch (IOException spareOrGone) {
+      return false;
+    }
   }
 
   private static boolean listens(int port) {

@@ -105,7 +105,7 @@ final class Dispatcher {
     }
   }
 
-  Message.Reached reached() {
+  Message.Reached reached(long epoch) {
     long sofar = turns.get(); // Read first: a later reach then comes with a later count, too.
     List<Moment> reaches = new ArrayList<>();
     List<Message.Trouble> troubles = new ArrayList<>();
@@ -115,7 +115,7 @@ final class Dispatcher {
         troubles.add(new Message.Trouble(channel.id, channel.trouble));
       }
     }
-    return new Message.Reached(placement.copy(), placement.epoch(), sofar, reaches, troubles);
+    return new Message.Reached(placement.copy(), epoch, sofar, reaches, troubles);
   }
 
   private List<Channel> gather(long now) {

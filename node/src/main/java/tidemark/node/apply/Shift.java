@@ -31,35 +31,46 @@ final class Shift implements AutoCloseable {
   record Means(Config config, Setup setup, Ledgers ledgers, Signal progressed) {}
 
   private final Means means;
-  private final Message.Placement placement;
   private final Scope scope = new Scope();
   private volatile Optional<Dispatcher> dispatcher = Optional.empty();
-  private Optional<Message.Cleared> latest = Optional.empty();
+  private volatile Message.Cleared latest;
 
-  Shift(Scope parent, Means means, Message.Placement placement) {
+  Shift(Scope parent, Means means, Message.Cleared first) {
     this.means = means;
-    this.placement = placement;
+    latest = first;
     scope.spawn(
         "shift",
         () -> {
           try {
-            new Retry("applying to " + placement.copy()).run(this::work);
+            new Retry("applying to " + first.placement().copy()).run(this::work);
           } catch (ConfigException e) {
             parent.fail(e);
           }
         });
   }
 
+  /**
+   * Whether it is the same work, under whatever epoch. The lanes keep the epoch that they began
+   * with; if another node has had the channels since, they fail, and begin again with the latest.
+   */
+  boolean works(Message.Placement other) {
+    Message.Placement placed = latest.placement();
+    return placed.copy().equals(other.copy())
+        && placed.channels().equals(other.channels())
+        && placed.connections() == other.connections();
+  }
+
   synchronized void clear(Message.Cleared cleared) {
-    latest = Optional.of(cleared);
+    latest = cleared;
     dispatcher.ifPresent(running -> running.clear(cleared));
   }
 
   Optional<Message.Reached> reached() {
-    return dispatcher.map(Dispatcher::reached);
+    return dispatcher.map(running -> running.reached(latest.placement().epoch()));
   }
 
   private void work(Scope run) throws IOException, SQLException, InterruptedException {
+    Message.Placement placement = latest.placement();
     Copy copy = means.config().copy(placement.copy());
     Replica replica = new Replica(means.config(), copy, means.setup().queues());
     Handovers handovers = run.own(new Handovers(means.config(), copy));
@@ -72,7 +83,7 @@ final class Shift implements AutoCloseable {
     Dispatcher fresh = new Dispatcher(placement, channels, means.progressed());
     synchronized (this) {
       dispatcher = Optional.of(fresh);
-      latest.ifPresent(fresh::clear);
+      fresh.clear(latest);
     }
     List<Lane> lanes = new CopyOnWriteArrayList<>();
     Complaint complaint = new Complaint(LoggerFactory.getLogger(Lane.class));

@@ -1,5 +1,6 @@
 package tidemark.node.capture;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ import tidemark.core.log.Frame;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.core.log.Tail;
-import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.GateLinks;
 import tidemark.node.cluster.Link;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Config;
@@ -110,11 +111,15 @@ final class Attempt {
     return highestMark;
   }
 
-  /** Exchanges marks for durable positions with the gate, until the link fails. */
-  void report(Scope scope, Coordinator coordinator, Member self) throws Exception {
-    Link link =
-        Link.toGate(
-            scope, coordinator, new Message.CaptureHello(self.name(), setup.queues(), number));
+  /** Exchanges marks for durable positions with whichever node is the gate. */
+  void report(Scope attempt, Config config, Member self) {
+    new GateLinks(
+            new Message.CaptureHello(self.name(), setup.queues(), number),
+            (scope, link, welcome) -> report(scope, link))
+        .keep(attempt, config, "capture");
+  }
+
+  private void report(Scope scope, Link link) throws IOException {
     scope.spawn("marks", () -> link.keepSending(pacer.marksChanged(), this::marks));
     while (true) {
       pacer.durable(link.receive(Message.Durable.class));

@@ -1,8 +1,10 @@
 package tidemark.node.capture;
 
+import tidemark.node.cluster.Candidate;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Leadership;
 import tidemark.node.cluster.Notes;
+import tidemark.node.cluster.Switchboard;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.queue.Ledgers;
@@ -18,12 +20,19 @@ public final class CaptureRole {
   private final Member self;
   private final Coordinator coordinator;
   private final Ledgers ledgers;
+  private final Candidate candidate;
 
-  public CaptureRole(Config config, Member self, Coordinator coordinator, Ledgers ledgers) {
+  public CaptureRole(
+      Config config,
+      Member self,
+      Coordinator coordinator,
+      Ledgers ledgers,
+      Switchboard switchboard) {
     this.config = config;
     this.self = self;
     this.coordinator = coordinator;
     this.ledgers = ledgers;
+    candidate = new Candidate(config, self, Member.Role.CAPTURE, coordinator).listen(switchboard);
   }
 
   public void run() throws InterruptedException {
@@ -37,7 +46,7 @@ public final class CaptureRole {
           coordinator.awaitConnection();
           ledgers.connect();
         });
-    Leadership leadership = coordinator.lead(term, Member.Role.CAPTURE, self);
+    Leadership leadership = candidate.lead(term);
     Notes notes = new Notes();
     term.keep(new Retry("capture's notes"), scope -> notes.keepWriting(coordinator));
     Source source = Source.of(config);
@@ -47,9 +56,7 @@ public final class CaptureRole {
           Setup setup =
               new Preparation(config, source, notes).prepare(scope, coordinator, leadership);
           Attempt attempt = new Attempt(scope, config, setup, ledgers, leadership.nextEpoch());
-          scope.keep(
-              new Retry("capture's link to the gate"),
-              link -> attempt.report(link, coordinator, self));
+          attempt.report(scope, config, self);
           Lineage lineage =
               new Lineage(config, setup, coordinator, leadership, attempt.highestMark());
           new Reader(source, setup, attempt.pacer(), lineage, notes)

@@ -25,7 +25,7 @@ final class Listen {
       CertificateFolder folder = new CertificateFolder(config.tls().get());
       Identity.assume(folder, folder.node(self.name()));
     } else if (!insecure) {
-      requireLoopback(self.gateAddress());
+      requireLoopback(self.linkAddress());
       address().ifPresent(Listen::requireLoopback);
     }
   }

@@ -11,6 +11,7 @@ import tidemark.node.apply.ApplyRole;
 import tidemark.node.capture.CaptureRole;
 import tidemark.node.cluster.CoordinationServer;
 import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.Switchboard;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.Member;
@@ -56,16 +57,20 @@ final class Node {
     }
     Coordinator coordinator = servers.own(new Coordinator(config));
     Ledgers ledgers = new Ledgers(config, coordinator);
+    Switchboard switchboard = new Switchboard();
     for (Member.Role role : self.roles()) {
       switch (role) {
         case COORDINATION -> {}
         case QUEUE -> roles.spawn("queue", new QueueServer(config, self, coordinator)::run);
         case CAPTURE ->
-            roles.spawn("capture", new CaptureRole(config, self, coordinator, ledgers)::run);
-        case GATE -> roles.spawn("gate", new GateRole(config, self, coordinator, ledgers)::run);
+            roles.spawn(
+                "capture", new CaptureRole(config, self, coordinator, ledgers, switchboard)::run);
+        case GATE ->
+            roles.spawn("gate", new GateRole(config, self, coordinator, ledgers, switchboard)::run);
         case APPLY -> roles.spawn("apply", new ApplyRole(config, self, coordinator, ledgers)::run);
       }
     }
+    switchboard.open(roles, self);
     LOG.info("node {} has started as {}", self.name(), self.roles());
   }
 
@@ -91,6 +96,7 @@ final class Node {
   private static void checkPorts(Member self) {
     Map<Member.Role, Integer> ports =
         Map.of(
+            Member.Role.CAPTURE, self.port(),
             Member.Role.GATE, self.port(),
             Member.Role.QUEUE, self.queuePort(),
             Member.Role.COORDINATION, self.coordinationPort());

@@ -7,33 +7,30 @@ import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
-import org.apache.curator.framework.recipes.leader.LeaderLatch;
-import org.apache.curator.framework.state.SessionConnectionStateErrorPolicy;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.data.Stat;
 import tidemark.node.Json;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
-import tidemark.node.task.Scope;
 
 /** A node's ZooKeeper client. Values are compressed JSON under {@code /tidemark}. */
 public final class Coordinator implements AutoCloseable {
   /** The session timeout where nothing waits to take over. */
   public static final int PATIENT_MILLIS = 20_000;
 
+  /** Nothing depends on the session. This only sets how soon a silent server is left. */
   private static final int FAILOVER_MILLIS = 2_500;
+
   private static final long POLL_MILLIS = 50;
   static final String ROOT = "/tidemark";
 
   /** A value, and what {@link #replace} needs to be sure that it has not changed. */
   public record Versioned<T>(T value, int version) {}
 
-  private final Config config;
   private final CuratorFramework client;
 
   public Coordinator(Config config) {
-    this.config = config;
     client =
         CuratorFrameworkFactory.builder()
             .connectString(servers(config))
@@ -41,8 +38,6 @@ public final class Coordinator implements AutoCloseable {
             .sessionTimeoutMs(config.isAlone() ? PATIENT_MILLIS : FAILOVER_MILLIS)
             .connectionTimeoutMs(FAILOVER_MILLIS)
             .retryPolicy(new RetryNTimes(3, 100))
-            // A leader carries on while ZooKeeper elects its own; fencing makes that safe.
-            .connectionStateErrorPolicy(new SessionConnectionStateErrorPolicy())
             .build();
     client.start();
   }
@@ -55,16 +50,6 @@ public final class Coordinator implements AutoCloseable {
 
   public void awaitConnection() throws InterruptedException {
     client.blockUntilConnected();
-  }
-
-  /** Waits until this node leads the role. The scope fails when it no longer does. */
-  public Leadership lead(Scope scope, Member.Role role, Member self) throws Exception {
-    return new Leadership(scope, this, role, self);
-  }
-
-  public Optional<Member> leader(Member.Role role) throws Exception {
-    var leader = new LeaderLatch(client, Leadership.latchPath(role)).getLeader();
-    return leader.isLeader() ? Optional.of(config.member(leader.getId())) : Optional.empty();
   }
 
   /** The value as of now, not as some server that has fallen behind last knew it. */

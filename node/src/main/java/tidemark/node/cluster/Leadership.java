@@ -1,60 +1,87 @@
 package tidemark.node.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.apache.curator.framework.CuratorFramework;
-import org.apache.curator.framework.api.transaction.CuratorOp;
-import org.apache.curator.framework.recipes.leader.LeaderLatch;
-import org.apache.curator.framework.recipes.leader.LeaderLatchListener;
-import org.apache.zookeeper.KeeperException;
 import tidemark.node.config.Member;
+import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
-/** One term as the leader of a role. Its writes take effect only while the term lasts. */
+/**
+ * One term as the leader of a role. It lasts until another node has taken over, however long
+ * ZooKeeper is away. Its writes take effect only while it lasts.
+ */
 public final class Leadership {
+  private static final int ANY_VERSION = -1;
+  private static final long BEAT_MILLIS = 200;
+  private static final long CONFIRM_MILLIS = 1000;
+  private static final long PULSE_MILLIS = 100;
+
   private final Coordinator coordinator;
   private final CuratorFramework client;
   private final Member.Role role;
-  private final String seat;
+  private final Office office;
+  private final Office.Term term;
+  private final long predecessorsAssuredNanos;
 
-  Leadership(Scope scope, Coordinator coordinator, Member.Role role, Member self) throws Exception {
+  /** For each rival, when the last pulse was sent that it has confirmed. */
+  private final Map<Member, Long> confirmedNanos = new HashMap<>();
+
+  private long beatNanos;
+  private boolean over;
+
+  Leadership(Coordinator coordinator, Member.Role role, Office.Term term, long heardNanos) {
     this.coordinator = coordinator;
     this.role = role;
+    this.term = term;
     client = coordinator.client();
-    coordinator.awaitConnection();
-    removeGhosts(self);
-    LeaderLatch latch = scope.own(new LeaderLatch(client, latchPath(role), self.name()));
-    latch.addListener(
-        new LeaderLatchListener() {
-          @Override
-          public void isLeader() {}
-
-          @Override
-          public void notLeader() {
-            scope.fail(new DeposedException(role.toString()));
-          }
-        });
-    latch.start();
-    latch.await();
-    seat = latch.getOurPath();
+    office = new Office(client, role);
+    predecessorsAssuredNanos = heardNanos;
+    beatNanos = heardNanos;
   }
 
-  static String latchPath(Member.Role role) {
-    return Coordinator.ROOT + "/leader/" + role;
+  /** Shows the rivals that this node lives, for as long as the scope does. */
+  void hold(Scope scope, List<Member> rivals) {
+    rivals.forEach(rival -> confirmedNanos.put(rival, beatNanos));
+    scope.own(this::resign);
+    keep(scope, "holding the lead of " + role, unused -> keepBeating(!rivals.isEmpty()));
+    for (Member rival : rivals) {
+      keep(scope, "the spare %s %s".formatted(role, rival.name()), link -> pulse(link, rival));
+    }
+  }
+
+  /** Higher than that of any earlier term of this role. */
+  public int number() {
+    return term.number();
+  }
+
+  /**
+   * The latest time at which this node was surely the leader. Any successor has heard of it since:
+   * through ZooKeeper, or because every rival has.
+   */
+  public synchronized long assuredNanos() {
+    long now = System.nanoTime();
+    long byRivals =
+        confirmedNanos.values().stream().min(Comparator.comparing(at -> at - now)).orElse(now);
+    return !over && byRivals - beatNanos > 0 ? byRivals : beatNanos;
+  }
+
+  /** No earlier leader's {@link #assuredNanos} can ever pass this time. */
+  public long predecessorsAssuredNanos() {
+    return predecessorsAssuredNanos;
   }
 
   /** A number higher than any that a leader of this role has had. */
-  public synchronized long nextEpoch() throws Exception {
-    Coordinator.Versioned<Long> last = coordinator.readOrCreate(epochPath(role), 0L, Long.class);
-    long next = last.value() + 1;
-    whileLeading(
-        client
-            .transactionOp()
-            .setData()
-            .compressed()
-            .withVersion(last.version())
-            .forPath(Coordinator.ROOT + epochPath(role), Coordinator.encode(next)));
-    return next;
+  public long nextEpoch() throws Exception {
+    synchronized (office) {
+      String path = epochPath(role);
+      Coordinator.Versioned<Long> last = coordinator.readOrCreate(path, 0L, Long.class);
+      replace(path, last.version(), last.value() + 1);
+      return last.value() + 1;
+    }
   }
 
   /** The latest epoch of any role, read at a time when this term still lasted. */
@@ -66,14 +93,12 @@ public final class Leadership {
 
   /** Fails if the term is over, also when this node has not noticed yet. */
   public void confirm() throws Exception {
-    client.sync().forPath(seat);
-    if (!coordinator.hasPath(seat)) {
-      throw new DeposedException(role.toString());
-    }
+    office.confirm(term);
   }
 
   public void create(String path, Object value) throws Exception {
-    whileLeading(
+    office.during(
+        term,
         client
             .transactionOp()
             .create()
@@ -82,41 +107,77 @@ public final class Leadership {
   }
 
   public void write(String path, Object value) throws Exception {
-    if (!coordinator.hasPath(Coordinator.ROOT + path)) {
+    if (coordinator.hasPath(Coordinator.ROOT + path)) {
+      replace(path, ANY_VERSION, value);
+    } else {
       create(path, value);
-      return;
     }
-    whileLeading(
+  }
+
+  /** Fails if the value has changed since it was read. */
+  public void replace(String path, int version, Object value) throws Exception {
+    office.during(
+        term,
         client
             .transactionOp()
             .setData()
             .compressed()
+            .withVersion(version)
             .forPath(Coordinator.ROOT + path, Coordinator.encode(value)));
-  }
-
-  private void whileLeading(CuratorOp write) throws Exception {
-    try {
-      client.transaction().forOperations(client.transactionOp().check().forPath(seat), write);
-    } catch (KeeperException.NoNodeException e) {
-      throw new DeposedException(role.toString());
-    }
   }
 
   private static String epochPath(Member.Role role) {
     return "/epoch/" + role;
   }
 
-  /** Our last run is dead, since we hold its folder; there is no need to wait for its session. */
-  private void removeGhosts(Member self) throws Exception {
-    try {
-      for (String child : client.getChildren().forPath(latchPath(role))) {
-        String path = latchPath(role) + "/" + child;
-        if (new String(client.getData().forPath(path), UTF_8).equals(self.name())) {
-          coordinator.deletePath(path);
+  /** Tries again after any failure but the end of the term. */
+  private static void keep(Scope scope, String subject, Retry.Attempt attempt) {
+    scope.keep(
+        new Retry(subject),
+        inner -> {
+          try {
+            attempt.run(inner);
+          } catch (DeposedException e) {
+            scope.fail(e);
+          }
+        });
+  }
+
+  /** With no one to see a beat, it is enough to notice if ZooKeeper has forgotten the term. */
+  private void keepBeating(boolean watched) throws Exception {
+    for (; ; Thread.sleep(watched ? BEAT_MILLIS : CONFIRM_MILLIS)) {
+      long sentNanos = System.nanoTime();
+      if (watched) {
+        office.beat(term);
+        synchronized (this) {
+          beatNanos = sentNanos;
         }
+      } else {
+        confirm();
       }
-    } catch (KeeperException.NoNodeException e) {
-      // No one has led yet, or the seat has just expired.
     }
+  }
+
+  /** Each pulse waits for its answer, so a leader that can only send falls silent too. */
+  private void pulse(Scope scope, Member rival) throws IOException, InterruptedException {
+    Link link = Link.connect(scope, rival.linkAddress());
+    Message.Pulse pulse = new Message.Pulse(role.toString(), term.number());
+    for (; ; Thread.sleep(PULSE_MILLIS)) {
+      long sentNanos = System.nanoTime();
+      link.send(pulse);
+      if (!link.receive(Message.Pulse.class).equals(pulse)) {
+        throw new DeposedException(role.toString());
+      }
+      synchronized (this) {
+        confirmedNanos.put(rival, sentNanos);
+      }
+    }
+  }
+
+  private void resign() throws Exception {
+    synchronized (this) {
+      over = true;
+    }
+    office.vacate(term);
   }
 }

@@ -12,7 +12,6 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
-import tidemark.node.config.Member;
 import tidemark.node.security.Identity;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Signal;
@@ -21,8 +20,9 @@ import tidemark.node.task.Signal;
  * A connection between two nodes. Both ends speak ten times a second, so silence means it is dead.
  */
 public final class Link {
-  private static final int SILENCE_MILLIS = 2000;
-  private static final long REPEAT_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int HANDSHAKE_MILLIS = 2000;
+  private static final int SILENCE_MILLIS = 1500;
+  public static final long REPEAT_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MAX_MESSAGE_BYTES = 4 << 20;
   private static final int MAX_HELLO_BYTES = 4 << 10;
 
@@ -33,7 +33,7 @@ public final class Link {
   private Link(Socket socket, boolean accepted) throws IOException {
     this.socket = socket;
     socket.setTcpNoDelay(true);
-    socket.setSoTimeout(SILENCE_MILLIS);
+    socket.setSoTimeout(HANDSHAKE_MILLIS);
     Optional<Identity> identity = Identity.current();
     Socket wire = identity.isPresent() ? identity.get().secure(socket, accepted) : socket;
     in = new DataInputStream(new BufferedInputStream(wire.getInputStream()));
@@ -46,20 +46,8 @@ public final class Link {
 
   public static Link connect(Scope scope, InetSocketAddress address) throws IOException {
     Socket socket = scope.own(new Socket());
-    socket.connect(address, SILENCE_MILLIS);
+    socket.connect(address, HANDSHAKE_MILLIS);
     return new Link(socket, false);
-  }
-
-  /** Connects to whichever node leads the gate, waiting for there to be one. */
-  public static Link toGate(Scope scope, Coordinator coordinator, Message hello) throws Exception {
-    Optional<Member> gate = coordinator.leader(Member.Role.GATE);
-    while (gate.isEmpty()) {
-      Thread.sleep(50);
-      gate = coordinator.leader(Member.Role.GATE);
-    }
-    Link link = connect(scope, gate.get().gateAddress());
-    link.send(hello);
-    return link;
   }
 
   public void send(Message message) throws IOException {
@@ -72,6 +60,7 @@ public final class Link {
   /** Sends the current state for ever: when {@code changed} is raised, and regularly besides. */
   public void keepSending(Signal changed, Supplier<Message> state)
       throws IOException, InterruptedException {
+    socket.setSoTimeout(SILENCE_MILLIS);
     while (true) {
       send(state.get());
       changed.await(REPEAT_NANOS);

@@ -7,7 +7,7 @@ import tidemark.node.queue.QueueEnd;
 
 /** What travels on a {@link Link}. */
 public sealed interface Message {
-  int VERSION = 1;
+  int VERSION = 2;
 
   /** Why a channel is not moving. */
   record Trouble(int channel, String reason) {}
@@ -17,6 +17,15 @@ public sealed interface Message {
 
   /** From an apply node, first. */
   record ApplyHello(String node, long queues) implements Message {}
+
+  /** From a gate that has nothing to say yet: it is a spare, or has not placed the node. */
+  record Wait() implements Message {}
+
+  /** From the gate, once it leads. Of two gates, the one with the higher term is to be followed. */
+  record Welcome(int term, long queues) implements Message {}
+
+  /** From a role's leader to a rival, which answers with the latest term that it knows of. */
+  record Pulse(String role, int term) implements Message {}
 
   /** From {@code tidemark status}; the gate answers with {@link StatusAnswer}. */
   record StatusRequest() implements Message {}

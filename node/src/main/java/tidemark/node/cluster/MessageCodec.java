@@ -17,6 +17,12 @@ final class MessageCodec {
       out.int8('c').text(hello.node()).int64(hello.queues()).varint(hello.attempt());
     } else if (message instanceof Message.ApplyHello hello) {
       out.int8('a').text(hello.node()).int64(hello.queues());
+    } else if (message instanceof Message.Wait) {
+      out.int8('w');
+    } else if (message instanceof Message.Welcome welcome) {
+      out.int8('W').int32(welcome.term()).int64(welcome.queues());
+    } else if (message instanceof Message.Pulse pulse) {
+      out.int8('p').text(pulse.role()).int32(pulse.term());
     } else if (message instanceof Message.StatusRequest) {
       out.int8('s');
     } else if (message instanceof Message.StatusAnswer answer) {
@@ -47,6 +53,9 @@ final class MessageCodec {
         switch (tag) {
           case 'c' -> new Message.CaptureHello(in.text(), in.int64(), in.varint());
           case 'a' -> new Message.ApplyHello(in.text(), in.int64());
+          case 'w' -> new Message.Wait();
+          case 'W' -> new Message.Welcome(in.int32(), in.int64());
+          case 'p' -> new Message.Pulse(in.text(), in.int32());
           case 's' -> new Message.StatusRequest();
           case 'S' -> new Message.StatusAnswer(in.text());
           case 'M' ->

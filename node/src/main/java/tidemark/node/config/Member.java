@@ -36,7 +36,8 @@ public record Member(
     }
   }
 
-  public InetSocketAddress gateAddress() {
+  /** Where it takes links, if it can be the gate or capture. */
+  public InetSocketAddress linkAddress() {
     return new InetSocketAddress(host, port);
   }
 

@@ -1,90 +1,139 @@
 package tidemark.node.gate;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tidemark.core.log.Moment;
 import tidemark.node.replica.HeadSession;
 
-/** Picks, for one head's turn, the copy of each shard that it reads from. */
+/** Picks, for one head's turn, the copy of one shard that it reads from. */
 final class CopyChooser {
+  private static final Logger LOG = LoggerFactory.getLogger(CopyChooser.class);
+
   /** How long a copy may stand still behind another. Each move costs readers a reconnect. */
   private static final long STANDSTILL_NANOS = Duration.ofMillis(200).toNanos();
 
   /** How far one that keeps moving may trail. On a busy machine, copies take turns to lead. */
   private static final long TRAILING_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** How long after that the readers still waiting for a silent copy are ended. */
-  private static final Duration GRACE = Duration.ofSeconds(1);
+  /** How long readers may wait for a silent copy when there is no other to try. */
+  private static final Duration LAST_HOPE = Duration.ofSeconds(2);
 
-  private record Goal(Moment lsn, long setNanos) {}
+  /**
+   * Also the wait before the first. If the copy's machine is gone, the readers' connections fail by
+   * then, which is quicker: a reader that is ended first tries to tell the copy so.
+   */
+  private static final long SWEEP_NANOS = Duration.ofMillis(120).toNanos();
 
-  private record Left(Moment lsn, long atNanos) {}
+  private record Seen(Moment lsn, long nanos) {}
 
   private final SiteState site;
+  private final int shard;
   private final HeadSession head;
-  private final Map<Integer, Goal> goals = new HashMap<>();
-  private final Map<Integer, Goal> lastSteps = new HashMap<>();
-  private final Map<CopyState, Left> left = new HashMap<>();
+  private final Map<CopyState, Probe> probes;
+  private final long begunNanos = System.nanoTime();
 
-  CopyChooser(SiteState site, HeadSession head) throws SQLException {
+  /** When each copy that was once read was left. */
+  private final Map<CopyState, Long> leftNanos = new HashMap<>();
+
+  private Seen goal = new Seen(Moment.ZERO, begunNanos);
+  private Seen lastStep = goal;
+  private long sweptNanos = begunNanos;
+
+  /** {@code resumed}: the head has readers already, who are to stay on the copy that they have. */
+  CopyChooser(
+      SiteState site, int shard, HeadSession head, Map<CopyState, Probe> probes, boolean resumed)
+      throws SQLException {
     this.site = site;
+    this.shard = shard;
     this.head = head;
-    for (int shard = 0; shard < site.site().shards(); shard++) {
-      head.readFrom(site.read(shard).copy());
+    this.probes = probes;
+    for (CopyState copy : site.copiesOf(shard)) {
+      if (resumed && head.readsFrom(copy.copy())) {
+        site.readFrom(copy);
+      }
     }
+    head.readFrom(site.read(shard).copy());
   }
 
   /** Moves the head to another copy if that is better, and returns how far its copy can serve. */
-  Moment choose(int shard) throws SQLException {
-    CopyState current = site.read(shard);
+  Moment choose() throws SQLException, IOException {
+    long now = System.nanoTime();
     Optional<CopyState> best =
         site.copiesOf(shard).stream()
-            .filter(this::isReady)
+            .filter(copy -> isReady(copy) && !probes.get(copy).isSilent())
             .max(Comparator.comparing(copy -> copy.consistent().lsn()));
-    if (best.isEmpty()) {
-      return Moment.ZERO;
+    if (best.isPresent()) {
+      weigh(best.get(), now);
+    } else if (site.site().heads().size() > 1 && isCutOff()) {
+      throw new IOException("it reaches no copy of shard " + shard + ", though the gate does");
     }
-    long now = System.nanoTime();
-    Goal goal = goals.getOrDefault(shard, new Goal(Moment.ZERO, now));
+    if (now - sweptNanos > SWEEP_NANOS) {
+      releaseHungReaders(now);
+    }
+    return isReady(site.read(shard)) ? site.read(shard).consistent() : Moment.ZERO;
+  }
+
+  private void weigh(CopyState best, long now) throws SQLException {
+    CopyState current = site.read(shard);
+    if (!lastStep.lsn().equals(current.consistent())) {
+      lastStep = new Seen(current.consistent(), now);
+    }
     boolean onTime = current.consistent().covers(goal.lsn());
-    Goal step =
-        lastSteps.merge(
-            shard,
-            new Goal(current.consistent(), now),
-            (old, next) -> old.lsn().equals(next.lsn()) ? old : next);
-    long patience = now - step.setNanos() > STANDSTILL_NANOS ? STANDSTILL_NANOS : TRAILING_NANOS;
-    boolean late = !onTime && now - goal.setNanos() > patience;
-    if ((late || !isReady(current)) && !best.get().equals(current)) {
-      head.readFrom(best.get().copy());
-      site.readFrom(best.get());
-      left.put(current, new Left(current.consistent(), now));
+    long patience = now - lastStep.nanos() > STANDSTILL_NANOS ? STANDSTILL_NANOS : TRAILING_NANOS;
+    boolean late = !onTime && now - goal.nanos() > patience;
+    // At the start of a turn, copies become ready in any order.
+    boolean unfit = !isReady(current) && now - begunNanos > STANDSTILL_NANOS;
+    boolean silent = probes.get(current).isSilent();
+    if ((late || unfit || silent) && !best.equals(current)) {
+      head.readFrom(best.copy());
+      site.readFrom(best);
+      leftNanos.remove(best);
+      sweptNanos = System.nanoTime();
+      leftNanos.put(current, sweptNanos);
+      if (silent) {
+        LOG.info(
+            "the head gets no answer from {}, and reads {}",
+            current.copy().name(),
+            best.copy().name());
+      }
     }
     if (onTime || late) {
-      goals.put(shard, new Goal(best.get().consistent(), now));
+      goal = new Seen(best.consistent(), now);
     }
-    releaseHungReaders(now);
-    return site.read(shard).consistent();
   }
 
   private boolean isReady(CopyState copy) {
     return copy.phase() == CopyState.Phase.FOLLOWING && copy.fence() == site.epoch();
   }
 
-  /** A paused server still acknowledges packets, so no timeout of the connection would end them. */
+  /** Another head may do better. A copy that has only just returned proves nothing. */
+  private boolean isCutOff() {
+    return site.copiesOf(shard).stream().allMatch(copy -> probes.get(copy).isSilentFor(LAST_HOPE))
+        && site.copiesOf(shard).stream().anyMatch(copy -> copy.hasBeenAnsweringFor(LAST_HOPE));
+  }
+
+  /**
+   * A paused server still acknowledges packets, so no timeout of the connection would end them. A
+   * transaction that began on a copy stays there, and may come to wait for it at any later time.
+   */
   private void releaseHungReaders(long now) throws SQLException {
-    for (CopyState copy : List.copyOf(left.keySet())) {
-      Left then = left.get(copy);
-      if (now - then.atNanos() > GRACE.toNanos()) {
-        left.remove(copy);
-        if (then.lsn().covers(copy.consistent()) && copy.isStuckFor(GRACE)) {
-          head.endHungReaders(GRACE);
-        }
-      }
+    Optional<Duration> age =
+        probes.get(site.read(shard)).isSilentFor(LAST_HOPE)
+            ? Optional.of(LAST_HOPE.dividedBy(2))
+            : leftNanos.entrySet().stream()
+                .filter(left -> probes.get(left.getKey()).isSilent())
+                .map(left -> Duration.ofNanos(System.nanoTime() - left.getValue()))
+                .min(Comparator.naturalOrder());
+    if (age.isPresent()) {
+      head.endHungReaders(shard, age.get());
+      sweptNanos = now;
     }
   }
 }

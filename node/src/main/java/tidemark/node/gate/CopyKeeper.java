@@ -82,6 +82,7 @@ final class CopyKeeper {
         session.ping();
         spokeNanos = now;
       }
+      state.answered();
       announce();
       if (closed && state.mayServe(proof)) {
         session.serve();

@@ -25,6 +25,9 @@ final class CopyState {
     FOLLOWING
   }
 
+  /** Its keeper asks it something four times a second at least. */
+  private static final long BREAK_NANOS = Duration.ofMillis(750).toNanos();
+
   private final Copy copy;
   private final List<Integer> channels;
   private final Signal due = new Signal();
@@ -48,6 +51,10 @@ final class CopyState {
   private volatile Moment consistent = Moment.ZERO;
   private volatile long fence;
   private volatile long contentNanos = System.nanoTime();
+  private long answeredNanos = contentNanos;
+
+  /** Since when it has answered the gate without a break. */
+  private long answeringNanos = contentNanos;
 
   CopyState(Copy copy, int allChannels) {
     this.copy = copy;
@@ -92,6 +99,7 @@ final class CopyState {
     fence = 0;
     empty = false;
     this.floor = floor;
+    answeringNanos = System.nanoTime();
     checkpointed(first);
   }
 
@@ -233,6 +241,19 @@ final class CopyState {
 
   boolean isStuckFor(Duration time) {
     return System.nanoTime() - contentNanos > time.toNanos();
+  }
+
+  synchronized void answered() {
+    answeringNanos = isAnswering() ? answeringNanos : System.nanoTime();
+    answeredNanos = System.nanoTime();
+  }
+
+  synchronized boolean isAnswering() {
+    return phase == Phase.FOLLOWING && System.nanoTime() - answeredNanos < BREAK_NANOS;
+  }
+
+  synchronized boolean hasBeenAnsweringFor(Duration time) {
+    return isAnswering() && answeredNanos - answeringNanos > time.toNanos();
   }
 
   boolean isAheadOf(CopyState other) {

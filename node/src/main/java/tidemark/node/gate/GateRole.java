@@ -1,81 +1,97 @@
 package tidemark.node.gate;
 
 import java.io.IOException;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import tidemark.core.ProblemException;
+import java.util.concurrent.TimeUnit;
 import tidemark.node.Json;
+import tidemark.node.cluster.Candidate;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Leadership;
 import tidemark.node.cluster.Link;
 import tidemark.node.cluster.Message;
 import tidemark.node.cluster.Notes;
+import tidemark.node.cluster.Switchboard;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.monitor.Status;
+import tidemark.node.postgres.Database;
 import tidemark.node.queue.Ledgers;
-import tidemark.node.security.Lobby;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
-/** Waits to lead the gate, and then serves its links. */
+/** Waits to lead the gate, and then serves its links. Until then it keeps them waiting. */
 public final class GateRole {
-  private static final Logger LOG = LoggerFactory.getLogger(GateRole.class);
-  private static final int MAX_LINKS = 2048;
   private static final long NOTES_MILLIS = 200;
 
+  /** A term from the time when it can serve links. They end with its scope. */
+  private record Open(Scope scope, Term term, Diagnosis diagnosis) {}
+
   private final Config config;
-  private final Member self;
   private final Coordinator coordinator;
   private final Ledgers ledgers;
-  private final Lobby lobby = new Lobby(256);
-  private volatile Optional<Hub> hub = Optional.empty();
-  private volatile Optional<Diagnosis> diagnosis = Optional.empty();
+  private final Candidate candidate;
+  private volatile boolean leading;
+  private volatile Optional<Open> open = Optional.empty();
   private volatile Notes.Page notes = Notes.Page.BLANK;
 
-  public GateRole(Config config, Member self, Coordinator coordinator, Ledgers ledgers) {
+  public GateRole(
+      Config config,
+      Member self,
+      Coordinator coordinator,
+      Ledgers ledgers,
+      Switchboard switchboard) {
     this.config = config;
-    this.self = self;
     this.coordinator = coordinator;
     this.ledgers = ledgers;
+    candidate = new Candidate(config, self, Member.Role.GATE, coordinator).listen(switchboard);
+    switchboard.route(
+        Message.StatusRequest.class::isInstance, (scope, link, hello) -> tellStatus(link));
+    switchboard.route(
+        hello -> hello instanceof Message.CaptureHello || hello instanceof Message.ApplyHello,
+        this::serve);
   }
 
   public void run() throws InterruptedException {
     new Retry("gate").run(this::lead);
   }
 
-  private void lead(Scope term) throws Exception {
-    Leadership leadership = coordinator.lead(term, Member.Role.GATE, self);
-    hub = Optional.empty();
-    diagnosis = Optional.empty();
-    ServerSocket server = term.own(new ServerSocket());
-    server.setReuseAddress(true);
-    server.bind(self.gateAddress(), MAX_LINKS);
-    term.spawn("accept", () -> accept(term, server));
-    term.keep(new Retry("reading capture's notes"), scope -> keepReadingNotes());
-
-    Setup setup = Setup.await(coordinator);
-    Hub ready = new Hub(setup, config);
-    Diagnosis observer = new Diagnosis(ready);
-    diagnosis = Optional.of(observer);
-    hub = Optional.of(ready);
-    term.keep(new Retry("placing channels"), scope -> ready.placer().run(leadership::nextEpoch));
-    Term shared = new Term(config, coordinator, ledgers, leadership, ready);
-    for (SiteState site : ready.sites()) {
-      site.copies().forEach(copy -> new CopyKeeper(shared, site, copy).start(term));
-      site.copies().forEach(copy -> new CopyBuilder(shared, site, copy).start(term));
-      if (!site.site().heads().isEmpty()) {
-        new HeadKeeper(shared, site).start(term);
-      }
+  private void lead(Scope scope) throws Exception {
+    if (config.membersWith(Member.Role.GATE).size() > 1) {
+      scope.keep(new Retry("getting ready to be the gate"), this::rehearse);
     }
-    term.spawn("diagnosis", observer::keepObserving);
-    term.join();
+    Leadership leadership = candidate.lead(scope);
+    leading = true;
+    try {
+      scope.keep(new Retry("reading capture's notes"), unused -> keepReadingNotes());
+      Hub hub = new Hub(Setup.await(coordinator), config);
+      Term term = new Term(config, coordinator, ledgers, leadership, hub);
+      Diagnosis diagnosis = new Diagnosis(hub);
+      synchronized (this) {
+        open = Optional.of(new Open(scope, term, diagnosis));
+        notifyAll();
+      }
+      scope.keep(new Retry("placing channels"), unused -> hub.placer().run(leadership::nextEpoch));
+      for (SiteState site : hub.sites()) {
+        site.copies().forEach(copy -> new CopyKeeper(term, site, copy).start(scope));
+        site.copies().forEach(copy -> new CopyBuilder(term, site, copy).start(scope));
+        if (!site.site().heads().isEmpty()) {
+          new HeadKeeper(term, site).start(scope);
+        }
+      }
+      scope.spawn("diagnosis", diagnosis::keepObserving);
+      scope.join();
+    } finally {
+      leading = false;
+      open = Optional.empty();
+    }
+  }
+
+  /** Most of what a takeover costs a fresh JVM is loading the code for these two steps. */
+  private void rehearse(Scope scope) throws Exception {
+    coordinator.awaitConnection();
+    Setup.await(coordinator);
+    new Database("replica", config.replica()).open(scope, "check").holds("SELECT ? > 0", 1L);
   }
 
   private void keepReadingNotes() throws Exception {
@@ -85,61 +101,56 @@ public final class GateRole {
     }
   }
 
-  private void accept(Scope term, ServerSocket server) throws IOException, InterruptedException {
-    Semaphore room = new Semaphore(MAX_LINKS);
-    while (true) {
-      room.acquire();
-      Socket socket = server.accept();
-      lobby.enter(socket);
-      term.spawn(
-          "link",
-          () -> {
-            try (Scope scope = new Scope()) {
-              scope.own(socket);
-              scope.runAll("link", 1, List.of(() -> serve(scope, socket)));
-            } catch (IOException | ProblemException e) {
-              LOG.debug("a link has ended", e); // A node reconnects; a stranger is turned away.
-            } finally {
-              lobby.leave(socket);
-              room.release();
-            }
-          });
+  private void tellStatus(Link link) throws IOException {
+    if (leading) {
+      Status status =
+          open.map(ready -> ready.diagnosis().status(notes))
+              .orElseGet(() -> Status.preparing(notes.obstacle()));
+      link.send(new Message.StatusAnswer(Json.write(status)));
     }
   }
 
-  private void serve(Scope scope, Socket socket) throws Exception {
-    Link link = Link.accept(socket);
-    Message hello = link.receiveHello();
-    lobby.leave(socket);
-    if (hello instanceof Message.StatusRequest) {
-      Status status =
-          diagnosis
-              .map(ready -> ready.status(notes))
-              .orElseGet(() -> Status.preparing(notes.obstacle()));
-      link.send(new Message.StatusAnswer(Json.write(status)));
-      return;
+  private void serve(Scope scope, Link link, Message hello) throws Exception {
+    Optional<Open> ready = open;
+    for (; ready.isEmpty(); ready = awaitOpen()) {
+      link.send(new Message.Wait());
     }
-    // The peer has seen the set-up, so we are about to.
-    while (hub.isEmpty()) {
-      Thread.sleep(10);
-    }
-    Hub ready = hub.orElseThrow();
+    Scope term = ready.get().scope();
+    scope.spawn("term", () -> endWith(term));
+    Hub hub = ready.get().term().hub();
+    long queues = hub.setup().queues();
+    link.send(new Message.Welcome(ready.get().term().leadership().number(), queues));
+    // The other end may have left while it waited, and must not then oust the link that it has now.
+    Message first = link.receive(Message.class);
     if (hello instanceof Message.CaptureHello capture
-        && capture.queues() == ready.setup().queues()) {
-      scope.spawn("durable", () -> link.keepSending(ready.captureJoined(), ready::durable));
-      while (true) {
-        ready.marks(capture, link.receive(Message.Marks.class));
+        && capture.queues() == queues
+        && first instanceof Message.Marks marks) {
+      scope.spawn("durable", () -> link.keepSending(hub.captureJoined(), hub::durable));
+      for (Message.Marks next = marks; ; next = link.receive(Message.Marks.class)) {
+        hub.marks(capture, next);
       }
-    } else if (hello instanceof Message.ApplyHello apply
-        && apply.queues() == ready.setup().queues()) {
-      Placer.Seat seat = scope.own(ready.placer().join(apply.node()));
-      scope.spawn(
-          "cleared",
-          () -> link.keepSending(seat.changed(), () -> ready.clearances(seat.placements())));
+    } else if (hello instanceof Message.ApplyHello apply && apply.queues() == queues) {
+      Placer.Seat seat = scope.own(hub.placer().join(apply.node()));
+      scope.spawn("cleared", () -> link.keepSending(seat.changed(), () -> hub.clearances(seat)));
       while (true) {
         Message.Reaches reaches = link.receive(Message.Reaches.class);
-        ready.reaches(seat.placements(), reaches);
+        hub.reaches(seat.placements(), reaches);
       }
+    }
+  }
+
+  private synchronized Optional<Open> awaitOpen() throws InterruptedException {
+    if (open.isEmpty()) {
+      TimeUnit.NANOSECONDS.timedWait(this, Link.REPEAT_NANOS);
+    }
+    return open;
+  }
+
+  private static void endWith(Scope term) throws IOException {
+    try {
+      term.join();
+    } catch (Exception e) {
+      throw new IOException("the gate's term is over", e);
     }
   }
 }

@@ -85,9 +85,13 @@ final class Hub {
     }
   }
 
-  Message clearances(List<Message.Placement> placements) {
+  /** A node that comes from another gate keeps its shifts until it has been placed. */
+  Message clearances(Placer.Seat seat) {
+    if (!seat.isPlaced()) {
+      return new Message.Wait();
+    }
     return new Message.Clearances(
-        placements.stream()
+        seat.placements().stream()
             .map(placed -> intake.clear(placed, siteOfCopy.get(placed.copy()).limit()))
             .toList());
   }

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,14 +34,21 @@ final class Placer {
   final class Seat implements AutoCloseable {
     private final Member node;
     private final Signal changed = new Signal();
-    private final Map<String, Message.Placement> placements = new ConcurrentHashMap<>();
+    private final Map<String, Message.Placement> planned = new HashMap<>();
+
+    /** Replaced as a whole: a node would end a shift that was missing for a moment. */
+    private volatile Optional<List<Message.Placement>> placements = Optional.empty();
 
     private Seat(Member node) {
       this.node = node;
     }
 
     List<Message.Placement> placements() {
-      return List.copyOf(placements.values());
+      return placements.orElse(List.of());
+    }
+
+    boolean isPlaced() {
+      return placements.isPresent();
     }
 
     Signal changed() {
@@ -88,22 +94,24 @@ final class Placer {
   void run(Callable<Long> epochs) throws Exception {
     for (; ; stale.await(Long.MAX_VALUE / 2)) {
       Thread.sleep(SETTLE_MILLIS);
+      List<Seat> present = List.copyOf(seats);
       Map<CopyState, List<Seat>> wanted = new LinkedHashMap<>();
-      sites.forEach(site -> wanted.putAll(crews(site)));
+      sites.forEach(site -> wanted.putAll(crews(site, present)));
       if (!wanted.equals(crews)) {
         long epoch = epochs.call();
         wanted.keySet().forEach(copy -> place(copy, wanted, epoch));
-        wakeAll();
       }
+      present.forEach(seat -> seat.placements = Optional.of(List.copyOf(seat.planned.values())));
+      wakeAll();
     }
   }
 
-  private Map<CopyState, List<Seat>> crews(SiteState site) {
+  private Map<CopyState, List<Seat>> crews(SiteState site, List<Seat> present) {
     Optional<String> name = Optional.of(site.site().name());
     boolean hasOwn =
         config.membersWith(Member.Role.APPLY).stream().anyMatch(node -> node.site().equals(name));
     Map<String, Seat> latest = new TreeMap<>();
-    seats.stream()
+    present.stream()
         .filter(seat -> seat.node.site().equals(hasOwn ? name : Optional.empty()))
         .forEach(seat -> latest.put(seat.node.name(), seat));
     List<Seat> pool = List.copyOf(latest.values());
@@ -131,7 +139,7 @@ final class Placer {
       return;
     }
     String name = copy.copy().name();
-    before.forEach(seat -> seat.placements.remove(name));
+    before.forEach(seat -> seat.planned.remove(name));
     int count = copy.channels().size();
     for (int i = 0; i < crew.size(); i++) {
       Seat seat = crew.get(i);
@@ -143,7 +151,7 @@ final class Placer {
       int all = config.apply().connections();
       int lanes = Math.max(Math.min(all, FEWEST_CONNECTIONS), (int) (all / sharers));
       if (!channels.isEmpty()) {
-        seat.placements.put(
+        seat.planned.put(
             name, new Message.Placement(name, epoch, channels, Math.min(lanes, channels.size())));
       }
     }
@@ -161,9 +169,11 @@ final class Placer {
     return seats.stream()
         .filter(
             seat ->
-                Optional.ofNullable(seat.placements.get(copy.name()))
-                    .filter(placed -> placed.channels().contains(channel))
-                    .isPresent())
+                seat.placements().stream()
+                    .anyMatch(
+                        placed ->
+                            placed.copy().equals(copy.name())
+                                && placed.channels().contains(channel)))
         .map(seat -> seat.node.name())
         .findAny();
   }

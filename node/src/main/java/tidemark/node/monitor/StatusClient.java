@@ -16,7 +16,7 @@ import tidemark.node.config.Member;
 import tidemark.node.task.Scope;
 
 /**
- * Asks for the status. Only the gate's leader listens, so it tries all that could be it at once.
+ * Asks for the status. Only the gate's leader answers, so it tries all that could be it at once.
  */
 public final class StatusClient {
   private StatusClient() {}
@@ -36,9 +36,10 @@ public final class StatusClient {
     }
   }
 
-  private static Status ask(Member gate) throws IOException {
+  /** Fails unless this node leads the gate. */
+  public static Status ask(Member gate) throws IOException {
     try (Scope scope = new Scope()) {
-      Link link = Link.connect(scope, gate.gateAddress());
+      Link link = Link.connect(scope, gate.linkAddress());
       link.send(new Message.StatusRequest());
       return Json.read(link.receive(Message.StatusAnswer.class).json(), Status.class);
     }

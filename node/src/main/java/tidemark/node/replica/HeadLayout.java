@@ -37,19 +37,30 @@ public record HeadLayout(Site site, Catalog catalog, Plan plan, String replicato
    */
   private static final String SERVER_OPTIONS =
       "use_remote_estimate 'true', async_capable 'true', fetch_size '5000', updatable 'false',"
-          + " connect_timeout '2', tcp_user_timeout '3000', application_name 'tidemark reader',"
-          + " options '-c default_text_search_config="
+          + " connect_timeout '2', keepalives_idle '1', keepalives_interval '1',"
+          + " application_name 'tidemark reader', options '-c default_text_search_config="
           + DOOR
           + "'";
+
+  /**
+   * How long a copy may leave packets unacknowledged. Nothing else frees a reader of a lost copy
+   * for certain, so it is short where there is another copy to try.
+   */
+  private static final int UNACKNOWLEDGED_MILLIS = 3000;
+
+  private static final int UNACKNOWLEDGED_MILLIS_WITH_A_SPARE = 300;
 
   String install() {
     String servers =
         IntStream.range(0, site.shards())
             .mapToObj(
                 shard ->
-                    ("CREATE SERVER %1$s FOREIGN DATA WRAPPER postgres_fdw OPTIONS (%2$s);"
-                            + " CREATE USER MAPPING FOR CURRENT_USER SERVER %1$s;")
-                        .formatted(server(shard), SERVER_OPTIONS))
+                    createServer(
+                        server(shard),
+                        site.copies().stream()
+                                .filter(copy -> copy.shard().number() == shard)
+                                .count()
+                            > 1))
             .collect(Collectors.joining("\n"));
     List<String> script = new ArrayList<>();
     script.add(
@@ -71,9 +82,17 @@ public record HeadLayout(Site site, Catalog catalog, Plan plan, String replicato
     return String.join(";\n", script);
   }
 
-  /** Points a shard's foreign server at a copy. {@code current} has the options that it has now. */
-  static String pointAt(Copy copy, Collection<String> current) {
-    String server = server(copy.shard().number());
+  static String createServer(String name, boolean hasSpare) {
+    return ("CREATE SERVER IF NOT EXISTS %1$s FOREIGN DATA WRAPPER postgres_fdw OPTIONS (%2$s, tcp_user_timeout '%3$d');"
+            + " CREATE USER MAPPING IF NOT EXISTS FOR CURRENT_USER SERVER %1$s;")
+        .formatted(
+            name,
+            SERVER_OPTIONS,
+            hasSpare ? UNACKNOWLEDGED_MILLIS_WITH_A_SPARE : UNACKNOWLEDGED_MILLIS);
+  }
+
+  /** Points a foreign server at a copy. {@code current} has the options that it has now. */
+  static String pointAt(String server, Copy copy, Collection<String> current) {
     Map<String, String> keywords = copy.uri().keywords();
     // The mapping is changed in place: a reader that has just looked it up would miss a new one.
     return "ALTER SERVER %1$s OPTIONS (%2$s); ALTER USER MAPPING FOR CURRENT_USER SERVER %1$s OPTIONS (%3$s)"

@@ -2,7 +2,6 @@ package tidemark.node.replica;
 
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.ProblemException;
@@ -16,18 +15,22 @@ import tidemark.node.task.Scope;
 
 /** The gate's connection to one head. */
 public final class HeadSession {
-  private static final Duration SILENCE_WITH_A_SPARE = Duration.ofSeconds(2);
+  private static final Duration SILENCE_WITH_A_SPARE = Duration.ofMillis(1500);
   private static final Duration SILENCE = Duration.ofMinutes(1);
 
   private final Session session;
 
+  /** What the head knows this session's gate by, once it has begun or resumed a turn. */
+  private long keeper;
+
   /** Connects, and installs the head if its database is empty. */
   public HeadSession(Scope scope, DatabaseUri uri, HeadLayout layout) throws SQLException {
     Duration silence = layout.site().heads().size() > 1 ? SILENCE_WITH_A_SPARE : SILENCE;
-    String seconds = Long.toString(silence.toSeconds());
-    session =
-        new Database("head", uri)
-            .open(scope, "head", Map.of("socketTimeout", seconds, "loginTimeout", seconds));
+    Map<String, String> timeouts =
+        Map.of(
+            "socketTimeout", Long.toString(silence.plusMillis(999).toSeconds()),
+            "loginTimeout", Double.toString(silence.toMillis() / 1e3));
+    session = new Database("head", uri).open(scope, "head", timeouts);
     session.execute(
         "SET client_min_messages = error; BEGIN; SELECT pg_advisory_xact_lock(hashtext('tidemark head'))");
     if (!session.holds("SELECT to_regclass('tidemark_data.head') IS NOT NULL")
@@ -35,6 +38,8 @@ public final class HeadSession {
       session.impatient(SILENCE).execute(layout.install());
     }
     session.impatient(silence).execute("COMMIT");
+    // A gate that is lost in the middle of a transaction must not keep its successor waiting.
+    session.execute("SET idle_in_transaction_session_timeout = " + silence.toMillis());
     if (!session.holds("SELECT to_regclass('tidemark_data.head') IS NOT NULL")
         || !session.holds("SELECT replicator = ? FROM tidemark_data.head", layout.replicator())) {
       throw new ProblemException(
@@ -45,20 +50,41 @@ public final class HeadSession {
     // Queues that were rebuilt come with a new count of turns, as on the shards.
     session.call(
         "WITH rebuilt AS (UPDATE tidemark_data.head SET queues = ? WHERE queues <> ? RETURNING 1)"
-            + " UPDATE tidemark.consistent SET epoch = 0 FROM rebuilt",
+            + " UPDATE tidemark.consistent SET epoch = 0, keeper = 0 FROM rebuilt",
         layout.queues(),
         layout.queues());
   }
 
   /** Begins a turn as the active head, not yet serving. It shuts out the gates of earlier turns. */
   public Moment activate(long epoch) throws SQLException {
+    keeper = epoch;
     session.execute("BEGIN");
     Moment consistent =
-        update("UPDATE tidemark.consistent SET epoch = ? WHERE epoch < ?", epoch, epoch);
+        update(
+            "UPDATE tidemark.consistent SET epoch = ?, keeper = ? WHERE keeper < ?",
+            epoch,
+            epoch,
+            epoch);
     session.execute(
         "DELETE FROM tidemark.serving; ALTER DATABASE %s RESET default_transaction_read_only; COMMIT"
             .formatted(Sql.name(session.text("SELECT current_database()"))));
     return consistent;
+  }
+
+  /**
+   * Takes a turn over from earlier gates without a break for its readers. It is possible if the
+   * head has served in that turn, and has not been restarted since.
+   */
+  public Optional<Moment> resume(long turn, long epoch) throws SQLException {
+    keeper = epoch;
+    return session.first(
+        "UPDATE tidemark.consistent SET keeper = ? WHERE keeper < ? AND epoch = ? AND epoch > 0"
+            + " AND EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time())"
+            + " RETURNING lsn, micros",
+        PublishSession::consistent,
+        epoch,
+        epoch,
+        turn);
   }
 
   public void ping() throws SQLException {
@@ -69,44 +95,60 @@ public final class HeadSession {
     session.call("SELECT tidemark_data.stand_by(?)", activeEpoch);
   }
 
+  public boolean readsFrom(Copy copy) throws SQLException {
+    return server(copy).leadsTo(copy);
+  }
+
   /** Sends new reads of the copy's shard to it. Any copy is safe: one that is behind refuses. */
   public void readFrom(Copy copy) throws SQLException {
-    List<String> options =
-        session.texts(
-            "SELECT option_name FROM pg_foreign_server JOIN pg_user_mappings USING (srvname),"
-                + " pg_options_to_table(srvoptions || umoptions) WHERE srvname = ? AND usename = current_user",
-            HeadLayout.server(copy.shard().number()));
-    session.execute("BEGIN; " + HeadLayout.pointAt(copy, options) + "; COMMIT");
-  }
-
-  /** Ends the readers that have been waiting for a shard since before this long ago. */
-  public void endHungReaders(Duration since) throws SQLException {
-    session.call(
-        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
-            + " AND state = 'active' AND (wait_event_type = 'Extension' OR wait_event = 'AppendReady')"
-            + " AND xact_start < now() - ? * interval '1 ms'",
-        since.toMillis());
-  }
-
-  public Moment publish(long epoch, Moment reached) throws SQLException {
-    return update(
-        "UPDATE tidemark.consistent SET lsn = greatest(lsn, ?), micros = greatest(micros, ?) WHERE epoch = ?",
-        reached.lsn().bits(),
-        reached.micros(),
-        epoch);
+    session.execute("BEGIN");
+    update("UPDATE tidemark.consistent SET keeper = keeper WHERE keeper = ?", keeper);
+    server(copy).pointAt(copy);
+    session.execute("COMMIT");
   }
 
   /**
-   * Lets readers in, for the length of the lease or else until the server next starts. The lease is
-   * counted from a time that the head has already told us: a request that lay in a paused head's
-   * socket must not open it when it wakes.
+   * Ends the readers that may be waiting for a copy of this shard: they wait for some shard, use
+   * this one, and began at least so long ago. A cancel would not do, since it is passed on.
    */
-  public void serve(long epoch, Optional<Duration> lease) throws SQLException {
-    double now = session.first("SELECT tidemark.uptime()", row -> row.getDouble(1)).orElseThrow();
+  public void endHungReaders(int shard, Duration age) throws SQLException {
     session.call(
-        "SELECT tidemark_data.serve(?, ?)",
-        epoch,
-        lease.map(length -> now + length.toMillis() / 1e3).orElse(Double.POSITIVE_INFINITY));
+        """
+        SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+        WHERE datname = current_database() AND state = 'active' AND xact_start < now() - ? * interval '1 ms'
+          AND (wait_event_type = 'Extension' OR wait_event = 'AppendReady')
+          AND pid IN (SELECT pid FROM pg_locks JOIN pg_foreign_table ON ftrelid = relation
+                      JOIN pg_foreign_server s ON s.oid = ftserver WHERE srvname = ?)
+        """,
+        age.toMillis(),
+        HeadLayout.server(shard));
+  }
+
+  public Moment publish(Moment reached) throws SQLException {
+    return update(
+        "UPDATE tidemark.consistent SET lsn = greatest(lsn, ?), micros = greatest(micros, ?) WHERE keeper = ?",
+        reached.lsn().bits(),
+        reached.micros(),
+        keeper);
+  }
+
+  /** Lets readers in, until the server next starts. */
+  public void serve() throws SQLException {
+    session.call("SELECT tidemark_data.serve(?, 'Infinity')", keeper);
+  }
+
+  /**
+   * Lets readers in until this time on our clock. It is counted from a time that the head has
+   * already told us: a request that lay in a paused head's socket must not open it when it wakes.
+   */
+  public void serveUntil(long nanos) throws SQLException {
+    double then = session.first("SELECT tidemark.uptime()", row -> row.getDouble(1)).orElseThrow();
+    double until = then + (double) (nanos - System.nanoTime()) / 1e9;
+    session.call("SELECT tidemark_data.serve(?, ?)", keeper, until);
+  }
+
+  private ForeignServer server(Copy copy) {
+    return new ForeignServer(session, HeadLayout.server(copy.shard().number()));
   }
 
   private Moment update(String statement, Object... parameters) throws SQLException {

@@ -60,6 +60,11 @@ public final class Scope implements AutoCloseable {
     failure.complete(cause);
   }
 
+  /** Whether it has failed or been closed. */
+  public boolean hasEnded() {
+    return failure.isDone();
+  }
+
   /** Waits for the first failure, and throws it. */
   @SuppressWarnings("DoNotCallSuggester")
   public void join() throws Exception {

@@ -10,7 +10,9 @@ DO $$ BEGIN
 END $$;
 
 -- One row. "epoch" is that of this head's last turn as the active one; the shards must agree with it.
-CREATE TABLE tidemark.consistent WITH (vacuum_truncate = off) AS SELECT 0::int8 AS lsn, 0::int8 AS micros, 0::int8 AS epoch;
+-- A turn can outlast a gate, so "keeper" is another epoch, which shuts out the earlier gates.
+CREATE TABLE tidemark.consistent WITH (vacuum_truncate = off) AS
+SELECT 0::int8 AS lsn, 0::int8 AS micros, 0::int8 AS epoch, 0::int8 AS keeper;
 
 -- As on a copy, with a lease: a head that is cut off together with some copies cannot be fenced there.
 CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL, until float8 NOT NULL);
@@ -70,9 +72,9 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION tidemark_data.serve(my_epoch int8, until float8) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark_data.serve(my_keeper int8, until float8) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM FROM tidemark.consistent WHERE epoch = my_epoch FOR UPDATE;
+  PERFORM FROM tidemark.consistent WHERE keeper = my_keeper FOR UPDATE;
   IF NOT FOUND THEN
     RAISE 'another gate has taken this head over';
   END IF;

@@ -29,6 +29,9 @@ class MessageFuzzTest {
     return List.of(
         new Message.CaptureHello("zürich", -5, 7),
         new Message.ApplyHello("a1", 5),
+        new Message.Wait(),
+        new Message.Welcome(3, -5),
+        new Message.Pulse("gate", 3),
         new Message.StatusRequest(),
         new Message.StatusAnswer("{}"),
         new Message.Marks(moment, ends, troubles, "the queues are full"),

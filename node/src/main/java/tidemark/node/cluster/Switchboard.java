@@ -1,0 +1,81 @@
+package tidemark.node.cluster;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ProblemException;
+import tidemark.node.config.Member;
+import tidemark.node.security.Lobby;
+import tidemark.node.task.Retry;
+import tidemark.node.task.Scope;
+
+/** A node's port for links. It hands each to the role that its first message is meant for. */
+public final class Switchboard {
+  private static final Logger LOG = LoggerFactory.getLogger(Switchboard.class);
+  private static final int MAX_LINKS = 2048;
+
+  /** Serves one link, which is closed when it returns or its scope fails. */
+  @FunctionalInterface
+  public interface Line {
+    void serve(Scope scope, Link link, Message hello) throws Exception;
+  }
+
+  private record Route(Predicate<Message> greeting, Line line) {}
+
+  private final List<Route> routes = new CopyOnWriteArrayList<>();
+  private final Lobby lobby = new Lobby(256);
+
+  public void route(Predicate<Message> greeting, Line line) {
+    routes.add(new Route(greeting, line));
+  }
+
+  /** Listens, if any role expects links. */
+  public void open(Scope scope, Member self) {
+    if (!routes.isEmpty()) {
+      scope.keep(new Retry("listening for links"), listening -> accept(listening, self));
+    }
+  }
+
+  private void accept(Scope listening, Member self) throws IOException, InterruptedException {
+    ServerSocket server = listening.own(new ServerSocket());
+    server.setReuseAddress(true);
+    server.bind(self.linkAddress(), MAX_LINKS);
+    Semaphore room = new Semaphore(MAX_LINKS);
+    while (true) {
+      room.acquire();
+      Socket socket = server.accept();
+      lobby.enter(socket);
+      listening.spawn(
+          "link",
+          () -> {
+            try (Scope scope = new Scope()) {
+              scope.own(socket);
+              scope.runAll("link", 1, List.of(() -> serve(scope, socket)));
+            } catch (IOException | ProblemException e) {
+              LOG.debug("a link has ended", e); // A node reconnects; a stranger is turned away.
+            } finally {
+              lobby.leave(socket);
+              room.release();
+            }
+          });
+    }
+  }
+
+  private void serve(Scope scope, Socket socket) throws Exception {
+    Link link = Link.accept(socket);
+    Message hello = link.receiveHello();
+    lobby.leave(socket);
+    for (Route route : routes) {
+      if (route.greeting().test(hello)) {
+        route.line().serve(scope, link, hello);
+        return;
+      }
+    }
+  }
+}
