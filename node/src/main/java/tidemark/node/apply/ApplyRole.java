@@ -45,6 +45,7 @@ public final class ApplyRole {
   private void follow(Scope role) throws Exception {
     coordinator.awaitConnection();
     Shift.Means means = new Shift.Means(config, Setup.await(coordinator), ledgers, new Signal());
+    ledgers.connect(); // Until then the channels are better off where they are.
     long queues = means.setup().queues();
     new GateLinks(
             new Message.ApplyHello(self.name(), queues),
