@@ -1,6 +1,10 @@
 package tidemark.node.security;
 
 import java.io.Closeable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.bookkeeper.auth.AuthCallbacks.GenericCallback;
 import org.apache.bookkeeper.auth.AuthToken;
 import org.apache.bookkeeper.auth.BookieAuthProvider;
@@ -13,6 +17,8 @@ import org.apache.bookkeeper.proto.BookieConnectionPeer;
  * itself it serves any client that does not ask. Public because it is made by name.
  */
 public final class QueueDoor implements BookieAuthProvider.Factory {
+  private static final Executor SOON = CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS);
+
   /** Each may make the bookie buffer a frame of 5 MB. */
   private final Lobby lobby = new Lobby(24);
 
@@ -26,7 +32,8 @@ public final class QueueDoor implements BookieAuthProvider.Factory {
 
   @Override
   public BookieAuthProvider newProvider(BookieConnectionPeer peer, GenericCallback<Void> admit) {
-    Closeable connection = peer::disconnect;
+    AtomicBoolean gone = new AtomicBoolean();
+    Closeable connection = () -> turnAway(peer, gone);
     lobby.enter(connection);
     return new BookieAuthProvider() {
       /** Also called when the handshake has failed. Then the peer has no certificates. */
@@ -47,8 +54,20 @@ public final class QueueDoor implements BookieAuthProvider.Factory {
 
       @Override
       public void close() {
+        gone.set(true);
         lobby.leave(connection);
       }
     };
+  }
+
+  /**
+   * BookKeeper learns the peer's channel only after it has called us, and until then does nothing.
+   */
+  private static void turnAway(BookieConnectionPeer peer, AtomicBoolean gone) {
+    if (peer.getRemoteAddr() != null) {
+      peer.disconnect();
+    } else if (!gone.get()) {
+      SOON.execute(() -> turnAway(peer, gone));
+    }
   }
 }
