@@ -43,6 +43,19 @@ class CaptureTest {
     assertThat(capture.hasItems()).isFalse();
   }
 
+  @Test
+  void anAbortOfATransactionThatItHasNotSeenChangesNothing() {
+    Capture capture = recover(EMPTY, EMPTY);
+
+    capture.accept(new Event.Insert(TRANSACTION, 7, row("1", "a", "b")));
+    capture.accept(new Event.Abort(new Event.Scope(699, 0)));
+    capture.accept(new Event.Abort(new Event.Scope(698, 2)));
+    capture.accept(new Event.Commit(TRANSACTION.xid(), at(200)));
+
+    assertThat(capture.read()).isEqualTo(at(200));
+    assertThat(capture.hasItems()).isTrue();
+  }
+
   private static Capture recover(Offset first, Offset second) {
     Marks marks = new Marks(List.of(first.mark(), second.mark()), EMPTY.mark());
     return new Capture(

@@ -3,7 +3,6 @@ package tidemark.lab.product;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.lab.product.Replication.contents;
-import static tidemark.lab.product.Replication.eventually;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,13 +17,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Site;
 
-/**
- * Plays the stories in {@code data/}, and compares every table with the source's. A story makes its
- * tables before Tidemark starts; each "then" in it is one transaction. It is told three times, in
- * three schemas, since a change takes another way when it is batched with others or is streamed.
- */
+/** The awkward parts of real databases, between versions, on one server and on shards. */
 class AnyDataTest {
   private static final List<Story> STORIES =
       Stream.of("keyless", "identities", "partitions", "generated", "keys", "large")
@@ -50,6 +44,11 @@ class AnyDataTest {
     }
   }
 
+  /**
+   * A story in {@code data/} makes its tables before Tidemark starts; each "then" in it is one
+   * transaction. It is told three times, in three schemas, since a change takes another way when it
+   * is batched with others or is streamed.
+   */
   @SideBySide
   @ParameterizedTest
   @EnumSource
@@ -71,6 +70,63 @@ class AnyDataTest {
         tellBatched(running.replication());
         tellStreamed(running);
       }
+    }
+  }
+
+  /** Together they are more than the heap of 512 MB, and as text the bytea is twice its size. */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
+  void valuesOfAHundredMegabytesArrive(Pairing pairing) {
+    // A server of its own: others' slots would have to decode all this too.
+    try (Postgres server = Postgres.start(pairing.from, Map.of())) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          "CREATE FUNCTION large(seed int) RETURNS text RETURN repeat(seed || repeat('x', 97) || '\"\\', 1 << 20)",
+          "CREATE TABLE docs (k int PRIMARY KEY, n int, body text, raw bytea)",
+          "CREATE TABLE keyless (n int, body text)",
+          "INSERT INTO docs VALUES (1, 0, large(1))",
+          "INSERT INTO keyless VALUES (0, large(2))");
+      try (Pairing.Running running = pairing.start(source)) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        source.execute(
+            "INSERT INTO docs VALUES (2, 0, large(3), NULL), (3, 0, NULL, convert_to(large(4), 'UTF8'))",
+            "UPDATE docs SET n = 1",
+            "UPDATE docs SET k = k + 2 WHERE k = 2",
+            "UPDATE keyless SET n = 1, body = large(5)");
+        replication.catchUp();
+        String digests =
+            "SELECT k, n, md5(body), md5(raw) FROM docs UNION ALL SELECT 0, n, md5(body), '' FROM keyless ORDER BY 1";
+        assertThat(replication.replica().rows(digests)).hasSize(4).isEqualTo(source.rows(digests));
+      }
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW_SHARDS", "NEW_TO_OLD"})
+  void theTrapsOfLogicalDecodingAreAvoided(Pairing pairing) throws SQLException {
+    DecodingTraps.springAll(pairing);
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
+  void theFourSumsOfPgbenchAreEqualInEveryRead(Pairing pairing) {
+    Database source = Servers.newDatabase(pairing.from);
+    Pgbench.initialize(source);
+    // The clients are at work while the history gets its replica identity, and during the copy.
+    try (Pgbench pgbench = new Pgbench(source);
+        Pairing.Running running = pairing.start(source)) {
+      Replication replication = running.replication();
+      replication.catchUp();
+      pgbench.audit(replication.replica());
+      replication.run().kill();
+      replication.run().restart();
+      pgbench.audit(replication.replica());
+      pgbench.stop();
+      replication.assertSame();
     }
   }
 
@@ -101,11 +157,6 @@ class AnyDataTest {
   /** All the stories in one transaction, which is in the replica's stage before it commits. */
   private static void tellStreamed(Pairing.Running running) throws SQLException {
     Replication replication = running.replication();
-    List<Database> copies =
-        running
-            .site()
-            .map(site -> site.copies().stream().map(Site.Server::database).toList())
-            .orElse(List.of(replication.replica()));
     try (Connection connection = replication.source().connect();
         Statement open = connection.createStatement()) {
       open.execute("BEGIN");
@@ -114,12 +165,7 @@ class AnyDataTest {
       }
       open.execute(BALLAST + "; " + BALLAST);
       replication.assertSame();
-      for (Database copy : copies) {
-        eventually(
-            () ->
-                assertThat(copy.value("SELECT count(*) FROM tidemark_data.stage"))
-                    .isNotEqualTo("0"));
-      }
+      running.awaitStaged();
       open.execute("COMMIT");
     }
     replication.assertSame();

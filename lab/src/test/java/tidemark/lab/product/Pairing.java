@@ -1,5 +1,8 @@
 package tidemark.lab.product;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -17,6 +20,20 @@ enum Pairing {
 
   /** A replication, and the servers that were started for it. */
   record Running(Replication replication, Optional<Site> site) implements AutoCloseable {
+    /** The databases that hold rows. */
+    List<Database> copies() {
+      return site.map(found -> found.copies().stream().map(Site.Server::database).toList())
+          .orElse(List.of(replication.replica()));
+    }
+
+    /** Waits until each of them has staged something of an open transaction. */
+    void awaitStaged() {
+      for (Database copy : copies()) {
+        Replication.eventually(
+            () -> assertThat(copy.rows("SELECT FROM tidemark_data.stage")).isNotEmpty());
+      }
+    }
+
     @Override
     public void close() {
       try {

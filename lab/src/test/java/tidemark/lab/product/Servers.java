@@ -24,6 +24,15 @@ final class Servers {
     return shared(version).createDatabase("test_" + DATABASES.incrementAndGet());
   }
 
+  static Database newDatabase(String encoding) {
+    Postgres server = shared(Postgres.Version.NEWEST);
+    String name = "test_" + DATABASES.incrementAndGet();
+    server
+        .database("postgres")
+        .execute("CREATE DATABASE %s TEMPLATE template0 ENCODING '%s'".formatted(name, encoding));
+    return server.database(name);
+  }
+
   private static synchronized Postgres shared(Postgres.Version version) {
     Map<String, String> settings =
         Map.of("max_connections", "900", "max_replication_slots", "200", "max_wal_senders", "100");

@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 
@@ -41,6 +40,15 @@ class ValuesTest {
       ALTER TABLE identity_index REPLICA IDENTITY USING INDEX identity_index_k_key
       """;
 
+  /** Built-in types that no column of {@code everything} has, but for those that take no input. */
+  private static final String UNTRIED_TYPES =
+      """
+      SELECT typname FROM pg_type y
+      WHERE typnamespace = 'pg_catalog'::regnamespace AND typtype IN ('b', 'r', 'm') AND typname !~ '^_'
+        AND typcategory <> 'Z' AND typname <> 'gtsvector'
+        AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'everything'::regclass AND attnum > 0 AND atttypid = y.oid)
+      """;
+
   @SideBySide
   @ParameterizedTest
   @CsvSource({"V15, V18", "V18, V15"})
@@ -51,6 +59,8 @@ class ValuesTest {
     try (InputStream script = getClass().getResourceAsStream("types.sql")) {
       source.execute(new String(script.readAllBytes(), UTF_8));
     }
+    assertThat(source.rows(UNTRIED_TYPES)).isEmpty();
+    source.execute("CREATE TABLE keyless AS TABLE everything UNION ALL TABLE everything");
     setDefaults(
         source,
         "DateStyle = 'SQL, DMY'",
@@ -87,6 +97,12 @@ class ValuesTest {
           "UPDATE public.everything SET id = id + 100 WHERE id % 2 = 0",
           "DELETE FROM public.everything WHERE id = 3");
       assertThat(replica.value("SELECT count(*) FROM public.everything")).isEqualTo("19");
+
+      // In the replica's own settings, which must not change what the index holds.
+      replica.execute("SET default_transaction_read_only = off", "REINDEX SCHEMA tidemark_data");
+      replication.assertSameAfter(
+          "UPDATE public.keyless SET id = -id",
+          "DELETE FROM public.keyless WHERE ctid IN (SELECT max(ctid) FROM public.keyless GROUP BY id)");
     }
   }
 
@@ -183,36 +199,6 @@ class ValuesTest {
       replication.assertSameAfter(
           "UPDATE docs SET k = k + 100",
           "UPDATE docs SET k = k + 100; UPDATE docs SET n = 5; UPDATE docs SET k = k - 200");
-    }
-  }
-
-  /** Together they are more than the heap of 512 MB, and as text the bytea is twice its size. */
-  @SideBySide
-  @ParameterizedTest
-  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
-  void valuesOfAHundredMegabytesArrive(Pairing pairing) {
-    // A server of its own: others' slots would have to decode all this too.
-    try (Postgres server = Postgres.start(pairing.from, Map.of())) {
-      Database source = server.createDatabase("source");
-      source.execute(
-          "CREATE FUNCTION large(seed int) RETURNS text RETURN repeat(seed || repeat('x', 97) || '\"\\', 1 << 20)",
-          "CREATE TABLE docs (k int PRIMARY KEY, n int, body text, raw bytea)",
-          "CREATE TABLE keyless (n int, body text)",
-          "INSERT INTO docs VALUES (1, 0, large(1))",
-          "INSERT INTO keyless VALUES (0, large(2))");
-      try (Pairing.Running running = pairing.start(source)) {
-        Replication replication = running.replication();
-        replication.catchUp();
-        source.execute(
-            "INSERT INTO docs VALUES (2, 0, large(3), NULL), (3, 0, NULL, convert_to(large(4), 'UTF8'))",
-            "UPDATE docs SET n = 1",
-            "UPDATE docs SET k = k + 2 WHERE k = 2",
-            "UPDATE keyless SET n = 1, body = large(5)");
-        replication.catchUp();
-        String digests =
-            "SELECT k, n, md5(body), md5(raw) FROM docs UNION ALL SELECT 0, n, md5(body), '' FROM keyless ORDER BY 1";
-        assertThat(replication.replica().rows(digests)).hasSize(4).isEqualTo(source.rows(digests));
-      }
     }
   }
 

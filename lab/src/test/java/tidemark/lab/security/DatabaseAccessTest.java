@@ -89,6 +89,7 @@ class DatabaseAccessTest {
   void theDocumentedRolesAreEnoughAndNoPasswordShows() throws Exception {
     Launcher tidemark = new Launcher(scratch);
     Database ledger = server.createDatabase("ledger");
+    ledger.execute("CREATE TABLE keyless (v int)");
     String source = uri("tidemark_source", "ledger", verified);
     String replica = uri("tidemark_replica", "replica", verified);
     try (Bank bank = Bank.open(ledger, BankLoad.of(5, 200, BankLoad.Keys.SKEWED, 200));
@@ -130,6 +131,7 @@ class DatabaseAccessTest {
       finish(tidemark.start("destroy", "--yes"), 0);
       assertThat(ledger.rows("TABLE pg_event_trigger")).isEmpty();
       assertThat(ledger.rows("SELECT FROM pg_namespace WHERE nspname ~ '^tidemark'")).isEmpty();
+      assertThat(ledger.rows("SELECT FROM pg_class WHERE relreplident = 'f'")).isEmpty();
       assertThat(tidemark.output()).doesNotContain(SECRET, "command line");
     }
   }

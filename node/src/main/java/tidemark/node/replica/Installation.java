@@ -68,6 +68,10 @@ public final class Installation {
     return problems;
   }
 
+  public List<Problem> encodingProblems(String ofSource) throws SQLException {
+    return session.problems(sql("check-encoding.sql"), ofSource);
+  }
+
   /** Tries the columns' types in a transaction that is rolled back. */
   public List<Problem> typeProblems(Catalog catalog) throws SQLException {
     Map<String, String> trials = new LinkedHashMap<>();

@@ -25,6 +25,7 @@ public final class Preflight {
   private final Database replica;
   private final List<Problem> problems = new ArrayList<>();
   private final List<Problem> outages = new ArrayList<>();
+  private Optional<String> sourceEncoding = Optional.empty();
 
   private Preflight(Config config) {
     this.config = config;
@@ -87,8 +88,8 @@ public final class Preflight {
         checkResumption(scope, Json.read(setup.get(), Setup.class));
         return;
       }
-      List<Problem> onReplica = installation.problems(config.apply().connections());
       Optional<Catalog> catalog = checkSource(scope, stored.isPresent());
+      List<Problem> onReplica = problemsOf(installation);
       problems.addAll(onReplica);
       if (catalog.isPresent() && onReplica.isEmpty() && stored.isEmpty()) {
         problems.addAll(installation.typeProblems(catalog.get()));
@@ -100,11 +101,18 @@ public final class Preflight {
     }
   }
 
+  private List<Problem> problemsOf(Installation installation) throws SQLException {
+    List<Problem> found = new ArrayList<>(installation.problems(config.apply().connections()));
+    if (sourceEncoding.isPresent()) {
+      found.addAll(installation.encodingProblems(sourceEncoding.get()));
+    }
+    return found;
+  }
+
   private void checkShard(Scope scope, Copy copy) {
     Database database = new Database("copy " + copy.name(), copy.uri());
     try {
-      for (Problem found :
-          new Installation(database.open(scope, "check")).problems(config.apply().connections())) {
+      for (Problem found : problemsOf(new Installation(database.open(scope, "check")))) {
         problems.add(
             new Problem(
                 "copy " + copy.name() + ": " + found.message(), found.detail(), found.hint()));
@@ -120,6 +128,7 @@ public final class Preflight {
   private Optional<Catalog> checkSource(Scope scope, boolean mayHaveSlot) {
     try {
       Source.Inspection found = source.inspect(scope, mayHaveSlot);
+      sourceEncoding = Optional.of(found.encoding());
       problems.addAll(found.problems());
       problems.addAll(Preparation.planner(config).problems(found.catalog().tables()));
       return Optional.of(found.catalog());

@@ -43,7 +43,7 @@ final class GeneratorSource implements Source {
 
   @Override
   public Inspection inspect(Scope scope, boolean mayHaveSlot) throws IOException {
-    return new Inspection(describe(scope).catalog(), List.of());
+    return new Inspection(describe(scope).catalog(), "UTF8", List.of());
   }
 
   @Override

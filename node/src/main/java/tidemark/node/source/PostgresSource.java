@@ -44,7 +44,7 @@ final class PostgresSource implements Source {
       database.open(scope, "check", REPLICATION);
     }
     problems.addAll(catalog.problems(session));
-    return new Inspection(catalog.read(session), problems);
+    return new Inspection(catalog.read(session), session.text("SHOW server_encoding"), problems);
   }
 
   @Override

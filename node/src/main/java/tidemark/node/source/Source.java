@@ -17,7 +17,7 @@ import tidemark.node.task.Scope;
 /** A log with rows behind it. Connections belong to the scope that is passed in. */
 public interface Source {
   /** What a first start would replicate, and everything that stands in its way. */
-  record Inspection(Catalog catalog, List<Problem> problems) {}
+  record Inspection(Catalog catalog, String encoding, List<Problem> problems) {}
 
   /**
    * The source's promise to keep its log for us.

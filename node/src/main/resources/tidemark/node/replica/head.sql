@@ -1,3 +1,10 @@
+-- It finds the shard of a text key by hashing its bytes, and rows were routed by their bytes in UTF-8.
+DO $$ BEGIN
+  IF current_setting('server_encoding') NOT IN ('UTF8', 'SQL_ASCII') THEN
+    RAISE 'a head''s database must have the encoding UTF8, and this one has %', current_setting('server_encoding');
+  END IF;
+END $$;
+
 CREATE EXTENSION IF NOT EXISTS postgres_fdw SCHEMA pg_catalog;
 CREATE SCHEMA tidemark;
 CREATE SCHEMA tidemark_data;
