@@ -2,6 +2,7 @@ package tidemark.lab.product;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.lab.product.Replication.PATIENCE;
 import static tidemark.lab.product.Replication.eventually;
 
@@ -20,11 +21,14 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.core.log.Lsn;
 import tidemark.lab.rig.Child;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.node.Json;
+import tidemark.node.postgres.Session;
+import tidemark.node.replica.PastSnapshot;
 
 /** {@code verify} names exactly the rows that were tampered with, while the source is busy. */
 class VerifyTest {
@@ -149,6 +153,30 @@ class VerifyTest {
       replication.run().kill();
       assertThat(outcome(replication.cluster().command("verify", "--patience=1"), 1))
           .contains("no copy can be read", "has to be running");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void oldVersionsAreKeptOnlyWhileASnapshotWaitsForItsLsn() throws Exception {
+    try (Replication replication = Replication.of(SCHEMA);
+        Traffic traffic = new Traffic(replication.source());
+        Connection first = replication.replica().connect();
+        Connection second = replication.replica().connect()) {
+      Database replica = replication.replica();
+      replication.catchUp();
+      PastSnapshot waiting = new PastSnapshot(new Session(first));
+      Lsn lsn = replication.sourceLsn();
+      replication.catchUp();
+      String rounds = "SELECT pg_stat_get_vacuum_count('tidemark.consistent'::regclass)";
+      long before = Long.parseLong(replica.value(rounds));
+      eventually(() -> assertThat(Long.parseLong(replica.value(rounds))).isGreaterThan(before + 1));
+      assertThat(waiting.takeAt(lsn, PATIENCE)).contains("SNAPSHOT");
+
+      String collected = "SELECT collected > %d FROM tidemark_data.shard".formatted(lsn.bits());
+      eventually(() -> assertThat(replica.value(collected)).isEqualTo("t"));
+      assertThatThrownBy(() -> new PastSnapshot(new Session(second)).takeAt(lsn, PATIENCE))
+          .hasMessageContaining("no longer has its rows");
     }
   }
 
