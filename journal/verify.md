@@ -1,0 +1,47 @@
+# Comparing a moving source with a moving replica
+
+## One LSN on the source
+An ordinary snapshot has no LSN: transactions become visible in another order than they commit in the log. Only the making of a
+slot gives the two together, so `verify` makes a temporary one and drops it at once. That waits for open transactions to end.
+
+## The same LSN on a copy
+A copy can show any LSN between the one that it has collected to and the one that it has published. On one server that window is
+under a second wide, and the source's LSN is not known until it has come.
+
+| Option | Why not |
+|---|---|
+| Hold the consistent LSN there | Every reader's lag grows by the time of the scan |
+| Keep all undo until the end, and read in short snapshots | Readers scan the undo tables, which would grow with every change. Rows also move between pieces |
+| Compare at two LSNs, and look again at what differs | A hot row differs every time, so nothing is ever proved |
+| Watch for the LSN, snapshot at once, and start over on a miss | Would miss every time if the slot is reported late, as after a long wait on a busy source |
+| **The same, with the collector asked to stay back meanwhile** | Chosen |
+
+The request is an advisory lock, so it ends with the process. It holds the collector back by 30 rounds at most, however long the slot or a
+backlog takes, and is dropped as soon as the snapshot exists. The snapshot checks the window itself, so the lock is never trusted.
+
+What remains is one long snapshot on each server, with the cost in dead rows of any long reader.
+
+## Comparing
+Sorting both sides would need one collation and move every row. Instead each server adds up 64-bit hashes of its rows' text, in 4,096
+buckets by the hash of the key, over ranges of 32 MB. Sums add up across ranges and shards, and count duplicates. Buckets that differ are
+split, or fetched as keys and a hash for each column once they fit into 32 MB; each such step is another scan.
+
+`hashtextextended` cannot change between versions, since hash partitions rest on it. It takes bytes, so servers whose encoding or byte
+order differs use SHA-256 of UTF-8 instead.
+
+The source does not know which shard a row belongs to, so it is compared with one copy of each shard together, in as many teams as it
+takes to include every copy. A row on the wrong shard would go unnoticed.
+
+`TRUNCATE` and `ALTER TABLE` show through a snapshot. Locking all tables for the whole run would block the source's DDL and then its
+traffic, so each range is locked by itself, and the table's catalog rows are compared with the snapshot's afterwards, on all sides.
+
+## Measured
+One table of 50 million rows (2.9 GB), from PostgreSQL 15 to 18, beside the bank at 1,000 transactions a second; the default 4 jobs.
+One run of each, on 14 cores of a machine that other work kept at a load near 100, so the lag figures say little.
+
+| | Time | `verify`'s own CPU, peak memory | Lag p99, worst | The next 30 s |
+|---|---|---|---|---|
+| No difference | 39.6 s | 9 s, 297 MB | 664 ms, 792 ms | 80 ms, 115 ms |
+| One bit flipped, named with its key and column | 36.5 s | 10 s, 427 MB | 173 ms, 295 ms | 140 ms, 173 ms |
+
+In the 30 s before the first, without `verify`, p99 was 3.1 s. The effect at the bank's full load has not been measured.
