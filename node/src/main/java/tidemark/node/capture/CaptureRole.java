@@ -7,6 +7,7 @@ import tidemark.node.cluster.Notes;
 import tidemark.node.cluster.Switchboard;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
+import tidemark.node.promote.SequenceWatch;
 import tidemark.node.queue.Ledgers;
 import tidemark.node.setup.Preparation;
 import tidemark.node.setup.Setup;
@@ -55,6 +56,7 @@ public final class CaptureRole {
         scope -> {
           Setup setup =
               new Preparation(config, source, notes).prepare(scope, coordinator, leadership);
+          SequenceWatch.start(scope, config, setup.queues());
           Attempt attempt = new Attempt(scope, config, setup, ledgers, leadership.nextEpoch());
           attempt.report(scope, config, self);
           Lineage lineage =

@@ -18,6 +18,7 @@ import tidemark.node.config.ConfigException;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Member;
+import tidemark.node.config.Selection;
 import tidemark.node.config.Site;
 import tidemark.node.config.SourceUri;
 
@@ -34,6 +35,7 @@ final class DataDir implements AutoCloseable {
       DatabaseUri sourceDatabase,
       SourceUri.Generator sourceGenerator,
       List<Site> sites,
+      Selection selection,
       int port,
       String tls) {}
 
@@ -87,6 +89,7 @@ final class DataDir implements AutoCloseable {
             config.source() instanceof DatabaseUri database ? database : null,
             config.source() instanceof SourceUri.Generator generator ? generator : null,
             config.sites(),
+            config.selection(),
             config.members().get(0).port(),
             config.tls().map(Path::toString).orElse(null));
     Path draft = path.resolve(RUN + ".new");
@@ -98,7 +101,7 @@ final class DataDir implements AutoCloseable {
     Files.move(draft, path.resolve(RUN), StandardCopyOption.ATOMIC_MOVE);
   }
 
-  /** The addresses of the last {@code run} there, with default settings. */
+  /** The addresses and tables of the last {@code run} there, with default settings otherwise. */
   static Config recall(Path path) {
     try {
       Run run = Json.read(Files.readString(path.resolve(RUN)), Run.class);
@@ -106,6 +109,7 @@ final class DataDir implements AutoCloseable {
           run.sourceDatabase() == null ? run.sourceGenerator() : run.sourceDatabase();
       return ConfigFile.defaults(source, run.sites().get(0).copies().get(0).uri())
           .withSites(run.sites())
+          .withSelection(run.selection())
           .withTls(Optional.ofNullable(run.tls()).map(Path::of))
           .withMembers(List.of(member(path, run.port())));
     } catch (IOException e) {

@@ -50,6 +50,20 @@ final class Node {
     }
   }
 
+  /** Runs in the background until the scope ends, and fails that if it has to stop. */
+  static void runWithin(Scope scope, Config config, Member self) {
+    checkPorts(self);
+    Scope servers = new Scope();
+    Scope roles = new Scope();
+    scope.own(() -> stop(roles, servers));
+    scope.spawn(
+        "node",
+        () -> {
+          start(config, self, servers, roles);
+          roles.join();
+        });
+  }
+
   private static void start(Config config, Member self, Scope servers, Scope roles)
       throws Exception {
     if (self.roles().contains(Member.Role.COORDINATION)) {

@@ -13,6 +13,7 @@ import tidemark.node.monitor.StatusText;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.Installation;
+import tidemark.node.replica.Promoted;
 import tidemark.node.task.Scope;
 
 @Command(name = "status", description = "Show the consistent LSN, and what it is waiting for.")
@@ -31,6 +32,9 @@ final class StatusCommand implements Callable<Integer> {
   private static Status fromReplica(Config config) {
     try (Scope scope = new Scope()) {
       Session session = new Database("replica", config.replica()).open(scope, "status");
+      if (Promoted.isSo(session)) {
+        return Status.idle(Optional.empty(), "the replica has been promoted");
+      }
       return Status.idle(new Installation(session).consistent(), "Tidemark is not running");
     } catch (SQLException e) {
       return Status.idle(

@@ -17,6 +17,7 @@ import tidemark.node.config.ConfigException;
       NodeCommand.class,
       StatusCommand.class,
       VerifyCommand.class,
+      PromoteCommand.class,
       DestroyCommand.class,
       CertsCommand.class,
       GrantsCommand.class

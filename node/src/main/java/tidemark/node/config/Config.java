@@ -102,6 +102,10 @@ public record Config(
     return new Config(source, others, channels, plan, selection, tick, queue, apply, tls, members);
   }
 
+  public Config withSelection(Selection other) {
+    return new Config(source, sites, channels, plan, other, tick, queue, apply, tls, members);
+  }
+
   public Config withTls(Optional<Path> folder) {
     return new Config(
         source, sites, channels, plan, selection, tick, queue, apply, folder, members);

@@ -13,6 +13,14 @@ final class Fragments {
 
   private Fragments() {}
 
+  static boolean isWhole(LargeValue value, Session session) throws SQLException {
+    return session.holds(
+        "SELECT sum(length) = ? FROM (SELECT DISTINCT start, octet_length(bytes) AS length"
+            + " FROM tidemark_data.fragment WHERE name = ?) each_once",
+        value.length(),
+        value.name());
+  }
+
   /** Brings a value from another shard, a fragment at a time. */
   static void copy(LargeValue value, Session from, Session to) throws SQLException {
     for (int offset = 0; offset < value.length(); ) {

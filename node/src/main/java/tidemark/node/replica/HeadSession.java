@@ -38,6 +38,7 @@ public final class HeadSession {
       session.impatient(SILENCE).execute(layout.install());
     }
     session.impatient(silence).execute("COMMIT");
+    Promoted.refuse(session, uri, false);
     // A gate that is lost in the middle of a transaction must not keep its successor waiting.
     session.execute("SET idle_in_transaction_session_timeout = " + silence.toMillis());
     if (!session.holds("SELECT to_regclass('tidemark_data.head') IS NOT NULL")

@@ -15,16 +15,16 @@ import tidemark.core.schema.Table;
 import tidemark.node.postgres.Sql;
 
 /** The SQL for one source table's objects on the replica. */
-record Layout(Table table) {
+public record Layout(Table table) {
   /** Built-in types of fixed length, which the source never leaves out of an update. */
   private static final Set<Integer> NEVER_KEPT =
       Set.of(16, 20, 21, 23, 700, 701, 1082, 1083, 1114, 1184, 2950);
 
-  String versions() {
+  public String versions() {
     return object("versions");
   }
 
-  String current() {
+  public String current() {
     return object("current");
   }
 
@@ -32,12 +32,12 @@ record Layout(Table table) {
     return object("undo");
   }
 
-  String apply() {
+  public String apply() {
     return object("apply");
   }
 
   /** The name of an object in {@code tidemark_data}: readable, unique, and safe without quotes. */
-  String name(String kind) {
+  public String name(String kind) {
     String plain = table.name().toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
     String id = Integer.toUnsignedString(table.id());
     return "%s_%s_%s".formatted(kind, plain.substring(0, Math.min(plain.length(), 36)), id);
@@ -214,7 +214,7 @@ record Layout(Table table) {
         .collect(Collectors.joining(" AND "));
   }
 
-  String object(String kind) {
+  public String object(String kind) {
     return "tidemark_data." + name(kind);
   }
 

@@ -26,6 +26,7 @@ public final class Replica {
   private final Database database;
   private final long queues;
   private final boolean onlyCopy;
+  private final boolean onlySite;
 
   /** {@code queues} is the id of the queues that the copy's cursors must refer to. */
   public Replica(Config config, Copy copy, long queues) {
@@ -33,6 +34,7 @@ public final class Replica {
     this.queues = queues;
     database = new Database("replica", copy.uri());
     onlyCopy = config.copies().size() == 1;
+    onlySite = config.sites().size() == 1;
   }
 
   Session openForKeys(Scope scope, String purpose) throws SQLException, UnbuiltException {
@@ -49,6 +51,7 @@ public final class Replica {
             "SELECT queues = ? AND place = ? FROM tidemark_data.setup", queues, copy.place())) {
       return session;
     }
+    Promoted.refuse(session, database.uri(), onlySite);
     if (onlyCopy
         && installed
         && session.holds("SELECT queues <> ? FROM tidemark_data.setup", queues)) {

@@ -14,7 +14,9 @@ import tidemark.node.config.ConfigException;
 import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
 import tidemark.node.replica.Installation;
+import tidemark.node.replica.Promoted;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
 
@@ -81,7 +83,13 @@ public final class Preflight {
       return;
     }
     try {
-      Installation installation = new Installation(replica.open(scope, "check"));
+      Session session = replica.open(scope, "check");
+      Optional<Problem> promoted = Promoted.problem(session, replica.uri());
+      if (promoted.isPresent()) {
+        problems.add(promoted.get());
+        return;
+      }
+      Installation installation = new Installation(session);
       Optional<Installation.Stored> stored = installation.stored();
       Optional<String> setup = stored.flatMap(Installation.Stored::setup);
       if (setup.isPresent()) {

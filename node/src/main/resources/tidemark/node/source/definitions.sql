@@ -155,7 +155,7 @@ WITH locked AS MATERIALIZED (
   UNION ALL
   SELECT 'TUNING', r.oid, s.oid, format('statistics %I', stxname), pg_get_statisticsobjdef(s.oid) FROM rel r JOIN pg_statistic_ext s ON stxrelid = r.oid
   UNION ALL
-  SELECT 'COMMENT', owner, 0, 'the comment on ' || name, format('COMMENT ON %s %s IS %L', word, name, description)
+  SELECT CASE WHEN word IN ('INDEX', 'CONSTRAINT') THEN 'TUNING' ELSE 'COMMENT' END, owner, 0, 'the comment on ' || name, format('COMMENT ON %s %s IS %L', word, name, description)
   FROM pg_description d JOIN (
     SELECT 'pg_namespace'::regclass, oid, 0, 0::oid, 'SCHEMA', quote_ident(nspname) FROM space WHERE oid >= 16384
     UNION ALL SELECT 'pg_class', oid, 0, oid, word, name FROM rel
@@ -208,20 +208,22 @@ SELECT json_build_object(
     LEFT JOIN pg_constraint c ON conindid = indexrelid AND conrelid = r.oid AND contype IN ('p', 'u', 'x')
     WHERE indisvalid OR r.relkind = 'p' ORDER BY indexrelid),
   'constraints', ARRAY(
-    SELECT json_build_object('owner', owner::int4, 'kind', kind, 'target', target, 'name', name, 'definition', definition, 'valid', valid) FROM (
-      SELECT r.oid, CASE contype WHEN 'f' THEN 'FOREIGN_KEY' ELSE 'CHECK' END, r.name, conname::text, pg_get_constraintdef(c.oid), convalidated
+    SELECT json_build_object('owner', owner::int4, 'kind', kind, 'target', target, 'name', name, 'definition', definition,
+      'valid', valid, 'index', index) FROM (
+      SELECT r.oid, CASE contype WHEN 'f' THEN 'FOREIGN_KEY' ELSE 'CHECK' END, r.name, conname::text, pg_get_constraintdef(c.oid), convalidated,
+             CASE contype WHEN 'f' THEN conindid::regclass::text ELSE '' END
       FROM rel r JOIN pg_constraint c ON conrelid = r.oid
       WHERE contype = 'c' AND conislocal OR contype = 'n' AND NOT convalidated
          -- A partition's share of its parent's key is listed too: only there can it be added without a scan.
          OR contype = 'f' AND (conparentid = 0 OR r.relkind = 'r' AND (SELECT p.conrelid FROM pg_constraint p WHERE p.oid = c.conparentid) <> r.oid)
       UNION ALL
-      SELECT 0, 'DOMAIN', y.name, conname, pg_get_constraintdef(c.oid), convalidated FROM typ y JOIN pg_constraint c ON contypid = y.oid WHERE contype = 'c'
+      SELECT 0, 'DOMAIN', y.name, conname, pg_get_constraintdef(c.oid), convalidated, '' FROM typ y JOIN pg_constraint c ON contypid = y.oid WHERE contype = 'c'
       UNION ALL
-      SELECT 0, 'DOMAIN', name, left(typname, 50) || '_not_null', 'CHECK (VALUE IS DISTINCT FROM NULL)', true FROM typ WHERE typnotnull
-    ) listed(owner, kind, target, name, definition, valid) ORDER BY target, name),
+      SELECT 0, 'DOMAIN', name, left(typname, 50) || '_not_null', 'CHECK (VALUE IS DISTINCT FROM NULL)', true, '' FROM typ WHERE typnotnull
+    ) listed(owner, kind, target, name, definition, valid, index) ORDER BY target, name),
   'sequences', ARRAY(
     SELECT json_build_object('owner', oid::int4, 'name', name, 'start', seqstart, 'increment', seqincrement,
-      'min', seqmin, 'max', seqmax, 'cycle', seqcycle, 'uses', coalesce(uses, '[]'))
+      'min', seqmin, 'max', seqmax, 'cache', seqcache, 'cycle', seqcycle, 'uses', coalesce(uses, '[]'))
     FROM seq LEFT JOIN (
       SELECT sequence AS oid, json_agg(json_build_object('table', col.oid::int4, 'column', col.name, 'type', col.type) ORDER BY col.oid, attnum) AS uses
       FROM (SELECT objid, refobjid, refobjsubid FROM pg_depend

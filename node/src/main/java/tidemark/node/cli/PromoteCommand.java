@@ -1,0 +1,138 @@
+package tidemark.node.cli;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tidemark.core.ProblemException;
+import tidemark.node.Json;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigException;
+import tidemark.node.config.Copy;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Site;
+import tidemark.node.promote.Basis;
+import tidemark.node.promote.Drain;
+import tidemark.node.promote.Promotion;
+import tidemark.node.promote.Report;
+import tidemark.node.task.Scope;
+import tidemark.node.task.Task;
+
+@Command(
+    name = "promote",
+    description = "Turn the replica into an ordinary writable database. Run again, it resumes.")
+final class PromoteCommand implements Callable<Integer> {
+  @Mixin private Locator locator;
+
+  @Option(
+      names = "--source-lost",
+      description = "Do without the source: promote what the queues and the replica hold.")
+  private boolean sourceLost;
+
+  @Option(
+      names = "--replica",
+      paramLabel = "URI",
+      description = "The replica or its head, if nothing else is left. No queues are read.")
+  private Optional<String> replica = Optional.empty();
+
+  @Option(names = "--site", paramLabel = "NAME", description = "Which, if there are several.")
+  private Optional<String> site = Optional.empty();
+
+  @Mixin private Consent consent;
+
+  @Override
+  public Integer call() throws Exception {
+    Optional<Config> config =
+        replica.isPresent() ? Optional.empty() : Optional.of(locator.databases());
+    List<DatabaseUri> servers =
+        config.map(this::servers).orElseGet(() -> Promotion.serversBehind(replicaUri()));
+    try (Scope scope = new Scope()) {
+      scope.runAll("promote", 1, List.of(() -> promote(scope, config, servers)));
+      return 0;
+    } catch (SQLException e) {
+      throw new ProblemException(
+          "the promotion has been cut short",
+          e.getMessage(),
+          "Run \"tidemark promote\" again: it goes on from there.");
+    }
+  }
+
+  private void promote(Scope scope, Optional<Config> config, List<DatabaseUri> servers)
+      throws Exception {
+    Promotion promotion = new Promotion(scope, servers, System.err::println);
+    Optional<Basis> begun = promotion.begun();
+    Report report = promotion.run(begun.isPresent() ? begun.get() : drain(promotion, config));
+    System.out.println(locator.json ? Json.write(report) : report.text());
+  }
+
+  private Basis drain(Promotion promotion, Optional<Config> given) throws Exception {
+    if (!sourceLost && given.filter(PromoteCommand::canBePlanned).isEmpty()) {
+      throw new ConfigException(
+          "a planned promotion needs the replicator, and a source that it can stop",
+          "",
+          "Give --data-dir or --config. If the source is gone, add --source-lost.");
+    }
+    boolean withQueues = !sourceLost || given.filter(LocalNodes::mayHaveQueues).isPresent();
+    promotion.outlook(withQueues).forEach(System.err::println);
+    if (!withQueues) {
+      confirm("No queues are left: what has not reached the replica will be lost.");
+      return Basis.withoutQueues();
+    }
+    confirm(
+        sourceLost
+            ? "What has not reached the queues will be lost."
+            : "The source will be made read-only, and its clients disconnected.");
+    Config config = given.orElseThrow();
+    try (Scope scope = new Scope()) {
+      LocalNodes.start(scope, config)
+          .forEach(name -> System.err.println("running the stopped node " + name + " meanwhile"));
+      Drain drain = promotion.drain(config);
+      AtomicReference<Basis> basis = new AtomicReference<>();
+      Task task =
+          () ->
+              basis.set(
+                  sourceLost
+                      ? drain.toGate()
+                      : drain.everything(scope, (DatabaseUri) config.source()));
+      scope.runAll("drain", 1, List.of(task));
+      return basis.get();
+    }
+  }
+
+  private static boolean canBePlanned(Config config) {
+    return config.source() instanceof DatabaseUri && !config.members().isEmpty();
+  }
+
+  private void confirm(String consequence) throws IOException {
+    System.err.println(consequence);
+    consent.ask("Promote it? It cannot be made a replica again.", "nothing was changed");
+  }
+
+  private List<DatabaseUri> servers(Config config) {
+    List<Site> sites =
+        config.sites().stream().filter(each -> site.map(each.name()::equals).orElse(true)).toList();
+    if (sites.size() != 1) {
+      throw new ConfigException(
+          site.map(name -> "there is no site " + name).orElse("there are several sites"),
+          "They are: " + config.sites().stream().map(Site::name).toList() + ".",
+          "Give --site one of those.");
+    }
+    return Stream.concat(
+            sites.get(0).heads().stream(), sites.get(0).copies().stream().map(Copy::uri))
+        .toList();
+  }
+
+  private DatabaseUri replicaUri() {
+    try {
+      return DatabaseUri.parse(replica.orElseThrow());
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("the replica URI is not valid", e.getMessage(), "");
+    }
+  }
+}

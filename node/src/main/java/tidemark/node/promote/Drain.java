@@ -1,0 +1,139 @@
+package tidemark.node.promote;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.node.config.Config;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.monitor.Status;
+import tidemark.node.monitor.StatusClient;
+import tidemark.node.task.Scope;
+
+/** Waits for a replicator that is running to bring the site as far as it can go. */
+public final class Drain {
+  private static final long POLL_MILLIS = 50;
+  private static final long SETTLE_MILLIS = 500;
+  private static final int MOST_ROUNDS = 5;
+  private static final long TELL_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final Duration STANDSTILL = Duration.ofSeconds(40);
+  private static final String WITHOUT_QUEUES =
+      "Mend that and try again. To give up what the queues hold, and promote what the replica has,"
+          + " run: tidemark promote --source-lost --replica URI";
+
+  private final Config config;
+  private final Survivors survivors;
+  private final Progress progress;
+  private final long startedNanos = System.nanoTime();
+
+  Drain(Config config, Survivors survivors, Progress progress) {
+    this.config = config;
+    this.survivors = survivors;
+    this.progress = progress;
+  }
+
+  /** Stops the source's writers, and applies all that they committed. */
+  public Basis everything(Scope scope, DatabaseUri uri) throws SQLException, InterruptedException {
+    OldSource source = new OldSource(scope, uri);
+    source.checkCanStop();
+    progress.say("catching up with the source, which is still taking writes");
+    to(source.endOfLog());
+    progress.say("making the source read-only, and ending its sessions");
+    try {
+      source.stopWrites();
+      Lsn end;
+      do {
+        end = source.endOfLog();
+        to(end);
+      } while (source.endEarlierSessions());
+      List<String> notes =
+          List.of(
+              "The source is read-only by default now. \"tidemark destroy\" removes its slot, which"
+                  + " keeps log until then.");
+      return new Basis(end, source.definitions(), source.sequences(), notes, seconds());
+    } catch (ProblemException | SQLException e) {
+      source.allowWrites();
+      throw e;
+    }
+  }
+
+  /** Applies all that the queues hold whole. */
+  public Basis toGate() throws SQLException, InterruptedException {
+    Status status = awaitGate();
+    Lsn gate = Lsn.ZERO;
+    // Frames that were on their way may still move it.
+    for (int round = 0; round < MOST_ROUNDS && !gate.covers(gate(status)); round++) {
+      gate = gate(status);
+      progress.say("applying up to the gate, " + gate);
+      to(gate);
+      Thread.sleep(SETTLE_MILLIS);
+      status = awaitGate();
+    }
+    List<String> notes = new ArrayList<>();
+    Lsn highest = status.channels().stream().map(c -> Lsn.parse(c.mark())).reduce(gate, Lsn::max);
+    if (!gate.covers(gate(status))) {
+      notes.add(
+          "The gate was still moving, so the source is not lost. Stop its writers: what they commit"
+              + " beyond the final LSN is left out.");
+    } else if (!gate.covers(highest)) {
+      notes.add(
+          "Some queues reach %s, but not all. The transactions between the gate and there are left out."
+              .formatted(highest));
+    }
+    return Basis.ofLostSource(gate, notes, seconds());
+  }
+
+  private static Lsn gate(Status status) {
+    return Lsn.parse(status.gateLsn());
+  }
+
+  /** A gate knows nothing until capture has told it where the queues end. */
+  private Status awaitGate() throws InterruptedException {
+    for (long since = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
+      Optional<Status> status = StatusClient.ask(config);
+      if (status.filter(s -> s.capture() != null && !s.capture().isEmpty()).isPresent()) {
+        return status.get();
+      } else if (System.nanoTime() - since > STANDSTILL.toNanos()) {
+        throw new ProblemException("cannot learn where the queues end", reason(), WITHOUT_QUEUES);
+      }
+    }
+  }
+
+  private void to(Lsn target) throws SQLException, InterruptedException {
+    List<?> last = List.of();
+    long movedNanos = System.nanoTime();
+    for (long toldNanos = movedNanos; ; Thread.sleep(POLL_MILLIS)) {
+      Survivors.Best best = survivors.best();
+      Lsn reach = best.reach().lsn();
+      long now = System.nanoTime();
+      if (reach.covers(target)) {
+        return;
+      } else if (!last.equals(List.of(reach, best.work()))) {
+        last = List.of(reach, best.work());
+        movedNanos = now;
+      } else if (now - movedNanos > STANDSTILL.toNanos()) {
+        throw new ProblemException(
+            "the replica stands still at %s, short of %s".formatted(reach, target),
+            reason(),
+            WITHOUT_QUEUES);
+      }
+      if (now - toldNanos > TELL_NANOS) {
+        toldNanos = now;
+        progress.say("  at %s of %s. %s".formatted(reach, target, reason()));
+      }
+    }
+  }
+
+  private String reason() throws InterruptedException {
+    return StatusClient.ask(config)
+        .map(s -> s.waitingFor() == null ? "" : "Waiting for: " + s.waitingFor().reason())
+        .orElse("No gate answers.");
+  }
+
+  private double seconds() {
+    return (System.nanoTime() - startedNanos) / 1e9;
+  }
+}

@@ -1,0 +1,111 @@
+package tidemark.node.promote;
+
+import java.sql.SQLException;
+import java.util.Map;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.source.Source;
+import tidemark.node.task.Scope;
+
+/** The source of a planned promotion, which has to stop taking writes. */
+final class OldSource {
+  /** The clients, but for Tidemark, that connected before some time. Not everyone may see when. */
+  private static final String EARLIER =
+      """
+      SELECT pid::text FROM pg_stat_activity WHERE datname = current_database() AND usesysid IS NOT NULL
+        AND coalesce(backend_type = 'client backend' AND backend_start < ?::timestamptz, true) AND application_name !~ '^tidemark '
+      """;
+
+  private final Session session;
+  private final String database;
+  private String stoppedAt = "infinity";
+  private boolean stoppedByUs;
+
+  OldSource(Scope scope, DatabaseUri uri) {
+    database = Sql.name(uri.database());
+    Database source = new Database("source", uri);
+    try {
+      session = source.open(scope, "promote");
+    } catch (SQLException e) {
+      throw new ProblemException(
+          source.cannotUse(e).message(),
+          e.getMessage(),
+          "A planned promotion needs it. If it is gone for good, add --source-lost.");
+    }
+  }
+
+  void checkCanStop() throws SQLException {
+    if (!session.holds("SELECT current_setting('is_superuser')::bool")
+        && !(isReadOnly() && session.texts(EARLIER, stoppedAt).isEmpty())) {
+      throw new ProblemException(
+          "only a superuser can stop the source's writers",
+          "",
+          "Have one run this, disconnect all clients, and try again: " + setting("SET", " = on"));
+    }
+  }
+
+  /** An LSN that covers all that has committed, and that capture is sure to pass. */
+  Lsn endOfLog() throws SQLException {
+    return Lsn.parse(
+        session.text("SELECT pg_logical_emit_message(true, 'tidemark promote', '')::text"));
+  }
+
+  /** New sessions are read-only from the commit on, and then the old ones are ended. */
+  void stopWrites() throws SQLException {
+    if (!isReadOnly()) {
+      session.execute(setting("SET", " = on"));
+      stoppedByUs = true;
+    }
+    stoppedAt = session.text("SELECT clock_timestamp()::text");
+    endEarlierSessions();
+    if (session.holds(
+        "SELECT EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())")) {
+      throw new ProblemException(
+          "the source has prepared transactions",
+          "They could still commit there, and would be lost.",
+          "Finish those in pg_prepared_xacts, and try again.");
+    }
+  }
+
+  /** Returns whether there were any. One that was just connecting may be missed the first time. */
+  boolean endEarlierSessions() throws SQLException {
+    boolean any = false;
+    while (session.holds(
+        "SELECT count(pg_terminate_backend(pid::int)) > 0 FROM (" + EARLIER + ") clients",
+        stoppedAt)) {
+      any = true;
+      session.execute("SELECT pg_sleep(0.02)");
+    }
+    return any;
+  }
+
+  void allowWrites() throws SQLException {
+    if (stoppedByUs) {
+      session.execute(setting("RESET", ""));
+    }
+  }
+
+  String definitions() throws SQLException {
+    return session.text(Sql.template(Source.class, "definitions.sql", Map.of()));
+  }
+
+  SequenceReading sequences() throws SQLException {
+    return SequenceReading.NONE.next(session);
+  }
+
+  private boolean isReadOnly() throws SQLException {
+    return session.holds(
+        """
+        SELECT 'default_transaction_read_only=on' = ANY (setconfig) FROM pg_db_role_setting
+        JOIN pg_database d ON d.oid = setdatabase WHERE datname = current_database() AND setrole = 0
+        """);
+  }
+
+  private String setting(String verb, String value) {
+    return "ALTER DATABASE %s %s default_transaction_read_only%s".formatted(database, verb, value);
+  }
+}

@@ -1,0 +1,105 @@
+package tidemark.node.promote;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import tidemark.core.log.Lsn;
+import tidemark.core.routing.Plan;
+import tidemark.core.schema.Catalog;
+import tidemark.node.Json;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.replica.Installation;
+import tidemark.node.replica.Rewind;
+import tidemark.node.setup.Setup;
+
+/**
+ * Takes the chosen copies back to the final LSN, and writes each server's steps into it. No step is
+ * run before all servers have theirs, so until then the copies' storage is there to be looked at.
+ */
+final class Planning {
+  private final Chosen chosen;
+  private final Basis basis;
+  private final Lsn lsn;
+
+  Planning(Chosen chosen, Basis basis) {
+    this.chosen = chosen;
+    this.basis = basis;
+    lsn = chosen.decision().finalLsn();
+  }
+
+  /** What the copies replicate at the final LSN, and which of them holds what. */
+  private record Subject(Catalog catalog, Plan plan) {}
+
+  void run() throws SQLException {
+    if (chosen.front().stored("notes", String[].class).isPresent()) {
+      return;
+    }
+    for (Server copy : chosen.copies()) {
+      if (copy.stored("undone", Rewind.Undone[].class).isEmpty()) {
+        rewind(copy);
+      }
+    }
+    Session first = chosen.copies().get(0).session();
+    Subject subject = subject(first);
+    DefinitionHistory history = new DefinitionHistory(first, lsn);
+    Outline outline =
+        new Outline(
+            subject.catalog(),
+            basis.planned() ? DefinitionHistory.parse(basis.definitions()) : history.definitions());
+    for (Server server : chosen.all()) {
+      if (server.stored("notes", String[].class).isEmpty()) {
+        Steps steps = plan(server, outline, subject.plan());
+        if (!basis.planned()) {
+          history
+              .failure()
+              .ifPresent(
+                  why ->
+                      steps.note(
+                          "The source could not report its last change of definitions: " + why));
+        }
+        server.session().execute("BEGIN; " + Sql.template(getClass(), "tools.sql", Map.of()));
+        steps.store(server.session());
+        server.session().execute("COMMIT");
+      }
+      server.rest();
+    }
+  }
+
+  private void rewind(Server copy) throws SQLException {
+    Session session = copy.session();
+    copy.begin("taking back what lies above " + lsn, true);
+    session.execute("BEGIN");
+    List<Rewind.Undone> undone = new Rewind(session, subject(session).catalog(), lsn).run();
+    session.call("UPDATE tidemark.promotion SET undone = ?", Json.write(undone));
+    session.execute("COMMIT");
+    copy.rest();
+  }
+
+  private static Subject subject(Session copy) throws SQLException {
+    Setup setup =
+        Json.read(new Installation(copy).stored().orElseThrow().setup().orElseThrow(), Setup.class);
+    return new Subject(setup.catalog(), setup.plan());
+  }
+
+  private Steps plan(Server server, Outline outline, Plan plan) throws SQLException {
+    server.begin("planning the steps", false);
+    Decision.Role role = chosen.decision().roles().get(server.token());
+    Steps steps = new Steps();
+    if (role == Decision.Role.HEAD) {
+      HeadSteps.connect(steps, server.uri(), chosen.copies());
+    }
+    steps.require(
+        Phase.CONVERT,
+        "tidemark.consistent_lsn()",
+        "CREATE OR REPLACE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PARALLEL SAFE RETURN '%s'::pg_lsn"
+            .formatted(lsn));
+    Spread spread = new Spread(plan, (server.isHead() ? chosen.copies().get(0) : server).shard());
+    new Conversion(server.session(), role, outline, spread, steps).plan();
+    if (role != Decision.Role.SHARD) {
+      List<Session> shards = chosen.copies().stream().map(Server::session).toList();
+      new Sequences(outline, shards, basis.sequences(), lsn).addTo(steps);
+    }
+    return steps;
+  }
+}

@@ -1,0 +1,58 @@
+package tidemark.node.promote;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import tidemark.node.Json;
+import tidemark.node.postgres.Session;
+
+/** One server's steps, while they are being planned. */
+final class Steps {
+  /**
+   * A step.
+   *
+   * @param clear if not empty, the step cannot run in a transaction, and this undoes half of it
+   * @param essential whether the promotion stops if it fails, or else reports it as left out
+   */
+  private record Step(
+      int number,
+      Phase phase,
+      String subject,
+      String sql,
+      String clear,
+      boolean essential,
+      String failure) {}
+
+  private final List<Step> steps = new ArrayList<>();
+  private final List<String> notes = new ArrayList<>();
+
+  void add(Phase phase, String subject, String sql) {
+    steps.add(new Step(steps.size(), phase, subject, sql, "", false, null));
+  }
+
+  void require(Phase phase, String subject, String sql) {
+    steps.add(new Step(steps.size(), phase, subject, sql, "", true, null));
+  }
+
+  void addConcurrent(Phase phase, String subject, String sql, String clear) {
+    steps.add(new Step(steps.size(), phase, subject, sql, clear, false, null));
+  }
+
+  void leaveOut(String subject, String reason) {
+    steps.add(new Step(steps.size(), Phase.NEVER, subject, "", "", false, reason));
+  }
+
+  void note(String sentence) {
+    notes.add(sentence);
+  }
+
+  void store(Session session) throws SQLException {
+    session.call(
+        """
+        INSERT INTO tidemark.promotion_step (number, phase, subject, sql, clear, essential, failure)
+        SELECT number, phase, subject, sql, clear, essential, failure FROM json_populate_recordset(NULL::tidemark.promotion_step, ?::json)
+        """,
+        Json.write(steps));
+    session.call("UPDATE tidemark.promotion SET notes = ?", Json.write(notes));
+  }
+}

@@ -1,0 +1,90 @@
+package tidemark.node.promote;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.promote.Definitions.Column;
+import tidemark.node.promote.Definitions.Relation;
+import tidemark.node.replica.Layout;
+
+/** On a copy, the table of current rows becomes the table. */
+record Storage(Session session, Spread spread) implements Home {
+  @Override
+  public String make(Relation relation, Table table, Steps steps) throws SQLException {
+    List<String> sql = new ArrayList<>();
+    sql.add(
+        "CREATE SCHEMA IF NOT EXISTS %s; SELECT tidemark.unveil(%s, %s, %s)"
+            .formatted(
+                Sql.name(table.schema()),
+                Sql.literal(new Layout(table).current()),
+                Sql.literal(table.schema()),
+                Sql.literal(table.name())));
+    List<Column> imitated = new ArrayList<>();
+    for (Column column : relation.columns()) {
+      if (column.generated().isEmpty()) {
+        continue;
+      }
+      Optional<Boolean> generated = isGenerated(column, table);
+      if (generated.isEmpty() && Conversion.hasVirtualColumns(session)) {
+        sql.add("ALTER TABLE %s ADD %s".formatted(relation.name(), column.declaration()));
+      } else if (generated.isEmpty()) {
+        steps.leaveOut(
+            "column " + relation.name() + "." + column.name(),
+            "virtual columns need PostgreSQL 18");
+      } else if (!generated.get()) {
+        imitated.add(column);
+        steps.note(
+            "Column %s.%s is kept up by a trigger: it cannot be made a generated one without a rewrite."
+                .formatted(relation.name(), column.name()));
+      }
+    }
+    if (!imitated.isEmpty()) {
+      sql.add(imitate(relation, table, imitated));
+    }
+    spread.keepRowsOnShard(table).ifPresent(sql::add);
+    return String.join(";\n", sql);
+  }
+
+  @Override
+  public List<String> declare(Column column, Table member) throws SQLException {
+    Optional<Boolean> generated = isGenerated(column, member);
+    if (generated.isEmpty()) {
+      return Conversion.hasVirtualColumns(session) ? List.of(column.declaration()) : List.of();
+    }
+    return List.of(generated.get() ? column.stored().declaration() : column.plain());
+  }
+
+  @Override
+  public String clear(Table table) {
+    Layout layout = new Layout(table);
+    return "DROP TABLE %s CASCADE; DROP FUNCTION %s; DROP TYPE %s"
+        .formatted(layout.versions(), layout.apply(), layout.object("write"));
+  }
+
+  /** Empty if the storage does not have the column. */
+  private Optional<Boolean> isGenerated(Column column, Table table) throws SQLException {
+    return session.first(
+        "SELECT attgenerated <> '' FROM pg_attribute WHERE attrelid = ?::regclass AND attname = (parse_ident(?))[1]",
+        row -> row.getBoolean(1),
+        new Layout(table).current(),
+        column.name());
+  }
+
+  /** Triggers fire in the order of their names, and generated columns are computed last. */
+  private static String imitate(Relation relation, Table table, List<Column> columns) {
+    String body =
+        "#variable_conflict use_column\nBEGIN SELECT %s INTO %s FROM (SELECT new.*) r; RETURN new; END"
+            .formatted(
+                columns.stream().map(Column::generated).collect(Collectors.joining(", ")),
+                columns.stream().map(c -> "new." + c.name()).collect(Collectors.joining(", ")));
+    return """
+    CREATE FUNCTION tidemark.%1$s() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog AS %2$s;
+    CREATE TRIGGER "~generated" BEFORE INSERT OR UPDATE ON %3$s FOR EACH ROW EXECUTE FUNCTION tidemark.%1$s()"""
+        .formatted(new Layout(table).name("generate"), Sql.literal(body), relation.name());
+  }
+}

@@ -1,0 +1,189 @@
+package tidemark.node.promote;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.node.config.ConfigException;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.postgres.Database;
+import tidemark.node.promote.Server.Standing;
+import tidemark.node.task.Scope;
+import tidemark.node.task.Task;
+
+/** The servers of a site that answer, and the best state that they can give together. */
+final class Survivors {
+  /**
+   * That state.
+   *
+   * @param shards the copy to take for each
+   * @param work changes while apply gets further
+   * @param doubts why something may have been published above it
+   */
+  record Best(
+      Moment reach, List<Server> shards, Optional<Server> head, long work, List<String> doubts) {}
+
+  private final List<Server> servers = new ArrayList<>();
+  private final List<Problem> absent = new ArrayList<>();
+
+  Survivors(Scope scope, List<DatabaseUri> uris, Progress progress) throws Exception {
+    Map<DatabaseUri, Server> found = new ConcurrentHashMap<>();
+    Map<DatabaseUri, Problem> failed = new ConcurrentHashMap<>();
+    List<Task> tasks = new ArrayList<>();
+    for (DatabaseUri uri : uris) {
+      tasks.add(
+          () -> {
+            try {
+              Server.open(scope, uri, progress).ifPresent(server -> found.put(uri, server));
+            } catch (SQLException e) {
+              failed.put(uri, new Database("replica", uri).cannotUse(e));
+            }
+          });
+    }
+    scope.runAll("connect", tasks.size(), tasks);
+    for (DatabaseUri uri : uris) {
+      if (found.containsKey(uri)) {
+        servers.add(found.get(uri));
+      } else {
+        absent.add(failed.getOrDefault(uri, new Problem(uri + " is not a replica", "", "")));
+      }
+    }
+    if (servers.isEmpty()) {
+      throw failed.isEmpty() ? new ConfigException(absent) : new ProblemException(absent);
+    }
+    // Heads are fenced first, so that their readers are refused and not cut off.
+    servers.sort(Comparator.comparing(server -> !server.isHead()));
+  }
+
+  List<Server> servers() {
+    return servers;
+  }
+
+  List<Problem> absent() {
+    return absent;
+  }
+
+  /** Fails if some shard has no whole copy left, or several shards no head. */
+  Best best() throws SQLException {
+    Map<Server, Standing> copies = standings();
+    int count = copies.keySet().stream().mapToInt(c -> c.shard().count()).max().orElse(1);
+    List<Server> shards =
+        IntStream.range(0, count).mapToObj(shard -> furthest(copies, shard, count)).toList();
+    Moment reach =
+        shards.stream()
+            .map(copy -> copies.get(copy).reach())
+            .min(Comparator.comparing(Moment::lsn))
+            .orElseThrow();
+    Map<Server, Server.Published> heads = published();
+    Optional<Server> head =
+        heads.keySet().stream().max(Comparator.comparing(each -> heads.get(each).epoch()));
+    if (count > 1 && head.isEmpty()) {
+      throw lacking(
+          "no head of the site answers",
+          "Name one of its heads. If none is left, let Tidemark make one of an empty database.");
+    }
+    long fence = copies.values().stream().mapToLong(Standing::fence).max().orElseThrow();
+    List<String> doubts = new ArrayList<>();
+    if (!shards.get(0).isBehindHead()) {
+      if (!copies.get(shards.get(0)).proved()) {
+        doubts.add(
+            "The replica has been restarted since Tidemark last checked it. If it was restored"
+                + " from an older disk, readers have seen more than it holds.");
+      }
+    } else if (head.filter(each -> heads.get(each).epoch() >= fence).isEmpty()) {
+      doubts.add("The last active head did not answer, so what it had published is not known.");
+    }
+    long work = copies.values().stream().mapToLong(Standing::work).sum();
+    return new Best(reach, shards, count > 1 ? head : Optional.empty(), work, doubts);
+  }
+
+  /** Fails if that state lies below what readers have seen, or below {@code floor}. */
+  void check(Best best, Lsn floor) throws SQLException {
+    Lsn needed = floor;
+    for (Server.Published head : published().values()) {
+      needed = needed.max(head.lsn());
+    }
+    for (Server copy : best.shards()) {
+      needed = needed.max(copy.standing().orElseThrow().collected());
+    }
+    if (!best.reach().lsn().covers(needed)) {
+      throw lacking(
+          "the copies that answer reach only %s, and the site has been at %s"
+              .formatted(best.reach().lsn(), needed),
+          "Bring back a copy that is up to date, or the queues, from which these can catch up.");
+    }
+  }
+
+  /** For servers that are fenced. */
+  Decision decide(Basis basis) throws SQLException {
+    Best best = best();
+    check(best, basis.gate());
+    Map<String, Decision.Role> roles = new HashMap<>();
+    for (Server copy : best.shards()) {
+      roles.put(copy.token(), best.head().isEmpty() ? Decision.Role.WHOLE : Decision.Role.SHARD);
+    }
+    if (best.head().isPresent()) {
+      roles.put(best.head().get().token(), Decision.Role.HEAD);
+    }
+    // Reaching the gate proves that nothing published is missing.
+    List<String> notes = new ArrayList<>(basis.gate().equals(Lsn.ZERO) ? best.doubts() : List.of());
+    absent.forEach(problem -> notes.add("Not fenced: " + problem.message() + "."));
+    return new Decision(best.reach().lsn(), best.reach().micros(), roles, notes);
+  }
+
+  private Map<Server, Standing> standings() throws SQLException {
+    Map<Server, Standing> copies = new LinkedHashMap<>();
+    for (Server server : servers) {
+      if (!server.isHead()) {
+        server.standing().ifPresent(standing -> copies.put(server, standing));
+      }
+    }
+    if (copies.values().stream().map(Standing::replicator).distinct().count() > 1) {
+      throw new ConfigException(
+          "the site's copies belong to different replicators", "", "Check their URIs.");
+    }
+    return copies;
+  }
+
+  private Map<Server, Server.Published> published() throws SQLException {
+    Map<Server, Server.Published> heads = new LinkedHashMap<>();
+    for (Server server : servers) {
+      if (server.isHead()) {
+        heads.put(server, server.published());
+      }
+    }
+    return heads;
+  }
+
+  private Server furthest(Map<Server, Standing> copies, int shard, int count) {
+    return copies.keySet().stream()
+        .filter(copy -> copy.shard().number() == shard)
+        .max(Comparator.comparing(copy -> copies.get(copy).reach().lsn()))
+        .orElseThrow(
+            () ->
+                count == 1
+                    ? lacking(
+                        "the replica has no consistent state",
+                        "It can be promoted once its first copy is whole.")
+                    : lacking(
+                        "no whole copy of shard %d of %d answers".formatted(shard, count),
+                        "Every shard is needed. Name the site's head with --replica, or give the"
+                            + " cluster file with --config."));
+  }
+
+  private ProblemException lacking(String message, String hint) {
+    List<Problem> problems = new ArrayList<>(absent);
+    problems.add(new Problem(message, "", hint));
+    return new ProblemException(problems);
+  }
+}

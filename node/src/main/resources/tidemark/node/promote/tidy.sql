@@ -1,0 +1,11 @@
+DO $$
+DECLARE
+  retired regnamespace;
+BEGIN
+  FOR retired IN SELECT oid FROM pg_namespace WHERE nspname ~ '^tidemark_(data$|retired_)' LOOP
+    EXECUTE format('DROP SCHEMA %s CASCADE', retired);
+  END LOOP;
+END $$;
+DROP TABLE IF EXISTS tidemark.definitions, tidemark.serving, tidemark.consistent CASCADE;
+DROP FOREIGN TABLE IF EXISTS tidemark.fence CASCADE;
+DROP FUNCTION IF EXISTS tidemark.guard, tidemark.guard_planning, tidemark.uptime, tidemark.refuse_feeding CASCADE

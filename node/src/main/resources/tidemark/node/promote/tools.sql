@@ -1,0 +1,109 @@
+-- What the steps of a promotion call.
+
+CREATE FUNCTION tidemark.refuse_write() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'table % is not writable yet', tg_relid::regclass USING ERRCODE = '40001',
+    DETAIL = 'It is being promoted, and does not have all its constraints yet.',
+    HINT = 'Try again shortly. If "tidemark promote" has ended, run it again.';
+END $$;
+
+-- Makes a NOT VALID check valid. The source has checked these very rows, so a superuser can say so
+-- in the catalog. Anyone else has to scan them, and so does everyone once writers have been let in.
+CREATE FUNCTION tidemark.vouch(kind text, target text, called text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  tables oid[];
+BEGIN
+  IF NOT current_setting('is_superuser')::bool OR EXISTS (SELECT FROM tidemark.promotion_step WHERE phase = 'OPEN' AND done) THEN
+    EXECUTE format('ALTER %s %s VALIDATE CONSTRAINT %I', kind, target, called);
+  ELSIF kind = 'DOMAIN' THEN
+    UPDATE pg_constraint SET convalidated = true WHERE contypid = target::regtype AND conname = called AND contype = 'c';
+  ELSE
+    WITH RECURSIVE tree(oid) AS (SELECT target::regclass::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = tree.oid),
+    vouched AS (
+      UPDATE pg_constraint SET convalidated = true
+      WHERE conrelid IN (SELECT oid FROM tree) AND conname = called AND contype = 'c'
+        AND (conrelid = target::regclass OR coninhcount > 0) RETURNING conrelid)
+    SELECT array_agg(conrelid) INTO tables FROM vouched;
+    UPDATE pg_class SET relchecks = relchecks WHERE oid = ANY (tables); -- Sessions read the checks anew.
+  END IF;
+END $$;
+
+-- PostgreSQL scans a table before it believes a statement about its rows, unless a valid check implies it.
+CREATE FUNCTION tidemark.given(target regclass, fact text, statement text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF fact IS NULL OR (SELECT relkind <> 'r' FROM pg_class WHERE oid = target) THEN
+    EXECUTE statement;
+    RETURN;
+  END IF;
+  EXECUTE format('ALTER TABLE %s ADD CONSTRAINT _tm_given CHECK (%s) NO INHERIT NOT VALID', target, fact);
+  PERFORM tidemark.vouch('TABLE', target::text, '_tm_given');
+  EXECUTE statement;
+  EXECUTE format('ALTER TABLE %s DROP CONSTRAINT _tm_given', target);
+END $$;
+
+-- An empty partition with the same bound tells what has to be true of the rows.
+CREATE FUNCTION tidemark.attach(parent regclass, child regclass, bound text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  fact text;
+BEGIN
+  EXECUTE format('CREATE TABLE tidemark.trial PARTITION OF %s %s', parent, bound);
+  fact := pg_get_partition_constraintdef(to_regclass('tidemark.trial'));
+  DROP TABLE tidemark.trial;
+  PERFORM tidemark.given(child, fact, format('ALTER TABLE %s ATTACH PARTITION %s %s', parent, child, bound));
+END $$;
+
+-- Frees a table's name, if one of Tidemark's views has it.
+CREATE FUNCTION tidemark.step_aside(called text, former text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  old regclass := to_regclass(called);
+BEGIN
+  IF (SELECT relkind = 'v' FROM pg_class WHERE oid = old) THEN
+    EXECUTE format('ALTER VIEW %s RENAME TO %I', old, former);
+    EXECUTE format('ALTER VIEW %s SET SCHEMA tidemark', old);
+  END IF;
+END $$;
+
+-- Gives the view's readers the table. If they have built on the view, it stays and shows the table.
+CREATE FUNCTION tidemark.succeed(heir regclass, former text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  old regclass := to_regclass('tidemark.' || former);
+  statement text;
+BEGIN
+  IF old IS NULL THEN
+    RETURN;
+  END IF;
+  FOR statement IN
+    SELECT format('GRANT SELECT %s ON %s TO %s', columns, heir, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+    FROM (SELECT relacl, '' FROM pg_class WHERE oid = old
+          UNION ALL SELECT attacl, format('(%I)', attname) FROM pg_attribute
+          WHERE attrelid = old AND attname IN (SELECT attname FROM pg_attribute WHERE attrelid = heir)) granted(acl, columns), aclexplode(acl)
+    WHERE privilege_type = 'SELECT'
+  LOOP
+    EXECUTE statement;
+  END LOOP;
+  BEGIN
+    EXECUTE format('DROP VIEW %s', old);
+  EXCEPTION WHEN dependent_objects_still_exist THEN
+    EXECUTE format('CREATE OR REPLACE VIEW %s AS SELECT %s FROM %s; REVOKE ALL ON %1$s FROM PUBLIC', old,
+      (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = old AND attnum > 0), heir);
+  END;
+END $$;
+
+-- Makes the table of current rows the table itself. Nothing here touches a row.
+CREATE FUNCTION tidemark.unveil(storage regclass, schema text, called text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  change text;
+BEGIN
+  FOR change IN
+    SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = storage AND (NOT indisvalid OR pg_get_indexdef(indexrelid) ~ '\(tidemark_data\.')
+  LOOP
+    EXECUTE 'DROP INDEX ' || change;
+  END LOOP;
+  FOR change IN
+    SELECT 'NO INHERIT ' || inhparent::regclass FROM pg_inherits WHERE inhrelid = storage
+    UNION ALL SELECT format('DROP COLUMN %I', attname) FROM pg_attribute WHERE attrelid = storage AND attname ~ '^_tm_'
+    UNION ALL VALUES ('RESET (fillfactor, vacuum_truncate)'), (format('SET SCHEMA %I', schema)), (format('RENAME TO %I', called))
+  LOOP
+    EXECUTE format('ALTER TABLE %s %s', storage, change);
+  END LOOP;
+END $$;
