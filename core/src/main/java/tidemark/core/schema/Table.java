@@ -84,6 +84,13 @@ public record Table(
     return false;
   }
 
+  /** False if all that it needs is built into PostgreSQL, whose own OIDs end at 16383. */
+  public boolean mayUseOwnTypes() {
+    return !computed.isEmpty()
+        || indexes.stream().anyMatch(index -> index.contains("::"))
+        || columns.stream().anyMatch(column -> column.typeOid() >>> 14 != 0);
+  }
+
   /** The name that operators see and write in the configuration. */
   public String qualifiedName() {
     return schema + "." + name;

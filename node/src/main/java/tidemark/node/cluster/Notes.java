@@ -12,12 +12,13 @@ public final class Notes {
   private static final String PATH = "/notes";
 
   /**
-   * Either is empty if there is nothing to say.
+   * A text is empty if there is nothing to say.
    *
    * @param obstacle why capture is not following the log
+   * @param copying present while that is the first copy
    */
-  public record Page(String obstacle, String warning) {
-    public static final Page BLANK = new Page("", "");
+  public record Page(String obstacle, String warning, CopyProgress copying) {
+    public static final Page BLANK = new Page("", "", null);
   }
 
   private final AtomicReference<Page> page = new AtomicReference<>(Page.BLANK);
@@ -28,12 +29,17 @@ public final class Notes {
   }
 
   public void obstacle(String text) {
-    page.updateAndGet(now -> new Page(text, now.warning()));
+    page.updateAndGet(now -> new Page(text, now.warning(), null));
+    changed.raise();
+  }
+
+  public void copying(CopyProgress progress) {
+    page.updateAndGet(now -> new Page(progress.toString(), now.warning(), progress));
     changed.raise();
   }
 
   public void warning(String text) {
-    page.updateAndGet(now -> new Page(now.obstacle(), text));
+    page.updateAndGet(now -> new Page(now.obstacle(), text, now.copying()));
     changed.raise();
   }
 

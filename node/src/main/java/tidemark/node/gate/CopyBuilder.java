@@ -169,8 +169,7 @@ final class CopyBuilder {
 
   private void fromPeer(Scope scope, CopyState peer) throws Exception {
     state.hold(peer.checkpoint().orElseThrow());
-    state.building("it is being built from a peer");
-    rebuild.fromPeer(scope, state.copy(), peer.copy());
+    rebuild.fromPeer(scope, state.copy(), peer.copy(), now -> state.building("a peer", now));
   }
 
   private void fromSource(Scope scope, List<CopyState> crew) throws Exception {
@@ -195,7 +194,7 @@ final class CopyBuilder {
         scope,
         crew.stream().map(CopyState::copy).toList(),
         new Rebuild.Start(gate, cursors, Admission.read(term.coordinator())),
-        step -> crew.forEach(copy -> copy.building("it is being built from the source: " + step)));
+        now -> crew.forEach(copy -> copy.building("the source", now)));
   }
 
   /** Keeps every frame, without counting any against the queues' cap. */

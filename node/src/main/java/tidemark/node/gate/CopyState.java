@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.publish.Publisher;
+import tidemark.node.cluster.CopyProgress;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Copy;
 import tidemark.node.replica.Handovers;
@@ -44,6 +45,7 @@ final class CopyState {
   private boolean empty;
   private boolean claimed;
   private int builds;
+  private Optional<CopyProgress> progress = Optional.empty();
   private String whyNotBuilt = "";
   private long awayNanos = System.nanoTime();
   private volatile Lsn floor = Lsn.ZERO;
@@ -130,7 +132,7 @@ final class CopyState {
     empty = false;
     builds++;
     phase = Phase.BUILDING;
-    building("it is being built");
+    failure = "it is being built";
     content();
   }
 
@@ -140,12 +142,20 @@ final class CopyState {
     consistent = start.consistent();
   }
 
-  synchronized void building(String activity) {
-    failure = activity;
+  synchronized void building(String from, CopyProgress now) {
+    if (claimed) {
+      failure = "it is being built from " + from + ": " + now;
+      progress = Optional.of(now);
+    }
+  }
+
+  synchronized Optional<CopyProgress> progress() {
+    return progress;
   }
 
   synchronized void endBuilding(boolean built) {
     claimed = false;
+    progress = Optional.empty();
     whyNotBuilt = "";
     troubles.clear();
     content();

@@ -75,6 +75,11 @@ final class Diagnosis {
         hub.intake().gate().toString(),
         lagMillis(),
         waitingFor(notes, queueTroubles).orElse(null),
+        hub.sites().stream()
+            .flatMap(each -> each.copies().stream())
+            .flatMap(copy -> copy.progress().stream())
+            .findFirst()
+            .orElse(null),
         throttled.map(heard -> heard.marks().throttle()).orElse(null),
         notes.warning().isEmpty() ? List.of() : List.of(notes.warning()),
         hub.intake().heard().map(Intake.Heard::node).orElse(""),

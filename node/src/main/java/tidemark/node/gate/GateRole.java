@@ -105,7 +105,7 @@ public final class GateRole {
     if (leading) {
       Status status =
           open.map(ready -> ready.diagnosis().status(notes))
-              .orElseGet(() -> Status.preparing(notes.obstacle()));
+              .orElseGet(() -> Status.preparing(notes));
       link.send(new Message.StatusAnswer(Json.write(status)));
     }
   }

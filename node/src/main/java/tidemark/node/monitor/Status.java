@@ -3,11 +3,14 @@ package tidemark.node.monitor;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
+import tidemark.node.cluster.CopyProgress;
+import tidemark.node.cluster.Notes;
 
 /**
  * The answer to {@code tidemark status}. It is written as JSON, so what is absent is null.
  *
  * @param throttled why capture has stopped reading, if it has in the last second
+ * @param copying the first copy, or a rebuild, that is under way
  * @param capture the node that leads capture
  */
 public record Status(
@@ -15,6 +18,7 @@ public record Status(
     String gateLsn,
     Long lagMs,
     Wait waitingFor,
+    CopyProgress copying,
     String throttled,
     List<String> warnings,
     String capture,
@@ -54,14 +58,28 @@ public record Status(
       String node,
       String trouble) {}
 
-  public static Status preparing(String activity) {
-    return idle(Optional.empty(), activity.isEmpty() ? "capture has not started" : activity);
+  public static Status preparing(Notes.Page notes) {
+    String reason = notes.obstacle().isEmpty() ? "capture has not started" : notes.obstacle();
+    return waiting(null, reason, notes.copying());
   }
 
   /** The status when nothing is being replicated. */
   public static Status idle(Optional<Lsn> consistent, String reason) {
-    String lsn = consistent.map(Lsn::toString).orElse(null);
+    return waiting(consistent.map(Lsn::toString).orElse(null), reason, null);
+  }
+
+  private static Status waiting(String lsn, String reason, CopyProgress copying) {
     return new Status(
-        lsn, null, null, Wait.of(reason), null, List.of(), null, List.of(), List.of(), List.of());
+        lsn,
+        null,
+        null,
+        Wait.of(reason),
+        copying,
+        null,
+        List.of(),
+        null,
+        List.of(),
+        List.of(),
+        List.of());
   }
 }

@@ -211,6 +211,7 @@ public final class Installation {
         expected.attempt())) {
       throw overtaken();
     }
+    session.execute("DELETE FROM tidemark_data.piece");
   }
 
   private void endSessions(String condition) throws SQLException {

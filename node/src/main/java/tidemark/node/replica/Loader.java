@@ -2,10 +2,15 @@ package tidemark.node.replica;
 
 import java.io.OutputStream;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.postgresql.copy.PGCopyOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +51,17 @@ public final class Loader {
       commit(session);
       return count;
     }
+
+    void finish(String lastStatement, Object... parameters) throws SQLException {
+      rows.endCopy();
+      session.call(lastStatement, parameters);
+      commit(session);
+    }
+  }
+
+  /** What is done in one fenced transaction. */
+  interface Work<T> {
+    T in(Session session) throws SQLException;
   }
 
   private final Scope scope;
@@ -61,6 +77,13 @@ public final class Loader {
 
   /** Removes the tables of an earlier attempt, and creates them empty, with their views. */
   public void create(Catalog catalog) throws SQLException {
+    create(catalog, List.of());
+  }
+
+  /** The same, except for some that an earlier attempt made just as they are wanted now. */
+  public void create(Catalog catalog, List<Table> kept) throws SQLException {
+    Set<Integer> keptIds = kept.stream().map(Table::id).collect(Collectors.toSet());
+    pieces().forgetAllBut(keptIds);
     execute("DROP TEXT SEARCH CONFIGURATION IF EXISTS " + HeadLayout.DOOR);
     execute(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
@@ -70,21 +93,21 @@ public final class Loader {
             "SELECT substr(relname, length('versions_') + 1) FROM pg_class"
                 + " WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r'"
                 + " AND relname ~ '^versions_'")) {
+      if (keptIds.contains(Integer.parseUnsignedInt(table.substring(table.lastIndexOf('_') + 1)))) {
+        continue;
+      }
       execute(
           ("DROP TABLE tidemark_data.versions_%1$s CASCADE; DROP TYPE tidemark_data.write_%1$s;"
                   + " DROP FUNCTION tidemark_data.apply_%1$s")
               .formatted(table));
     }
-    if (attempt > 1) {
-      // The source's types may have changed since an earlier attempt made them.
-      for (String type : texts(Sql.template(Loader.class, "own-types.sql", Map.of()))) {
-        execute("DROP TYPE " + type);
-      }
-    }
-    for (String type : catalog.types()) {
-      execute(type);
+    if (kept.stream().noneMatch(Table::mayUseOwnTypes)) {
+      createTypes(catalog);
     }
     for (Table table : catalog.tables()) {
+      if (keptIds.contains(table.id())) {
+        continue;
+      }
       Layout layout = new Layout(table);
       // A shard has no view under the table's name: that would answer with a part of the rows.
       execute(layout.create() + (copy.behindHead() ? layout.shardView() : layout.view("")));
@@ -97,11 +120,32 @@ public final class Loader {
     execute("CREATE TEXT SEARCH CONFIGURATION " + HeadLayout.DOOR + " (COPY = simple)");
   }
 
+  private void createTypes(Catalog catalog) throws SQLException {
+    if (attempt > 1) {
+      // The source's types may have changed since an earlier attempt made them.
+      for (String type : texts(Sql.template(Loader.class, "own-types.sql", Map.of()))) {
+        execute("DROP TYPE " + type);
+      }
+    }
+    for (String type : catalog.types()) {
+      execute(type);
+    }
+  }
+
   /** Keeps the source's definitions, as they are from this LSN on, for a promotion. */
   public void define(Lsn since, String definitions) throws SQLException {
     execute(
         "INSERT INTO tidemark.definitions VALUES ('%s', %s) ON CONFLICT DO NOTHING"
             .formatted(since, Sql.literal(definitions)));
+  }
+
+  public Pieces pieces() {
+    return new Pieces(this);
+  }
+
+  /** Each row ends in one more value, its {@code _tm_from}. */
+  public Load beginTagged(Table table) throws SQLException {
+    return begin(new Layout(table).copyInWithLsn());
   }
 
   public Load begin(Table table) throws SQLException {
@@ -112,45 +156,69 @@ public final class Loader {
     return new Load(copyStatement);
   }
 
-  /** One task for each table; they may run side by side. */
+  /** One task for each index; they may run side by side. */
   public List<Task> indexTasks(Catalog catalog) {
-    return catalog.tables().stream().<Task>map(table -> () -> index(table)).toList();
+    List<Task> tasks = new ArrayList<>();
+    for (Table table : catalog.tables()) {
+      tasks.add(() -> pieces().once(table, 0, new Layout(table).indexKey()));
+      IntStream.range(0, table.indexes().size()).forEach(i -> tasks.add(() -> index(table, i)));
+    }
+    return tasks;
   }
 
-  private void index(Table table) throws SQLException {
-    Layout layout = new Layout(table);
-    execute(layout.indexKey());
-    for (String definition : table.indexes()) {
-      try {
-        execute(layout.index(definition));
-      } catch (SQLException e) {
-        // These mean that it uses a function, operator class or schema that only the source has.
-        if (!Objects.toString(e.getSQLState(), "").matches("42...|3F000")) {
-          throw e;
-        }
-        LOG.warn(
-            "left out the index {} on {}: {}", definition, table.qualifiedName(), e.getMessage());
+  private void index(Table table, int nth) throws SQLException {
+    String definition = table.indexes().get(nth);
+    try {
+      pieces().once(table, 1 + nth, new Layout(table).index(definition));
+    } catch (SQLException e) {
+      // These mean that it uses a function, operator class or schema that only the source has.
+      if (!Objects.toString(e.getSQLState(), "").matches("42...|3F000")) {
+        throw e;
       }
+      LOG.warn(
+          "left out the index {} on {}: {}", definition, table.qualifiedName(), e.getMessage());
     }
-    execute("ANALYZE " + layout.current() + ", " + layout.versions());
+  }
+
+  /** These come after the indexes, whose expressions have statistics of their own. */
+  public List<Task> analyzeTasks(Catalog catalog) {
+    return catalog.tables().stream()
+        .map(Layout::new)
+        .flatMap(layout -> Stream.of(layout.current(), layout.versions()))
+        .<Task>map(table -> () -> execute("ANALYZE " + table))
+        .toList();
   }
 
   private List<String> texts(String query) throws SQLException {
-    Session session = beginFenced();
-    List<String> texts = session.texts(query);
-    commit(session);
-    return texts;
+    return fenced(session -> session.texts(query));
   }
 
-  private void execute(String script) throws SQLException {
+  void execute(String script) throws SQLException {
+    fenced(
+        session -> {
+          session.execute(script);
+          return script;
+        });
+  }
+
+  void call(String statement, Object... parameters) throws SQLException {
+    fenced(
+        session -> {
+          session.call(statement, parameters);
+          return statement;
+        });
+  }
+
+  <T> T fenced(Work<T> work) throws SQLException {
     Session session = beginFenced();
     try {
-      session.execute(script);
+      T result = work.in(session);
+      commit(session);
+      return result;
     } catch (SQLException e) {
       session.connection().abort(Runnable::run);
       throw e;
     }
-    commit(session);
   }
 
   /** A transaction, which fails if a later attempt has begun and holds it off until it ends. */
@@ -158,7 +226,8 @@ public final class Loader {
     Session session = idle.poll();
     if (session == null) {
       session = new Database("replica", copy.uri()).open(scope, "load");
-      session.execute("SET maintenance_work_mem = '256MB'");
+      session.execute(
+          "SET maintenance_work_mem = '256MB'; SET max_parallel_maintenance_workers = 7");
     }
     session.execute("BEGIN");
     if (!session.holds("SELECT attempt = ? FROM tidemark_data.setup FOR SHARE", attempt)) {

@@ -3,14 +3,15 @@ package tidemark.node.replica;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Stream;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Pages;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.task.Scope;
-import tidemark.node.task.Task;
 
 /**
  * A copy as it stands at one instant: its rows, their old versions, and its workers' cursors. A
@@ -25,6 +26,13 @@ public final class PeerSnapshot {
           "tidemark_data.fragment",
           "tidemark_data.inserted",
           "tidemark.definitions");
+
+  private static final String COLUMNS =
+      "SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute"
+          + " WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = ''";
+
+  /** Some pages of one of the peer's tables. */
+  public record Piece(String table, String columns, String condition, long bytes) {}
 
   private final Scope scope;
   private final Replica peer;
@@ -44,18 +52,25 @@ public final class PeerSnapshot {
     return new Installation(holder).stored().orElseThrow();
   }
 
-  /** One task for each table; they may run side by side. */
-  public List<Task> copyInto(Loader loader, Catalog catalog) {
-    return Stream.concat(
-            catalog.tables().stream()
-                .map(Layout::new)
-                .flatMap(layout -> Stream.of(layout.current(), layout.undo())),
-            BOOKKEEPING.stream())
-        .<Task>map(table -> () -> copy(table, loader))
-        .toList();
+  /** Several threads may copy these at once. */
+  public List<Piece> pieces(Catalog catalog) throws SQLException {
+    List<String> tables = new ArrayList<>(BOOKKEEPING);
+    for (Table table : catalog.tables()) {
+      tables.addAll(List.of(new Layout(table).current(), new Layout(table).undo()));
+    }
+    List<Piece> pieces = new ArrayList<>();
+    for (String table : tables) {
+      String columns = holder.text(COLUMNS, table);
+      Pages pages = Pages.of(holder, table);
+      for (int piece = 0; piece < pages.pieces(); piece++) {
+        pieces.add(new Piece(table, columns, pages.condition(piece), pages.bytes(piece)));
+      }
+    }
+    return pieces;
   }
 
-  private void copy(String table, Loader loader) throws IOException, SQLException {
+  /** Returns the number of rows. */
+  public long copy(Piece piece, Loader loader) throws IOException, SQLException {
     Session session = idle.poll();
     if (session == null) {
       session = peer.open(scope, "peer").impatient(Duration.ofMinutes(1));
@@ -63,10 +78,14 @@ public final class PeerSnapshot {
           "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "
               + Sql.literal(exported));
     }
-    Loader.Load load = loader.begin("COPY " + table + " FROM STDIN");
-    session.copy().copyOut("COPY " + table + " TO STDOUT", load.rows());
-    load.finish();
+    Loader.Load load =
+        loader.begin("COPY %s (%s) FROM STDIN".formatted(piece.table(), piece.columns()));
+    String query =
+        "COPY (SELECT %s FROM ONLY %s WHERE %s) TO STDOUT"
+            .formatted(piece.columns(), piece.table(), piece.condition());
+    session.copy().copyOut(query, load.rows());
     idle.add(session);
+    return load.finish();
   }
 
   /**

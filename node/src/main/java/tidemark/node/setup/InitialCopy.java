@@ -1,17 +1,13 @@
 package tidemark.node.setup;
 
-import java.io.IOException;
-import java.io.OutputStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.routing.Plan;
@@ -19,76 +15,99 @@ import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.node.cluster.CopyProgress;
+import tidemark.node.config.Config;
 import tidemark.node.replica.Loader;
+import tidemark.node.replica.Pieces;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Task;
 
-/** Copies the rows of a snapshot into new tables. If it is interrupted, it starts over. */
+/** Brings the rows of a snapshot into copies that are empty, or that an earlier attempt began. */
 final class InitialCopy {
   private static final Logger LOG = LoggerFactory.getLogger(InitialCopy.class);
-  private static final int CONNECTIONS = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+  /** Each keeps a core of the source busy. */
+  private static final int MOST_CONNECTIONS = 8;
 
   private final Source.Snapshot snapshot;
   private final Router router;
   private final Map<Shard, Loader> loaders;
-  private final Consumer<String> progress;
-  private final AtomicLong rows = new AtomicLong();
+  private final Consumer<CopyProgress> progress;
 
   InitialCopy(
-      Source.Snapshot snapshot, Plan plan, Map<Shard, Loader> loaders, Consumer<String> progress) {
+      Source.Snapshot snapshot,
+      Plan plan,
+      Map<Shard, Loader> loaders,
+      Consumer<CopyProgress> progress) {
     this.snapshot = snapshot;
     this.loaders = loaders;
     this.progress = progress;
     router = new Router(snapshot.catalog(), plan);
   }
 
-  void run(Scope scope) throws Exception {
+  static int connections(Config config) {
+    return Math.min(MOST_CONNECTIONS, config.apply().connections());
+  }
+
+  void run(Scope scope, int connections) throws Exception {
     long started = System.nanoTime();
     Catalog catalog = snapshot.catalog();
     LOG.info("copying {} tables as of {}", catalog.tables().size(), snapshot.lsn());
-    progress.accept("copying the existing rows");
-    List<Task> indexes = new ArrayList<>();
-    for (Loader loader : loaders.values()) {
-      loader.create(catalog);
-      if (snapshot.definitions().isPresent()) {
-        loader.define(snapshot.lsn(), snapshot.definitions().get());
+    try (CopyMeter meter = new CopyMeter("the copy from the source", progress)) {
+      List<TableCopy> tables =
+          catalog.tables().stream()
+              .map(table -> new TableCopy(snapshot, router.route(table.id()).orElseThrow(), meter))
+              .toList();
+      for (Map.Entry<Shard, Loader> shard : loaders.entrySet()) {
+        create(shard.getKey(), shard.getValue(), tables);
       }
-      indexes.addAll(loader.indexTasks(catalog));
+      List<Task> loads = tasks(tables, TableCopy::loads);
+      meter.step(
+          scope,
+          "finding the rows that have changed",
+          connections,
+          tasks(tables, TableCopy::checks));
+      meter.step(
+          scope,
+          "removing the rows that have changed",
+          connections,
+          tasks(tables, TableCopy::removals));
+      meter.copy(scope, connections, loads);
+      snapshot.verify();
+      meter.step(
+          scope,
+          "building the indexes",
+          connections,
+          tasks(loaders.values(), each -> each.indexTasks(catalog)));
+      meter.step(
+          scope,
+          "analyzing",
+          connections,
+          tasks(loaders.values(), each -> each.analyzeTasks(catalog)));
+      LOG.info(
+          "copied {} rows in {} ms, and kept {} from an earlier attempt",
+          meter.copiedRows(),
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started),
+          meter.keptRows());
     }
-    List<Task> loads = new ArrayList<>();
-    for (Table table : catalog.tables()) {
-      IntStream.range(0, snapshot.pieces(table))
-          .forEach(piece -> loads.add(() -> load(table, piece)));
-    }
-    scope.runAll("copy", CONNECTIONS, loads);
-    snapshot.verify();
-    progress.accept("building the indexes");
-    scope.runAll("index", CONNECTIONS, indexes);
-    LOG.info(
-        "copied {} rows in {} ms",
-        rows,
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started));
   }
 
-  private void load(Table table, int piece) throws IOException, SQLException {
-    List<Loader.Load> loads = new ArrayList<>();
-    Map<Shard, OutputStream> shards = new HashMap<>();
-    for (Map.Entry<Shard, Loader> shard : loaders.entrySet()) {
-      Loader.Load load = shard.getValue().begin(table);
-      loads.add(load);
-      shards.put(shard.getKey(), load.rows());
+  private void create(Shard shard, Loader loader, List<TableCopy> tables) throws SQLException {
+    Map<Integer, Map<Integer, Pieces.Done>> done = loader.pieces().all();
+    List<Table> kept = new ArrayList<>();
+    for (TableCopy copy : tables) {
+      if (copy.addTarget(shard, loader, done.getOrDefault(copy.table().id(), Map.of()))) {
+        kept.add(copy.table());
+      }
     }
-    Router.Route route = router.route(table.id()).orElseThrow();
-    snapshot.copy(
-        table,
-        piece,
-        shards.keySet().equals(Set.of(Shard.WHOLE))
-            ? loads.get(0).rows()
-            : new RowDealer(route, shards));
-    for (Loader.Load load : loads) {
-      rows.addAndGet(load.finish());
+    loader.create(snapshot.catalog(), kept);
+    if (snapshot.definitions().isPresent()) {
+      loader.define(snapshot.lsn(), snapshot.definitions().get());
     }
-    progress.accept("copying the existing rows: %,d so far".formatted(rows.get()));
+  }
+
+  private static <T> List<Task> tasks(Collection<T> owners, Function<T, List<Task>> tasks) {
+    return owners.stream().flatMap(owner -> tasks.apply(owner).stream()).toList();
   }
 }

@@ -112,7 +112,8 @@ public final class Preparation {
     Source.Snapshot snapshot =
         source.snapshot(scope, id, targets.get(targets.size() - 1).stored().attempt());
     Plan plan = planner(config).plan(snapshot.catalog().tables(), snapshot.lsn());
-    new InitialCopy(snapshot, plan, loaders, notes::obstacle).run(scope);
+    new InitialCopy(snapshot, plan, loaders, notes::copying)
+        .run(scope, InitialCopy.connections(config));
     Setup setup =
         new Setup(
                 Setup.FORMAT,

@@ -18,6 +18,7 @@ import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.core.routing.Shard;
 import tidemark.node.Json;
+import tidemark.node.cluster.CopyProgress;
 import tidemark.node.cluster.Leadership;
 import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
@@ -29,13 +30,13 @@ import tidemark.node.replica.Position;
 import tidemark.node.replica.Replica;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
+import tidemark.node.task.Task;
 
 /**
  * Fills copies anew while the queues are running. The caller sees to it that they keep the frames.
  */
 public final class Rebuild {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuild.class);
-  private static final int CONNECTIONS = 4;
 
   /**
    * Where copies that are filled from the source take up the queues.
@@ -70,14 +71,24 @@ public final class Rebuild {
   }
 
   /** The peer holds the same shard, and goes on applying. The copy gets its cursors too. */
-  public void fromPeer(Scope scope, Copy copy, Copy peer) throws Exception {
+  public void fromPeer(Scope scope, Copy copy, Copy peer, Consumer<CopyProgress> progress)
+      throws Exception {
     PeerSnapshot snapshot = new PeerSnapshot(scope, new Replica(config, peer, setup.queues()));
     LOG.info("building copy {} from {}", copy.name(), peer.name());
     Target target = begin(scope, copy);
     Loader loader = new Loader(scope, copy, target.attempt().attempt());
     loader.create(setup.catalog());
-    scope.runAll("rebuild", CONNECTIONS, snapshot.copyInto(loader, setup.catalog()));
-    scope.runAll("index", CONNECTIONS, loader.indexTasks(setup.catalog()));
+    int connections = InitialCopy.connections(config);
+    try (CopyMeter meter = new CopyMeter("copy " + copy.name(), progress)) {
+      List<Task> loads = new ArrayList<>();
+      for (PeerSnapshot.Piece piece : snapshot.pieces(setup.catalog())) {
+        meter.expect(piece.bytes());
+        loads.add(() -> meter.copied(snapshot.copy(piece, loader), piece.bytes()));
+      }
+      meter.copy(scope, connections, loads);
+      meter.step(scope, "building the indexes", connections, loader.indexTasks(setup.catalog()));
+      meter.step(scope, "analyzing", connections, loader.analyzeTasks(setup.catalog()));
+    }
     snapshot.attach(target.installation(), target.attempt());
     LOG.info("copy {} is built", copy.name());
   }
@@ -87,10 +98,11 @@ public final class Rebuild {
    * to its LSN. No chunk before the cursors is missed either: the snapshot is taken after they were
    * chosen, and lies beyond the end of every transaction that was open by then.
    */
-  public void fromSource(Scope scope, List<Copy> copies, Start start, Consumer<String> progress)
+  public void fromSource(
+      Scope scope, List<Copy> copies, Start start, Consumer<CopyProgress> progress)
       throws Exception {
     LOG.info("building {} from the source", copies.stream().map(Copy::name).toList());
-    progress.accept("taking a snapshot, which waits for the source's open transactions to end");
+    progress.accept(CopyProgress.before("waiting for the source's open transactions to end"));
     // Before anything is emptied: if the source is gone, an old state is better than none.
     Source.Snapshot snapshot = Source.of(config).snapshot(scope, setup.slot());
     checkAdmitted(scope, start);
@@ -102,7 +114,8 @@ public final class Rebuild {
       targets.add(target);
       loaders.put(copy.shard(), new Loader(scope, copy, target.attempt().attempt()));
     }
-    new InitialCopy(snapshot, setup.plan(), loaders, progress).run(scope);
+    new InitialCopy(snapshot, setup.plan(), loaders, progress)
+        .run(scope, InitialCopy.connections(config));
     checkAdmitted(scope, start); // Capture could not know yet how far these rows reach.
     for (Target target : targets) {
       List<Position> positions =

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -90,13 +90,44 @@ final class GeneratorSource implements Source {
       }
 
       @Override
-      public void copy(Table table, int piece, OutputStream out) throws IOException {
+      public long size(Table table, int piece) {
+        return 1;
+      }
+
+      /** Its rows have no places, so they are of use only at the very same LSN. */
+      @Override
+      public String stamp(Table table) {
+        return start.system() + "/" + lsn;
+      }
+
+      @Override
+      public long horizon() {
+        return NO_HORIZON;
+      }
+
+      @Override
+      public boolean follows(long horizon) {
+        return true;
+      }
+
+      @Override
+      public BitSet unchanged(Table table, int piece, long horizon) {
+        return new BitSet();
+      }
+
+      @Override
+      public void read(Table table, int piece, long horizon, Rows taker) throws IOException {
         ByteWriter request = new ByteWriter(24).int8('C').int64(lsn().bits()).int32(table.id());
         try (Scope copying = new Scope()) {
           Exchange exchange = new Exchange(copying, request.int32(piece).int32(PIECES));
           exchange.socket.setSoTimeout(COPY_SILENCE_MILLIS);
           for (byte[] rows = exchange.next(); rows.length > 0; rows = exchange.next()) {
-            out.write(rows);
+            for (int from = 0, i = 0; i < rows.length; i++) {
+              if (rows[i] == '\n') {
+                taker.take(0, rows, from, i);
+                from = i + 1;
+              }
+            }
           }
         }
       }

@@ -1,23 +1,31 @@
 package tidemark.node.source;
 
 import java.io.IOException;
-import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.postgresql.copy.CopyOut;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Pages;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.task.Scope;
 
 /** The tables as an {@link Export} shows them. */
 final class PostgresSnapshot implements Source.Snapshot {
-  private static final long PAGES_PER_PIECE = 4096;
+  private static final String STAMP = Sql.template(PostgresSnapshot.class, "stamp.sql", Map.of());
+
+  /** Rows carry 32 bits of their transaction's id, which orders those less than 2^31 apart. */
+  private static final long COMPARABLE_TRANSACTIONS = 1L << 30;
+
+  private record Storage(Pages pages, String stamp) {}
 
   private final Scope scope;
   private final Database database;
@@ -25,7 +33,10 @@ final class PostgresSnapshot implements Source.Snapshot {
   private final Export export;
   private final Catalog catalog;
   private final String definitions;
-  private final Map<Integer, Long> pages = new HashMap<>();
+  private final long horizon;
+  private final long nextTransaction;
+  private final Session present;
+  private final Map<Integer, Storage> storage = new HashMap<>();
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
   PostgresSnapshot(
@@ -35,26 +46,30 @@ final class PostgresSnapshot implements Source.Snapshot {
     this.database = database;
     this.slot = slot;
     this.export = export;
+    present = database.open(scope, "check");
     Session session = begin();
+    horizon = Long.parseLong(session.text("SELECT pg_snapshot_xmin(pg_current_snapshot())"));
+    nextTransaction =
+        Long.parseLong(session.text("SELECT pg_snapshot_xmax(pg_current_snapshot())"));
     Catalog read = reader.read(session);
     catalog = new Catalog(read.tables(), read.parents(), read.types(), fingerprint(session));
     for (Table table : catalog.tables()) {
-      pages.put(table.id(), publishedPages(session, table));
+      storage.put(table.id(), storage(session, table));
     }
     definitions = session.text(reader.query("definitions.sql", Map.of()));
     end(session);
   }
 
-  private long publishedPages(Session session, Table table) throws SQLException {
-    return session
-        .first(
-            "SELECT pg_relation_size(prrelid) / current_setting('block_size')::int"
-                + " FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid"
-                + " WHERE pubname = ? AND prrelid = ?::oid",
-            row -> row.getLong(1),
-            slot.name(),
-            Integer.toUnsignedLong(table.id()))
-        .orElseThrow(() -> changed("table " + table.qualifiedName() + " was created"));
+  private Storage storage(Session session, Table table) throws SQLException {
+    String oid = Integer.toUnsignedString(table.id());
+    if (!session.holds(
+        "SELECT true FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid"
+            + " WHERE pubname = ? AND prrelid = ?::oid",
+        slot.name(),
+        oid)) {
+      throw changed("table " + table.qualifiedName() + " was created");
+    }
+    return new Storage(Pages.of(session, oid), session.text(STAMP, oid));
   }
 
   @Override
@@ -79,34 +94,121 @@ final class PostgresSnapshot implements Source.Snapshot {
 
   @Override
   public int pieces(Table table) {
-    return (int) (pages.get(table.id()) / PAGES_PER_PIECE) + 1;
+    return pages(table).pieces();
   }
 
   @Override
-  public void copy(Table table, int piece, OutputStream out) throws IOException, SQLException {
+  public long size(Table table, int piece) {
+    return pages(table).bytes(piece);
+  }
+
+  @Override
+  public String stamp(Table table) {
+    return storage.get(table.id()).stamp() + "/" + pages(table).perPiece();
+  }
+
+  /** Every transaction with a lower id had ended. */
+  @Override
+  public long horizon() {
+    return horizon;
+  }
+
+  @Override
+  public boolean follows(long earlier) {
+    return earlier <= horizon && nextTransaction - earlier < COMPARABLE_TRANSACTIONS;
+  }
+
+  @Override
+  public BitSet unchanged(Table table, int piece, long since) throws SQLException {
+    Session session = lock(table);
+    Pages pages = pages(table);
+    String query =
+        "SELECT coalesce(string_agg(tidsend(ctid), ''), '') FROM ONLY %s WHERE %s AND NOT %s"
+            .formatted(Sql.name(table), pages.condition(piece), writtenSince(since));
+    ByteBuffer rows = ByteBuffer.wrap(session.first(query, row -> row.getBytes(1)).orElseThrow());
+    release(session, table);
+    BitSet places = new BitSet();
+    while (rows.hasRemaining()) {
+      places.set(pages.place(Integer.toUnsignedLong(rows.getInt()), rows.getShort()));
+    }
+    return places;
+  }
+
+  @Override
+  public void read(Table table, int piece, long since, Source.Rows rows)
+      throws IOException, SQLException {
+    Session session = lock(table);
+    Pages pages = pages(table);
+    String query =
+        "COPY (SELECT %s, ctid FROM ONLY %s WHERE %s AND %s) TO STDOUT"
+            .formatted(
+                Sql.columns(table), Sql.name(table), pages.condition(piece), writtenSince(since));
+    CopyOut copy = session.copy().copyOut(query);
+    while (passRow(copy, pages, rows)) {
+      // A call for each, so that a huge row is let go before the next is read.
+    }
+    release(session, table);
+  }
+
+  /** A row ends in a tab, "(page,item)" and a newline. */
+  private static boolean passRow(CopyOut copy, Pages pages, Source.Rows rows)
+      throws IOException, SQLException {
+    byte[] row = copy.readFromCopy();
+    if (row == null) {
+      return false;
+    }
+    int at = row.length - 3;
+    int item = 0;
+    for (int unit = 1; row[at] != ','; unit *= 10) {
+      item += (row[at--] - '0') * unit;
+    }
+    long page = 0;
+    for (long unit = 1; row[--at] != '('; unit *= 10) {
+      page += (row[at] - '0') * unit;
+    }
+    rows.take(pages.place(page, item), row, 0, at - 1);
+    return true;
+  }
+
+  /**
+   * A version that an older transaction made, and that is still there, has stayed where it was. Ids
+   * wrap around, so a very old row may be taken for a new one; never the other way.
+   */
+  private String writtenSince(long since) {
+    return since == NO_HORIZON
+        ? "true"
+        : "(age(xmin) BETWEEN age(xid('%d'::xid8)) AND age(xid('%d'::xid8)))"
+            .formatted(nextTransaction, since);
+  }
+
+  private Session lock(Table table) throws SQLException {
     Session session = begin();
     session.execute("LOCK ONLY " + Sql.name(table) + " IN ACCESS SHARE MODE");
-    // After a TRUNCATE or a rewrite, an older snapshot would see the table empty.
-    if (!session.holds(
-        "SELECT relfilenode = pg_relation_filenode(?::regclass) FROM pg_class WHERE oid = ?::oid",
-        Sql.name(table),
-        Integer.toUnsignedLong(table.id()))) {
-      throw changed("table " + table.qualifiedName() + " was rewritten");
+    return session;
+  }
+
+  /**
+   * Rows are read by the names and the file that the table has now, whatever the snapshot. So they
+   * count only if those are still the same, as seen from outside it while the lock is held.
+   */
+  private void release(Session session, Table table) throws SQLException {
+    synchronized (present) {
+      if (!present
+          .texts(STAMP, Integer.toUnsignedString(table.id()))
+          .contains(storage.get(table.id()).stamp())) {
+        throw changed("table " + table.qualifiedName() + " was altered");
+      }
     }
-    String query =
-        "COPY (SELECT %s FROM ONLY %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)') TO STDOUT"
-            .formatted(
-                Sql.columns(table),
-                Sql.name(table),
-                piece * PAGES_PER_PIECE,
-                (piece + 1) * PAGES_PER_PIECE);
-    session.copy().copyOut(query, out);
     end(session);
+  }
+
+  private Pages pages(Table table) {
+    return storage.get(table.id()).pages();
   }
 
   @Override
   public void verify() throws SQLException {
-    if (!fingerprint(database.open(scope, "check")).equals(catalog.fingerprint())) {
+    if (!fingerprint(present).equals(catalog.fingerprint())) {
       throw changed("its schema changed");
     }
   }

@@ -3,6 +3,7 @@ package tidemark.node.source;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
@@ -31,6 +32,9 @@ public interface Source {
    * The rows at an LSN. Every transaction that was open when it was asked for has ended by then.
    */
   interface Snapshot {
+    /** Stands for a time before all rows. */
+    long NO_HORIZON = 0;
+
     Slot slot();
 
     Lsn lsn();
@@ -44,11 +48,41 @@ public interface Source {
       return Optional.empty();
     }
 
-    /** Into how many pieces the table is worth splitting. */
+    /** Into how many pieces the table is worth splitting. Any later piece is empty. */
     int pieces(Table table);
 
-    /** Writes one piece in {@code COPY} text format. Several threads may do so at once. */
-    void copy(Table table, int piece, OutputStream out) throws IOException, SQLException;
+    /** Roughly what there is to read in a piece, in any unit common to all. */
+    long size(Table table, int piece);
+
+    /**
+     * While this is the same in two snapshots, a row that was not written between them has the same
+     * piece, place and spelling in both.
+     */
+    String stamp(Table table);
+
+    /** What a later snapshot needs, to tell the rows that may have been written since this one. */
+    long horizon();
+
+    /** Whether this snapshot can tell that, for a horizon from one with the same stamp. */
+    boolean follows(long horizon);
+
+    /** The places of the rows that are sure not to have been written since the horizon. */
+    BitSet unchanged(Table table, int piece, long horizon) throws SQLException;
+
+    /** Reads all other rows of the piece. Several threads may do so at once. */
+    void read(Table table, int piece, long horizon, Rows rows) throws IOException, SQLException;
+
+    /** Writes one whole piece in {@code COPY} text format. */
+    default void copy(Table table, int piece, OutputStream out) throws IOException, SQLException {
+      read(
+          table,
+          piece,
+          NO_HORIZON,
+          (place, bytes, from, to) -> {
+            out.write(bytes, from, to - from);
+            out.write('\n');
+          });
+    }
 
     /** Fails if something has happened that makes the copied rows untrustworthy. */
     void verify() throws SQLException;
@@ -76,6 +110,13 @@ public interface Source {
   interface Watch {
     /** Returns a warning, if one is due. Fails if reading must not go on. */
     Optional<Problem> look() throws SQLException;
+  }
+
+  /** Takes the rows of a snapshot. */
+  @FunctionalInterface
+  interface Rows {
+    /** The bytes are a line of {@code COPY} text format without its end, and are only lent. */
+    void take(int place, byte[] bytes, int from, int to) throws IOException;
   }
 
   /** The log from some LSN on. For one thread only. */

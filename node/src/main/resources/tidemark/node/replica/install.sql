@@ -22,6 +22,12 @@ CREATE TABLE tidemark_data.channel (
   frames int8, bytes int8, mark_lsn int8, mark_micros int8, item int, passed int8, attempt int8
 ) WITH (fillfactor = 10, vacuum_truncate = off);
 
+-- What is done of a copy from the source, until it is whole (see Pieces). A negative "piece" is an index.
+CREATE TABLE tidemark_data.piece (
+  source_table int, piece int, stamp text, lsn int8, horizon int8, rows int8, places bytea, stale int8[],
+  PRIMARY KEY (source_table, piece)
+);
+
 -- Chunks of transactions that are still open on the source.
 CREATE TABLE tidemark_data.stage (
   channel int, stream int8, number int8, newest_savepoint int NOT NULL,

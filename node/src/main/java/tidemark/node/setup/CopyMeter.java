@@ -1,0 +1,108 @@
+package tidemark.node.setup;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.node.cluster.CopyProgress;
+import tidemark.node.task.Scope;
+import tidemark.node.task.Task;
+
+/** Runs the steps of a copy, and keeps saying how far it is. */
+final class CopyMeter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CopyMeter.class);
+  private static final long REPORT_MILLIS = 500;
+  private static final int REPORTS_PER_LOG_LINE = 10;
+
+  private final String subject;
+  private final Consumer<CopyProgress> listener;
+  private final Scope reporter = new Scope();
+  private String step = "creating the tables";
+  private OptionalLong copyingSince = OptionalLong.empty();
+  private long totalSize;
+  private long keptSize;
+  private long keptRows;
+  private long copiedSize;
+  private long copiedRows;
+
+  CopyMeter(String subject, Consumer<CopyProgress> listener) {
+    this.subject = subject;
+    this.listener = listener;
+    reporter.spawn("progress", this::keepReporting);
+  }
+
+  synchronized void expect(long size) {
+    totalSize += size;
+  }
+
+  /** What an earlier attempt left counts as done, but not towards the rate. */
+  synchronized void kept(long rows, long size) {
+    keptRows += rows;
+    keptSize += size;
+  }
+
+  synchronized void copied(long rows, long size) {
+    copiedRows += rows;
+    copiedSize += size;
+  }
+
+  synchronized long keptRows() {
+    return keptRows;
+  }
+
+  synchronized long copiedRows() {
+    return copiedRows;
+  }
+
+  /** The step that has a rate. */
+  void copy(Scope scope, int connections, List<Task> tasks) throws Exception {
+    begin("copying the existing rows", OptionalLong.of(System.nanoTime()));
+    scope.runAll("copy", connections, tasks);
+  }
+
+  void step(Scope scope, String name, int connections, List<Task> tasks) throws Exception {
+    begin(name, OptionalLong.empty());
+    long started = System.nanoTime();
+    scope.runAll("copy", connections, tasks);
+    long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - started);
+    if (seconds > 0) {
+      LOG.info("{}: {} took {} s", subject, name, seconds);
+    }
+  }
+
+  private synchronized void begin(String name, OptionalLong since) {
+    step = name;
+    copyingSince = since;
+  }
+
+  private void keepReporting() throws InterruptedException {
+    for (int reports = 1; ; reports++) {
+      CopyProgress now = progress();
+      listener.accept(now);
+      if (reports % REPORTS_PER_LOG_LINE == 0) {
+        LOG.info("{}: {}", subject, now);
+      }
+      Thread.sleep(REPORT_MILLIS);
+    }
+  }
+
+  private synchronized CopyProgress progress() {
+    long rows = keptRows + copiedRows;
+    int percent =
+        (int) (100.0 * (double) (keptSize + copiedSize) / (double) Math.max(1, totalSize));
+    if (copyingSince.isEmpty() || copiedSize == 0) {
+      return new CopyProgress(step, rows, percent, 0, null);
+    }
+    double seconds = (double) (System.nanoTime() - copyingSince.getAsLong()) / 1e9;
+    double left = seconds * (double) (totalSize - keptSize - copiedSize) / (double) copiedSize;
+    return new CopyProgress(
+        step, rows, percent, Math.round((double) copiedRows / seconds), (long) Math.ceil(left));
+  }
+
+  @Override
+  public void close() {
+    reporter.close();
+  }
+}
