@@ -144,7 +144,8 @@ class RestartTest {
       Database replica = server.createDatabase("replica");
       // Lets the copy create its type and view, and then fails it each time.
       replica.execute(
-          "CREATE FUNCTION fail() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''no index''; END'",
+          "CREATE FUNCTION fail() RETURNS event_trigger LANGUAGE plpgsql AS"
+              + " $$ BEGIN IF to_regclass('public.t') IS NOT NULL THEN RAISE 'no index'; END IF; END $$",
           "CREATE EVENT TRIGGER fail ON ddl_command_start WHEN TAG IN ('CREATE INDEX') EXECUTE FUNCTION fail()");
       try (Replication replication = Replication.between(source, replica)) {
         eventually(() -> assertThat(Replication.refusal(replica, "TABLE t")).isEqualTo("40001"));
