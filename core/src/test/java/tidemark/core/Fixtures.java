@@ -4,12 +4,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import tidemark.core.capture.Capture;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.ByteWriter;
+import tidemark.core.log.CorruptException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tuple;
+import tidemark.core.revision.Notice;
+import tidemark.core.revision.Revision;
 import tidemark.core.routing.Plan;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
@@ -20,6 +24,25 @@ public final class Fixtures {
   public static final String KEPT = "(kept)";
 
   public static final String NULL = "(null)";
+
+  /** Knows one kind of notice: a TRUNCATE, as the ids of its tables. */
+  public static final Notice.Codec TRUNCATES =
+      new Notice.Codec() {
+        @Override
+        public Notice read(String text) {
+          if (!text.matches("\\d{1,9}( \\d{1,9})*")) {
+            throw new CorruptException("a notice", "It names no tables.");
+          }
+          return new Revision.Truncate(
+              Arrays.stream(text.split(" ")).map(Integer::valueOf).toList());
+        }
+
+        @Override
+        public String write(Notice notice) {
+          return ((Revision.Truncate) notice)
+              .tables().stream().map(String::valueOf).collect(Collectors.joining(" "));
+        }
+      };
 
   private Fixtures() {}
 
@@ -42,9 +65,11 @@ public final class Fixtures {
   public static Capture.Subject subject(int channels, Map<Integer, List<Integer>> slices) {
     List<Table> tables = slices.keySet().stream().sorted().map(Fixtures::table).toList();
     return new Capture.Subject(
-        new Catalog(tables, List.of(), List.of(), "fingerprint"),
-        new Plan(Lsn.ZERO, channels, slices),
-        "tidemark");
+        Catalog.of(tables),
+        new Plan(Lsn.ZERO, channels, 1, slices),
+        "tidemark",
+        TRUNCATES,
+        (commit, catalog) -> {});
   }
 
   public static Tuple row(String... columns) {

@@ -1,18 +1,27 @@
 package tidemark.core.apply;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Change;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Fragment;
+import tidemark.core.log.Item;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 
 /** What one transaction on the replica writes. Several channels' workers may share one. */
 public final class Batch {
-  private final Map<Integer, Table> catalog;
+  private record Deferral(int channel, int table) {}
+
+  private final Catalog catalog;
+  private final Map<Integer, Table> byId;
+  private final Map<Deferral, ByteWriter> deferred = new LinkedHashMap<>();
 
   /** Sorted, so that all transactions take their table locks in one order. */
   private final Map<Integer, TableBatch> tables = new TreeMap<>();
@@ -21,9 +30,32 @@ public final class Batch {
   private final List<Fragment> fragments = new ArrayList<>();
   private Lsn newestCommit = Lsn.ZERO;
 
-  /** {@code catalog} has every table by its id. */
-  public Batch(Map<Integer, Table> catalog) {
+  /** {@code byId} has the catalog's tables. */
+  public Batch(Catalog catalog, Map<Integer, Table> byId) {
     this.catalog = catalog;
+    this.byId = byId;
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  /**
+   * Takes a change to a closed table. Its copied rows go in at once. Other changes may be to rows
+   * that are yet to come, so they are deferred; if no copy has begun, its snapshot will have them.
+   */
+  void addToClosed(int channel, Change change, Lsn commit) {
+    if (catalog.isStale(change.table())) {
+      return;
+    }
+    if (change.kind() == Change.Kind.LOAD) {
+      add(new Change(Change.Kind.INSERT, change.table(), 0, 0, change.row()), commit);
+    } else {
+      new Item.Part(new Moment(commit, 0), Item.NO_STREAM, List.of(change))
+          .writeTo(
+              deferred.computeIfAbsent(
+                  new Deferral(channel, change.table()), key -> new ByteWriter(1024)));
+    }
   }
 
   /** Returns how many bytes the batch grew by beyond the change's own. */
@@ -33,7 +65,7 @@ public final class Batch {
       fragments.add(Fragment.of(change));
       return 0;
     }
-    Table table = catalog.get(change.table());
+    Table table = byId.get(change.table());
     if (table == null || table.columns().size() != change.row().columns()) {
       throw new CorruptException("a change", "It fits no table with OID " + change.table() + ".");
     }
@@ -60,7 +92,18 @@ public final class Batch {
   }
 
   public List<Stage.Step> steps() {
-    return steps;
+    List<Stage.Step> all = new ArrayList<>(steps);
+    deferred.forEach(
+        (key, parts) ->
+            all.add(
+                new Stage.Defer(
+                    key.channel(), Stage.deferredStream(key.table()), parts.toArray())));
+    return all;
+  }
+
+  /** Grows when a worker does something that its progress may not show. */
+  public int stepCount() {
+    return steps.size();
   }
 
   public Lsn newestCommit() {

@@ -1,5 +1,6 @@
 package tidemark.core.apply;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.log.ByteReader;
@@ -27,7 +28,35 @@ public interface Stage {
       changes.removeIf(change -> change.savepoint() >= rolledBack);
       return changes;
     }
+
+    /** The changes of a deferred chunk that were committed after the snapshot. */
+    List<Change> deferredAfter(Lsn snapshot) {
+      List<Change> changes = new ArrayList<>();
+      for (ByteReader in = new ByteReader("a deferred chunk", encoded); in.remaining() > 0; ) {
+        if (Item.read(in) instanceof Item.Part part && !snapshot.covers(part.commit().lsn())) {
+          changes.addAll(part.changes());
+        }
+      }
+      return changes;
+    }
   }
+
+  /** How far a copy's channels are with a barrier. */
+  enum Meeting {
+    GATHERING,
+    COMPLETE,
+    OVER
+  }
+
+  /**
+   * The stream of a closed table's <em>deferred</em> changes. Its chunks hold whole parts, and it
+   * belongs to no capture attempt.
+   */
+  static long deferredStream(int table) {
+    return -Integer.toUnsignedLong(table);
+  }
+
+  Meeting meeting(long barrier);
 
   /** The stream's first chunk with a number above {@code after}. */
   Optional<Staged> nextChunk(int channel, long stream, long after);
@@ -47,9 +76,18 @@ public interface Stage {
   /** Removes a chunk that has been applied. */
   record Remove(int channel, long stream, long number) implements Step {}
 
-  /** Removes all of the channel's chunks. */
+  /** Removes all of the channel's chunks, but for the deferred ones. */
   record Clear(int channel) implements Step {}
 
   /** Copies the current row with this key, and keeps it until {@code commit} is published. */
   record HandOver(Table table, Tuple key, long handover, Lsn commit) implements Step {}
+
+  /** Adds a chunk to the end of a deferred stream. */
+  record Defer(int channel, long stream, byte[] encoded) implements Step {}
+
+  /** The channel has applied all that lies before the barrier. */
+  record Arrive(int channel, long barrier) implements Step {}
+
+  /** Makes the revision and ends the meeting, unless another channel has just done so. */
+  record Revise(long barrier, Lsn commit, String revision) implements Step {}
 }

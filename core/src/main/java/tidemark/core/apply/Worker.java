@@ -1,7 +1,9 @@
 package tidemark.core.apply;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import tidemark.core.Invariant;
 import tidemark.core.gate.Clearance;
 import tidemark.core.log.Change;
@@ -32,6 +34,9 @@ public final class Worker {
   /** How many more bytes the current batch may take. */
   private long room;
 
+  /** The barrier at which this worker has said that it waits; 0 if there is none. */
+  private long arrivedAt;
+
   public Worker(int channel, Progress recovered) {
     this.channel = channel;
     inbox = new Inbox(channel, recovered.cursor());
@@ -50,6 +55,10 @@ public final class Worker {
   /** Whether it can do nothing with the frames that it has. */
   public boolean needsFrames() {
     return inbox.isEmpty();
+  }
+
+  public boolean isAtBarrier() {
+    return arrivedAt != 0;
   }
 
   public void receive(Frame frame) {
@@ -140,8 +149,9 @@ public final class Worker {
       }
       return true;
     }
-    if ((streamed && !applyChunks(part, batch, stage))
-        || !applyChanges(part.changes(), part.commit().lsn(), batch, stage)) {
+    if ((streamed && !applyChunks(part.stream(), Stage.Staged::changes, part, batch, stage))
+        || !replay(part, batch, stage)
+        || !applyChanges(part.changes(), part.commit().lsn(), false, batch, stage)) {
       return false;
     }
     applied = part.commit();
@@ -150,45 +160,105 @@ public final class Worker {
     return true;
   }
 
-  /** Returns whether no chunk of the part's stream is left. */
-  private boolean applyChunks(Item.Part part, Batch batch, Stage stage) {
+  /**
+   * The part that opens a table again brings all its deferred changes with it, as if they were one
+   * large transaction. No one could read the table meanwhile, so no one misses their own LSNs.
+   */
+  private boolean replay(Item.Part part, Batch batch, Stage stage) {
+    if (part.changes().isEmpty() || part.changes().get(0).kind() != Change.Kind.REPLAY) {
+      return true;
+    }
+    Change replay = part.changes().get(0);
+    Lsn snapshot = new Lsn(replay.handover());
+    return !batch.catalog().isCopying(replay.table(), Long.parseLong(replay.row().text(0)))
+        || applyChunks(
+            Stage.deferredStream(replay.table()),
+            chunk -> chunk.deferredAfter(snapshot),
+            part,
+            batch,
+            stage);
+  }
+
+  /** Returns whether no chunk of the stream is left. */
+  private boolean applyChunks(
+      long stream,
+      Function<Stage.Staged, List<Change>> decoder,
+      Item.Part part,
+      Batch batch,
+      Stage stage) {
     for (long after = -1; room > 0 && !stageChanged; ) {
-      Optional<Stage.Staged> chunk = stage.nextChunk(channel, part.stream(), after);
+      Optional<Stage.Staged> chunk = stage.nextChunk(channel, stream, after);
       if (chunk.isEmpty()) {
         return true;
       }
-      List<Change> changes = chunk.get().changes();
-      if (!applyChanges(changes, part.commit().lsn(), batch, stage)) {
+      List<Change> changes = decoder.apply(chunk.get());
+      if (!applyChanges(changes, part.commit().lsn(), stream != part.stream(), batch, stage)) {
         return false;
       }
       after = chunk.get().number();
       passed += changes.size();
       room -= chunk.get().encoded().length;
-      batch.add(new Stage.Remove(channel, part.stream(), after));
+      batch.add(new Stage.Remove(channel, stream, after));
     }
     return false;
   }
 
   /** Applies those of the changes that lie beyond the ordinal. Returns whether all are done. */
-  private boolean applyChanges(List<Change> changes, Lsn commit, Batch batch, Stage stage) {
+  private boolean applyChanges(
+      List<Change> changes, Lsn commit, boolean replayed, Batch batch, Stage stage) {
     Invariant.check(ordinal >= passed, "only applied changes are passed");
+    Map<Integer, Long> closed = batch.catalog().closed();
     while (ordinal - passed < changes.size()) {
       Change change = changes.get((int) (ordinal - passed));
-      if (change.kind() == Change.Kind.TAKE_OVER) {
-        Optional<Tuple> old = room > 0 ? stage.handedOver(change.handover()) : Optional.empty();
-        if (old.isEmpty()) {
-          return false; // The old key's channel is under the same gate, so it will get there.
-        }
-        room -= old.get().sizeBytes();
-        change = change.takenOver(old.get());
-      }
-      room -= batch.add(change, commit);
-      ordinal++;
-      if (change.kind() == Change.Kind.HAND_OVER) {
-        return false; // The row must be copied as it is now, before the delete that follows.
+      if (change.kind() == Change.Kind.BARRIER) {
+        meet(change, commit, batch, stage);
+        return false; // What follows needs a batch with the new catalog.
+      } else if (change.kind() == Change.Kind.REPLAY) {
+        ordinal++;
+      } else if (!replayed && !closed.isEmpty() && closed.containsKey(change.table())) {
+        batch.addToClosed(channel, change, commit);
+        stageChanged = true;
+        ordinal++;
+      } else if (!applyChange(change, commit, batch, stage)) {
+        return false;
       }
     }
     return true;
+  }
+
+  /** Returns whether the batch can take further changes. */
+  private boolean applyChange(Change change, Lsn commit, Batch batch, Stage stage) {
+    Invariant.check(change.kind() != Change.Kind.LOAD, "rows are loaded only into a closed table");
+    Change whole = change;
+    if (change.kind() == Change.Kind.TAKE_OVER) {
+      Optional<Tuple> old = room > 0 ? stage.handedOver(change.handover()) : Optional.empty();
+      if (old.isEmpty()) {
+        return false; // The old key's channel is under the same gate, so it will get there.
+      }
+      room -= old.get().sizeBytes();
+      whole = change.takenOver(old.get());
+    }
+    room -= batch.add(whole, commit);
+    ordinal++;
+    // A row that is handed over must be copied as it is now, before the delete that follows.
+    return change.kind() != Change.Kind.HAND_OVER;
+  }
+
+  /** Every channel has this barrier in a part under the same gate, so all will get here. */
+  private void meet(Change barrier, Lsn commit, Batch batch, Stage stage) {
+    long name = barrier.handover();
+    if (arrivedAt != name) {
+      arrivedAt = name;
+      batch.add(new Stage.Arrive(channel, name));
+      return;
+    }
+    Stage.Meeting meeting = stage.meeting(name);
+    if (meeting == Stage.Meeting.OVER) {
+      ordinal++;
+      arrivedAt = 0;
+    } else if (meeting == Stage.Meeting.COMPLETE && barrier.row().columns() > 0) {
+      batch.add(new Stage.Revise(name, commit, barrier.row().text(0)));
+    }
   }
 
   private void changeStage(Batch batch, Stage.Step step) {

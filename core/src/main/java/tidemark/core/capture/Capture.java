@@ -1,15 +1,19 @@
 package tidemark.core.capture;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tidemark.core.Problem;
 import tidemark.core.log.Frame;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.core.log.Tail;
+import tidemark.core.log.Tuple;
+import tidemark.core.revision.Notice;
 import tidemark.core.routing.Plan;
-import tidemark.core.routing.Router;
 import tidemark.core.schema.Catalog;
 import tidemark.core.source.Event;
 
@@ -34,9 +38,16 @@ public final class Capture {
   /**
    * What is read, and how it is split.
    *
-   * @param noticePrefix how the source's event trigger signs its notices
+   * @param catalog as it was where this attempt begins to read
+   * @param signature the prefix of true notices. It is a secret, since anyone can write a message.
+   * @param archive makes each new catalog durable, by its commit LSN, for the attempts to come
    */
-  public record Subject(Catalog catalog, Plan plan, String noticePrefix) {}
+  public record Subject(
+      Catalog catalog,
+      Plan plan,
+      String signature,
+      Notice.Codec notices,
+      BiConsumer<Lsn, Catalog> archive) {}
 
   /**
    * What the queues held when this attempt took them over.
@@ -55,6 +66,7 @@ public final class Capture {
   private final Consumer<Frame> queues;
   private final Marks marks;
   private final Senders senders;
+  private final Schema schema;
   private final OpenTransactions open;
 
   /** The log has been read, and split, up to here. Always a place where reading can resume. */
@@ -79,10 +91,9 @@ public final class Capture {
     marks = recovered.marks();
     read = marks.lowest();
     senders = new Senders(recovered.attempt(), recovered.ends(), read);
-    Router router = new Router(subject.catalog(), subject.plan());
-    SchemaWatch schema =
-        new SchemaWatch(router, subject.noticePrefix(), subject.catalog().fingerprint());
-    open = new OpenTransactions(new Splitter(router, schema), senders, settings.heldBytes());
+    schema = new Schema(subject);
+    Splitter splitter = new Splitter(schema, new NoticeReader(subject, schema));
+    open = new OpenTransactions(splitter, senders, settings.heldBytes());
     for (int channel = 0; channel < senders.channels(); channel++) {
       Sender sender = senders.of(channel);
       queuedBytes += sender.durable().bytes();
@@ -121,6 +132,7 @@ public final class Capture {
     }
     obstacle = transaction.flatMap(Transaction::obstacle);
     if (obstacle.isEmpty()) {
+      transaction.ifPresent(committed -> schema.commit(committed, event.commit().lsn()));
       // Commit times can step back; a skew in time needs them in the log's order.
       read = new Moment(event.commit().lsn(), Math.max(read.micros(), event.commit().micros()));
       transaction.ifPresent(committed -> committed.commit(read));
@@ -183,6 +195,21 @@ public final class Capture {
   /** A committed transaction that cannot be replicated. Reading ends just before it. */
   public Optional<Problem> obstacle() {
     return obstacle;
+  }
+
+  /** The catalog at {@link #read}. */
+  public Catalog catalog() {
+    return schema.catalog();
+  }
+
+  /** The rows that are to travel with each piece's notice. They are taken out when it is read. */
+  public Map<Notice.Piece, List<Tuple>> offered() {
+    return schema.offered();
+  }
+
+  /** Whether the last DDL command left it to us to ask the source for its definitions. */
+  public boolean lacksDefinitions() {
+    return schema.lacksDefinitions();
   }
 
   /** Whether changes wait for the next cut. */

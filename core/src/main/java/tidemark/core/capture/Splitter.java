@@ -11,33 +11,60 @@ import tidemark.core.source.Event;
 
 /** Turns an event into changes on channels, or into the reason why it cannot be replicated. */
 final class Splitter {
-  private final Router router;
-  private final SchemaWatch schema;
+  private final Schema schema;
+  private final NoticeReader notices;
 
-  Splitter(Router router, SchemaWatch schema) {
-    this.router = router;
+  Splitter(Schema schema, NoticeReader notices) {
     this.schema = schema;
+    this.notices = notices;
   }
 
   void split(Event.Content event, Transaction into) {
-    Optional<Problem> obstacle =
-        schema.obstacle(event instanceof Event.Ahead ahead ? ahead.of() : event);
-    if (obstacle.isPresent()) {
-      into.obstruct(event.scope().savepoint(), obstacle.get());
-    } else if (event instanceof Event.Insert insert) {
-      add(Change.Kind.INSERT, insert, 0, insert.row(), into);
-    } else if (event instanceof Event.Delete delete) {
-      add(Change.Kind.DELETE, delete, 0, delete.row().keyOnly(route(delete).table()), into);
-    } else if (event instanceof Event.Update update) {
-      update(update, into);
+    if (event instanceof Event.Row row) {
+      if (admits(row, into)) {
+        change(row, into);
+      }
     } else if (event instanceof Event.Ahead ahead) {
-      sendAhead(ahead, into);
+      if (admits(ahead.of(), into)) {
+        sendAhead(ahead, into);
+      }
+    } else if (event instanceof Event.Truncate truncate) {
+      notices.truncate(truncate, into);
+    } else if (event instanceof Event.Notice notice) {
+      notices.notice(notice, into);
+    } else if (event instanceof Event.Relation relation) {
+      Router router = schema.routerOf(into);
+      if (!router.catalog().isStale(relation.table())) {
+        SchemaWatch.misfit(relation, router)
+            .ifPresent(problem -> into.obstruct(event.scope().savepoint(), problem));
+      }
+    }
+  }
+
+  /** A stale table's changes are dropped: it will be copied from a snapshot that has them. */
+  private boolean admits(Event.Row event, Transaction into) {
+    Router router = schema.routerOf(into);
+    if (router.catalog().isStale(event.table())) {
+      return false;
+    }
+    Optional<Problem> misfit = SchemaWatch.misfit(event, router);
+    misfit.ifPresent(problem -> into.obstruct(event.scope().savepoint(), problem));
+    return misfit.isEmpty();
+  }
+
+  private void change(Event.Row event, Transaction into) {
+    if (event instanceof Event.Update update) {
+      update(update, into);
+    } else if (event instanceof Event.Insert) {
+      add(Change.Kind.INSERT, event, 0, event.row(), into);
+    } else {
+      add(Change.Kind.DELETE, event, 0, event.row().keyOnly(route(event, into).table()), into);
     }
   }
 
   /** Old values are needed only to find a keyless row. The rest go where the new row will go. */
   private void sendAhead(Event.Ahead ahead, Transaction into) {
-    Router.Route route = route(ahead.of());
+    Router.Route route = route(ahead.of(), into);
     Tuple row = ahead.of().row();
     if (hasKey(route.table(), row) && (!ahead.old() || route.table().isKeyless())) {
       into.add(
@@ -61,7 +88,7 @@ final class Splitter {
    * keyless table that is every update that changes anything.
    */
   private void update(Event.Update update, Transaction into) {
-    Table table = route(update).table();
+    Table table = route(update, into).table();
     Tuple before = update.before().orElse(update.row());
     Tuple after = update.row().filledFrom(before);
     if (table.isKeyless() && (update.before().isEmpty() || before.hasKept())) {
@@ -89,7 +116,7 @@ final class Splitter {
   }
 
   private void add(Change.Kind kind, Event.Row event, long handover, Tuple row, Transaction into) {
-    Router.Route route = route(event);
+    Router.Route route = route(event, into);
     if (!hasKey(route.table(), row)) {
       into.obstruct(event.scope().savepoint(), SchemaWatch.keyMissing(route.table()));
       return;
@@ -98,7 +125,7 @@ final class Splitter {
     into.add(route.channel(row), change);
   }
 
-  private Router.Route route(Event.Row event) {
-    return router.route(event.table()).orElseThrow();
+  private Router.Route route(Event.Row event, Transaction in) {
+    return schema.routerOf(in).route(event.table()).orElseThrow();
   }
 }

@@ -24,7 +24,9 @@ final class Transaction {
   private final Senders senders;
   private final BitSet streamedOn = new BitSet(0);
   private List<Routed> held = new ArrayList<>();
+  private final Draft draft = new Draft();
   private long heldBytes;
+  private Runnable lastStep = () -> {};
   private Optional<Obstacle> obstacle = Optional.empty();
 
   Transaction(long stream, Senders senders) {
@@ -48,6 +50,19 @@ final class Transaction {
     return obstacle.map(Obstacle::problem);
   }
 
+  Draft draft() {
+    return draft;
+  }
+
+  /** For a transaction of Tidemark's own, whose changes are added only once it has committed. */
+  void atCommit(Runnable step) {
+    lastStep = step;
+  }
+
+  void prepare() {
+    lastStep.run();
+  }
+
   long heldBytes() {
     return heldBytes;
   }
@@ -63,6 +78,7 @@ final class Transaction {
 
   void rollBack(int savepoint) {
     held.removeIf(routed -> routed.change().savepoint() >= savepoint);
+    draft.rollBack(savepoint);
     obstacle = obstacle.filter(found -> found.savepoint() < savepoint);
     streamedOn.stream().forEach(c -> senders.add(c, new Item.Rollback(stream, savepoint)));
   }

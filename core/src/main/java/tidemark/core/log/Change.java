@@ -8,8 +8,9 @@ import java.util.List;
  * @param savepoint 0 outside any savepoint; otherwise a number that is higher for one that was set
  *     later, so that a rollback to savepoint n undoes exactly the changes so far with n or more
  * @param handover the name that a {@code HAND_OVER} and its {@code TAKE_OVER} share: the place of
- *     their update in the source's log, which is the same whenever it is read again. For a {@code
- *     FRAGMENT}, its offset; otherwise 0
+ *     their update in the source's log, which is the same whenever it is read again. Likewise the
+ *     name of a {@code BARRIER}; for a {@code REPLAY}, the LSN at which the rows were copied; for a
+ *     {@code FRAGMENT}, its offset; otherwise 0
  */
 public record Change(Kind kind, int table, int savepoint, long handover, Tuple row) {
   /** The ordinals are part of the frame format. */
@@ -22,7 +23,15 @@ public record Change(Kind kind, int table, int savepoint, long handover, Tuple r
     /** An insert whose kept columns are among the values that were handed over. */
     TAKE_OVER,
     /** Not a row, but a {@link Fragment} of a value in one that follows. */
-    FRAGMENT
+    FRAGMENT,
+    /**
+     * Not a row: all channels of a copy meet here, and the revision that one of them holds is made.
+     */
+    BARRIER,
+    /** A row of a table that is being copied again. */
+    LOAD,
+    /** Not a row: the copy whose token it holds is whole, and the deferred changes are now due. */
+    REPLAY
   }
 
   private static final List<Kind> KINDS = List.of(Kind.values());

@@ -103,7 +103,7 @@ public final class Planner {
       boolean sliceable = PartitionHash.supports(rest.get(i));
       slices.put(rest.get(i).id(), sliceable ? chosen : List.of(chosen.get(i % shards)));
     }
-    return new Plan(since, channels, slices);
+    return new Plan(since, channels, shards, slices);
   }
 
   /** Hands out one slice at a time, to the table whose slices are heaviest. */

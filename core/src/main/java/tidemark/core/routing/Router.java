@@ -19,14 +19,26 @@ public final class Router {
 
   private final Map<Integer, Route> routes = new HashMap<>();
 
+  private final Catalog catalog;
+  private final Plan plan;
+
   public Router(Catalog catalog, Plan plan) {
+    this.catalog = catalog;
+    this.plan = plan;
     for (Table table : catalog.tables()) {
-      routes.put(
-          table.id(), new Route(table, new PartitionHash(table), plan.slices().get(table.id())));
+      routes.put(table.id(), new Route(table, new PartitionHash(table), plan.slicesOf(table)));
     }
   }
 
   public Optional<Route> route(int table) {
     return Optional.ofNullable(routes.get(table));
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  public Plan plan() {
+    return plan;
   }
 }

@@ -1,13 +1,81 @@
 package tidemark.core.schema;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * What is replicated, as it stood at the slot's snapshot.
+ * What is replicated, as it stood at some place in the source's log.
  *
- * @param types statements that create the user-defined types of the columns, in a workable order
- * @param fingerprint a digest of every definition that decides what rows mean; the source reports
- *     it again after each DDL command
+ * @param types each after those that it is built from
+ * @param closed the relations that refuse readers until they have been copied again: {@link #STALE}
+ *     until that has begun, and then the token of that copy
  */
 public record Catalog(
-    List<Table> tables, List<Parent> parents, List<String> types, String fingerprint) {}
+    List<Table> tables, List<Parent> parents, List<Type> types, Map<Integer, Long> closed) {
+  public static final long STALE = 0;
+
+  public static final Catalog EMPTY = of(List.of());
+
+  public static Catalog of(List<Table> tables) {
+    return new Catalog(tables, List.of(), List.of(), Map.of());
+  }
+
+  public Optional<Table> table(int id) {
+    return tables.stream().filter(table -> table.id() == id).findAny();
+  }
+
+  public Map<Integer, Table> tablesById() {
+    return tables.stream().collect(Collectors.toMap(Table::id, table -> table));
+  }
+
+  /** Whether readers of this table or parent are refused. */
+  public boolean isClosed(int relation) {
+    return closed.containsKey(relation)
+        || (!closed.isEmpty()
+            && parents.stream()
+                .anyMatch(
+                    parent ->
+                        parent.id() == relation
+                            && parent.members().stream().anyMatch(closed::containsKey)));
+  }
+
+  public boolean isStale(int table) {
+    return !closed.isEmpty() && closed.getOrDefault(table, 1L) == STALE;
+  }
+
+  public boolean isCopying(int table, long token) {
+    return token != STALE && closed.getOrDefault(table, STALE) == token;
+  }
+
+  /** The name that operators know a table or a parent by. */
+  public String nameOf(int relation) {
+    return table(relation)
+        .map(Table::qualifiedName)
+        .or(
+            () ->
+                parents.stream()
+                    .filter(parent -> parent.id() == relation)
+                    .map(parent -> parent.schema() + "." + parent.name())
+                    .findAny())
+        .orElse("the table with OID " + Integer.toUnsignedString(relation));
+  }
+
+  /** The types that a later catalog has dropped or given another meaning, and all built on them. */
+  public Set<Integer> typesBrokenIn(Catalog later) {
+    Map<Integer, Type> successors =
+        later.types.stream().collect(Collectors.toMap(Type::id, type -> type));
+    Set<Integer> broken = new HashSet<>();
+    for (Type type : types) {
+      if (!successors.containsKey(type.id())
+          || !successors.get(type.id()).isExtensionOf(type)
+          || type.parts().stream().anyMatch(broken::contains)) {
+        broken.add(type.id());
+      }
+    }
+    return broken;
+  }
+}

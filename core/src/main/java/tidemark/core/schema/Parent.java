@@ -10,4 +10,9 @@ import java.util.List;
  * @param members the ids of the tables below it at any depth, and its own if it holds rows
  */
 public record Parent(
-    int id, String schema, String name, List<Table.Column> columns, List<Integer> members) {}
+    int id, String schema, String name, List<Table.Column> columns, List<Integer> members) {
+
+  public Parent with(List<Table.Column> columns, List<Integer> members) {
+    return new Parent(id, schema, name, columns, members);
+  }
+}

@@ -1,6 +1,8 @@
 package tidemark.core.schema;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -53,7 +55,13 @@ public record Table(
    * @param stored whether it is worked out when a row is written, or else when it is read
    */
   public record Computed(
-      int number, int place, String name, String type, String expression, boolean stored) {}
+      int number,
+      int place,
+      String name,
+      int typeOid,
+      String type,
+      String expression,
+      boolean stored) {}
 
   /** Whether rows are told apart only by all their values, so that several may be alike. */
   public boolean isKeyless() {
@@ -94,5 +102,23 @@ public record Table(
   /** The name that operators see and write in the configuration. */
   public String qualifiedName() {
     return schema + "." + name;
+  }
+
+  public Optional<Column> column(int number) {
+    return columns.stream().filter(column -> column.number() == number).findAny();
+  }
+
+  public boolean uses(Set<Integer> types) {
+    return columns.stream().anyMatch(column -> types.contains(column.typeOid()))
+        || computed.stream().anyMatch(column -> types.contains(column.typeOid()));
+  }
+
+  public Table with(List<Column> columns, List<String> indexes, long writes) {
+    return new Table(id, schema, name, columns, key, computed, indexes, writes);
+  }
+
+  /** A table of these columns, without anything that depends on their types. */
+  public Table bare(List<Column> columns) {
+    return new Table(id, schema, name, columns, List.of(), List.of(), List.of(), writes);
   }
 }

@@ -47,7 +47,7 @@ public sealed interface Event {
     }
   }
 
-  record Truncate(Scope scope, List<Integer> tables) implements Content {}
+  record Truncate(Scope scope, Lsn at, List<Integer> tables) implements Content {}
 
   /** How the source sees a table, sent before its first change. */
   record Relation(Scope scope, int table, String name, List<Attribute> attributes)
@@ -57,7 +57,7 @@ public sealed interface Event {
   record Attribute(String name, int typeOid, int typeModifier) {}
 
   /** A transactional {@code pg_logical_emit_message}. */
-  record Notice(Scope scope, String prefix, String content) implements Content {}
+  record Notice(Scope scope, Lsn at, String prefix, String content) implements Content {}
 
   record Commit(int xid, Moment commit) implements Event {}
 

@@ -109,7 +109,7 @@ public final class PgOutput {
       case 'I' -> insert(scope, in);
       case 'U' -> update(scope, at, in);
       case 'D' -> new Event.Delete(scope, in.int32(), tuple(in.int8(), "KO", in));
-      case 'T' -> truncate(scope, in);
+      case 'T' -> truncate(scope, at, in);
       case 'R' -> relation(scope, in);
       default -> throw in.corrupt("its tag is unknown: " + tag);
     };
@@ -138,14 +138,14 @@ public final class PgOutput {
     return new Event.Update(scope, table, at, Optional.of(before), tuple(in.int8(), "N", in));
   }
 
-  private static Event truncate(Event.Scope scope, ByteReader in) {
+  private static Event truncate(Event.Scope scope, Lsn at, ByteReader in) {
     int count = in.int32();
     in.skip(1);
     List<Integer> tables = new ArrayList<>();
     while (tables.size() < count) {
       tables.add(in.int32());
     }
-    return new Event.Truncate(scope, tables);
+    return new Event.Truncate(scope, at, tables);
   }
 
   private static Event relation(Event.Scope scope, ByteReader in) {
@@ -164,11 +164,11 @@ public final class PgOutput {
   private Optional<Event> notice(ByteReader in) {
     int subXid = state == State.IN_STREAM ? in.int32() : xid;
     boolean transactional = in.flag();
-    in.skip(8);
+    Lsn at = lsn(in);
     String prefix = in.cString();
     String content = new String(in.bytes(in.int32()), UTF_8);
     return transactional && state != State.BETWEEN
-        ? Optional.of(new Event.Notice(scope(xid, subXid, in), prefix, content))
+        ? Optional.of(new Event.Notice(scope(xid, subXid, in), at, prefix, content))
         : Optional.empty();
   }
 

@@ -27,6 +27,7 @@ import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.core.log.Tail;
 import tidemark.core.log.Tuple;
+import tidemark.core.schema.Catalog;
 
 class WorkerTest {
   private static final int TABLE = 7;
@@ -39,13 +40,19 @@ class WorkerTest {
         }
 
         @Override
+        public Meeting meeting(long barrier) {
+          return Meeting.GATHERING;
+        }
+
+        @Override
         public Optional<Tuple> handedOver(long handover) {
           return Optional.empty();
         }
       };
 
   private final Worker worker = new Worker(0, Progress.start(at(0), Offset.start(at(0))));
-  private final Batch batch = new Batch(Map.of(TABLE, Fixtures.table(TABLE)));
+  private final Batch batch =
+      new Batch(Catalog.of(List.of(Fixtures.table(TABLE))), Map.of(TABLE, Fixtures.table(TABLE)));
 
   @Test
   void aPartAboveTheGateWaitsWhileTheReachMovesUpToTheGate() {

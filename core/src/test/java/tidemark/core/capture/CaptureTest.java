@@ -30,15 +30,16 @@ class CaptureTest {
   }
 
   @Test
-  void stopsJustBeforeACommittedTruncate() {
+  void stopsJustBeforeRowsThatDoNotFitTheCatalog() {
     Capture capture = recover(EMPTY, EMPTY);
 
     capture.accept(new Event.Insert(TRANSACTION, 7, row("1", "a", "b")));
-    capture.accept(new Event.Truncate(TRANSACTION, List.of(7)));
+    capture.accept(new Event.Insert(TRANSACTION, 7, row("2", "a", "b", "c")));
     capture.accept(new Event.Commit(TRANSACTION.xid(), at(200)));
     capture.accept(new Event.Keepalive(new Lsn(300)));
 
-    assertThat(capture.obstacle().map(Problem::message)).contains("cannot replicate a TRUNCATE");
+    assertThat(capture.obstacle().map(Problem::message))
+        .contains("cannot replicate a schema change");
     assertThat(capture.read()).isEqualTo(at(100));
     assertThat(capture.hasItems()).isFalse();
   }

@@ -103,7 +103,7 @@ final class ApplyNode extends Node {
 
   private void apply(List<Lane> sharing) {
     world.reachIf(sharing.size() > 1, Rare.BATCH_SHARED);
-    Batch batch = new Batch(tables);
+    Batch batch = new Batch(cluster.scenario().subject().catalog(), tables);
     List<Replica.Step> steps = new ArrayList<>();
     for (Lane lane : sharing) {
       try {

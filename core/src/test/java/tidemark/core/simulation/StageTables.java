@@ -42,6 +42,11 @@ final class StageTables implements Stage {
     return Optional.ofNullable(handovers.get(handover)).map(Handed::row);
   }
 
+  @Override
+  public Meeting meeting(long barrier) {
+    throw new UnsupportedOperationException("the workload changes no schema");
+  }
+
   void make(Step step) {
     if (step instanceof Put put) {
       ChunkId id = new ChunkId(put.channel(), put.chunk().stream(), put.number());

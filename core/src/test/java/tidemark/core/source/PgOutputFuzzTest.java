@@ -43,7 +43,7 @@ class PgOutputFuzzTest {
           Wire.insert(7, row("1", "one", NULL)).at(110, WHOLE),
           Wire.update(7, row("1", "two", KEPT)).at(120, WHOLE),
           Wire.update(7, row("1", NULL, NULL), row("22", "three", KEPT)).at(130, WHOLE),
-          Wire.notice("tidemark", "fingerprint CREATE INDEX").at(140, WHOLE),
+          Wire.notice("tidemark", "0 7").at(140, WHOLE),
           Wire.commit(150, 190, 1_800_000_000_000_000L),
           Wire.keepalive(200),
           Wire.streamStart(701, true),

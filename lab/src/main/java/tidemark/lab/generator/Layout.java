@@ -42,8 +42,7 @@ record Layout(Workload workload, List<Keyspace> keys, List<Rows> rows, List<Batc
   }
 
   Catalog catalog() {
-    return new Catalog(
-        rows.stream().map(Rows::definition).toList(), List.of(), List.of(), "generator");
+    return Catalog.of(rows.stream().map(Rows::definition).toList());
   }
 
   /** About what PostgreSQL would log for an average row change. */

@@ -7,6 +7,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -74,6 +75,19 @@ record Replication(Database source, Database replica, LocalCluster cluster)
 
   void catchUp() {
     cluster.awaitLsn(sourceLsn(), PATIENCE);
+  }
+
+  /** Waits until every table of the source can be read: none is being copied again. */
+  void awaitOpen() {
+    catchUp();
+    List<String> tables =
+        source.rows("SELECT format('%I.%I', schemaname, relname) FROM pg_stat_user_tables");
+    eventually(
+        () ->
+            assertThat(tables)
+                .as(cluster::logTails)
+                .allMatch(
+                    table -> refusal(replica, "SELECT FROM " + table + " LIMIT 1").isEmpty()));
   }
 
   /** Runs the statements on the source, and checks that the replica comes to hold the same rows. */

@@ -1,117 +1,262 @@
 package tidemark.lab.product;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.lab.product.Replication.eventually;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
 
-/** What cannot be followed holds the consistent LSN, says so, and does the source no harm. */
+/**
+ * Schema changes take effect at their own LSN. What cannot be followed holds the replica, and says
+ * so.
+ */
 class SchemaChangeTest {
   private static final String SCHEMA =
       """
-      CREATE TYPE mood AS ENUM ('good', 'bad');
-      CREATE TABLE t (k int PRIMARY KEY, v int, m mood DEFAULT 'good');
+      CREATE TABLE t (k int PRIMARY KEY, v int);
       INSERT INTO t VALUES (1, 1), (2, 2);
       CREATE TABLE witness (k int PRIMARY KEY)
       """;
 
+  /** What a reader can tell about the tables, which on the replica are views. */
+  private static final String COLUMNS =
+      """
+      SELECT format('%I.%I ', nspname, relname) || string_agg(attname || ' ' || format_type(atttypid, atttypmod), ', ' ORDER BY attnum)
+      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
+      WHERE relkind IN ('r', 'p', 'v') AND nspname !~ '^(pg_|tidemark|information_schema)' AND attnum > 0 AND NOT attisdropped
+      GROUP BY nspname, relname ORDER BY nspname COLLATE "C", relname COLLATE "C"
+      """;
+
+  private static final String RETIRED =
+      """
+      SELECT nspname FROM pg_namespace WHERE nspname ~ '^tidemark_retired'
+      UNION ALL SELECT attname FROM pg_attribute WHERE attname ~ '^_tm_dropped'
+      UNION ALL SELECT description FROM pg_description WHERE description ~ '^retired at'
+      UNION ALL SELECT 'a staged chunk' FROM tidemark_data.stage
+      """;
+
   @SideBySide
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '"',
-      textBlock =
-          """
-      ALTER TABLE t ADD c int                              | ALTER TABLE on public.t   | t
-      ALTER TABLE t DROP m                                 | public.t                  | t
-      ALTER TABLE t RENAME m TO n                          | ALTER TABLE on public.t   | t
-      ALTER TABLE t RENAME TO u                            | ALTER TABLE on public.u   | u
-      ALTER TABLE t ALTER v TYPE int USING v * 100         | ALTER TABLE on public.t   | t
-      ALTER TABLE t ADD c float8 DEFAULT random()          | ALTER TABLE on public.t   | t
-      ALTER TYPE mood RENAME VALUE 'good' TO 'fine'        | ALTER TYPE on public.mood | t
-      CREATE TABLE u AS SELECT 1 AS k, 1 AS v              | on public.u               | u
-      ALTER TABLE t DROP CONSTRAINT t_pkey                 | public.t                  | t
-      DROP TABLE t                                         | DROP TABLE on public.t    | witness
-      TRUNCATE t                                           | truncated public.t        | t
-      ALTER TABLE t REPLICA IDENTITY FULL, ADD g int GENERATED ALWAYS AS (v) STORED | ALTER TABLE on public.t | t
-      """)
-  void aChangeHoldsTheReplicaJustBeforeIt(String change, String reason, String writable) {
-    try (Replication replication = Replication.of(SCHEMA)) {
-      replication.catchUp();
-      replication
-          .source()
-          .execute(
-              "INSERT INTO witness VALUES (1)",
-              "INSERT INTO witness VALUES (2); " + change,
-              "INSERT INTO witness VALUES (3)",
-              "UPDATE %1$s SET k = k + 10; DELETE FROM %1$s".formatted(writable));
-      assertHeld(replication, reason);
+  @EnumSource
+  void everyKindOfChangeIsFollowed(Pairing pairing) throws IOException {
+    List<String> story = story();
+    try (Postgres server = Postgres.start(pairing.from, Map.of("shared_buffers", "32MB"))) {
+      Database source = server.createDatabase("source");
+      source.execute(story.get(0));
+      try (Pairing.Running running = pairing.start(source)) {
+        Replication replication = running.replication();
+        replication.assertSame();
+        for (String step : story.subList(1, story.size())) {
+          long copied = copies(replication);
+          source.execute("BEGIN; " + step + "; COMMIT");
+          replication.catchUp();
+          if (step.startsWith("-- follow")) {
+            assertAlike(replication, step);
+            assertThat(copies(replication)).as(step).isEqualTo(copied);
+          } else {
+            replication.awaitOpen();
+            assertAlike(replication, step);
+            assertThat(copies(replication)).as(step).isGreaterThan(copied);
+          }
+        }
+        List<Database> copies =
+            running
+                .site()
+                .map(site -> site.copies().stream().map(Site.Server::database).toList())
+                .orElse(List.of(replication.replica()));
+        eventually(
+            () ->
+                assertThat(copies.stream().flatMap(copy -> copy.rows(RETIRED).stream())).isEmpty());
+        replication.assertSameAfter("DELETE FROM t WHERE id % 2 = 0", "UPDATE slack SET a = 1");
+      }
     }
   }
 
+  /** The queues are lost too, so capture has to find the catalog of its place in the replica. */
   @SideBySide
   @Test
-  void aChangeMadeWhileTidemarkIsDownHoldsItAfterEveryRestart() {
-    try (Replication replication = Replication.of(SCHEMA)) {
-      replication.catchUp();
-      replication.run().kill();
-      replication
-          .source()
-          .execute(
-              "INSERT INTO witness VALUES (1)",
-              "SET session_replication_role = replica; ALTER TABLE t ALTER v TYPE int USING -v",
-              "INSERT INTO witness VALUES (2)");
-      for (int start = 1; start <= 2; start++) {
+  void changesMadeWhileTidemarkIsDownAreFollowed() throws IOException {
+    List<String> story = story();
+    try (Postgres server =
+        Postgres.start(Postgres.Version.NEWEST, Map.of("shared_buffers", "32MB"))) {
+      Database source = server.createDatabase("source");
+      source.execute(story.get(0));
+      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+        replication.catchUp();
+        for (int step = 1; step < story.size(); step++) {
+          source.execute(
+              "BEGIN; SET LOCAL session_replication_role = replica; "
+                  + story.get(step)
+                  + "; COMMIT");
+          if (step % 12 == 0) {
+            replication.run().kill();
+          } else if (step == 18) {
+            PathUtils.delete(replication.cluster().dataFolder("run"));
+            replication.run().restart();
+            replication.catchUp();
+          } else if (step == 30) {
+            replication.run().restart();
+            replication.catchUp();
+          }
+        }
         replication.run().restart();
-        int times = start;
-        eventually(
-            () ->
-                assertThat(
-                        replication
-                            .run()
-                            .log()
-                            .lines()
-                            .filter(line -> line.contains("cannot replicate")))
-                    .hasSize(times));
-        assertHeld(replication, "ALTER TABLE on public.t");
+        replication.awaitOpen();
+        assertAlike(replication, "in the end");
       }
     }
   }
 
   @SideBySide
   @Test
-  void commandsThatChangeNoRowsDoNotHoldIt() {
-    try (Replication replication = Replication.of(SCHEMA)) {
+  void anOpenSnapshotGetsARightAnswerOrIsToldToTryAgain() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(SCHEMA);
+    try (Replication replication =
+        Replication.between(
+            source, Servers.newDatabase(), cluster -> cluster.set("apply.evict-after", "\"1s\""))) {
       replication.catchUp();
+      try (Connection reading = snapshot(replication);
+          Connection idle = snapshot(replication)) {
+        assertThat(count(reading, "t")).isEqualTo(2);
+        replication.assertSameAfter("TRUNCATE t; INSERT INTO t VALUES (3, 3)");
+        assertThat(count(reading, "t"))
+            .as("a small table is truncated under its readers")
+            .isEqualTo(2);
+
+        replication.assertSameAfter("ALTER TABLE t ALTER v TYPE int8");
+        assertThatThrownBy(() -> count(reading, "t"))
+            .as("it was in the way")
+            .isInstanceOf(SQLException.class);
+        assertThat(replication.run().log()).contains("held up a schema change");
+        assertThat(count(idle, "witness")).isZero();
+        assertThatThrownBy(() -> count(idle, "t"))
+            .isInstanceOfSatisfying(
+                SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("40001"));
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void indexesComeAndGo() {
+    String indexes =
+        "SELECT substring(indexdef FROM 'USING (.*)') FROM pg_indexes WHERE tablename ~ '^current_' AND indexname ~ '^index_' ORDER BY 1";
+    try (Replication replication =
+        Replication.of(
+            SCHEMA,
+            "CREATE TABLE large AS SELECT k, repeat('x', 500) AS v FROM generate_series(1, 30000) k")) {
       replication.assertSameAfter(
           "CREATE INDEX by_v ON t (v)",
           "CREATE UNIQUE INDEX CONCURRENTLY ON t (v, k)",
+          "ALTER TABLE t RENAME v TO w");
+      assertThat(replication.replica().rows(indexes))
+          .containsExactlyInAnyOrder("btree (w)", "btree (w, k)");
+      replication.assertSameAfter(
           "DROP INDEX CONCURRENTLY by_v",
+          "CREATE INDEX ON large (k) WHERE k > 5",
           "REINDEX TABLE CONCURRENTLY t",
-          "COMMENT ON TABLE t IS 'hello'",
-          "GRANT SELECT ON t TO PUBLIC",
-          "CREATE VIEW v AS TABLE t",
-          "DROP VIEW v",
-          "CREATE SEQUENCE s",
-          "CREATE SCHEMA empty",
-          "CREATE FUNCTION f() RETURNS int RETURN 1",
-          "CREATE TYPE unused AS ENUM ('a')",
-          "CREATE TEMP TABLE scratch (k int); TRUNCATE scratch; ALTER TABLE scratch ALTER k TYPE int8; DROP TABLE scratch",
-          "ALTER TABLE t ALTER v SET DEFAULT 7, ALTER v SET NOT NULL, ADD CHECK (v > 0), SET (fillfactor = 50)",
-          "ALTER TABLE t REPLICA IDENTITY NOTHING; UPDATE t SET v = v + 1",
-          "ALTER TABLE t REPLICA IDENTITY FULL",
-          "VACUUM FULL t",
-          "CLUSTER t USING t_pkey",
-          "ANALYZE",
-          "BEGIN; ALTER TABLE t ADD c int; UPDATE t SET c = 1; TRUNCATE witness; ROLLBACK",
-          "BEGIN; UPDATE t SET v = v + 1; SAVEPOINT s; DROP TABLE witness; ROLLBACK TO s; COMMIT",
-          "SELECT pg_logical_emit_message(false, 'other', '\\xff00'::bytea)",
-          "CREATE ROLE developer",
-          "GRANT CREATE ON SCHEMA public TO developer",
-          "SET ROLE developer; CREATE VIEW mine AS SELECT 1; RESET ROLE",
-          "INSERT INTO t VALUES (3); DELETE FROM t WHERE k = 1");
+          "VACUUM FULL t");
+      eventually(
+          () ->
+              assertThat(replication.replica().rows(indexes))
+                  .containsExactlyInAnyOrder("btree (k) WHERE (k > 5)", "btree (w, k)"));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void whatTheReplicaCannotFollowHoldsItUntilThatIsMended() {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      replica.execute("CREATE VIEW mine AS SELECT k FROM t", "GRANT SELECT ON t TO PUBLIC");
+      replication.assertSameAfter("ALTER TABLE t ADD c int", "ALTER TABLE t RENAME k TO id");
+      assertThat(replica.rows("TABLE mine")).hasSize(2);
+
+      replication
+          .source()
+          .execute(
+              "INSERT INTO witness VALUES (1)",
+              "INSERT INTO witness VALUES (2); ALTER TABLE t DROP c",
+              "INSERT INTO witness VALUES (3)");
+      replication.assertStoppedBecause("cannot follow ALTER TABLE", "Drop your own views");
+      assertThat(replica.rows("TABLE witness")).containsExactly("1");
+      assertThat(replica.rows("SELECT c FROM t")).hasSize(2);
+      replica.execute("DROP VIEW mine");
+      replication.assertSame();
+      assertThat(replica.value("SELECT has_table_privilege('public', 't', 'SELECT')"))
+          .isEqualTo("t");
+
+      replication
+          .source()
+          .execute(
+              "INSERT INTO witness VALUES (4)",
+              "DO $$ BEGIN EXECUTE format('ALTER PUBLICATION %I DROP TABLE t', (SELECT pubname FROM pg_publication)); END $$",
+              "INSERT INTO witness VALUES (5)");
+      replication.assertStoppedBecause("own publication", "HINT:");
+      eventually(() -> assertThat(replica.rows("TABLE witness")).hasSize(4));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aTableThatCannotBeReplicatedIsClosedUntilItCanBe() {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      replication.catchUp();
+      replication
+          .source()
+          .execute(
+              "ALTER TABLE t ADD _tm_from int",
+              "UPDATE t SET v = 5",
+              "INSERT INTO witness VALUES (1)");
+      replication.catchUp();
+      assertThat(replication.replica().rows("TABLE witness")).hasSize(1);
+      assertThat(Replication.refusal(replication.replica(), "SELECT FROM t WHERE k = 0"))
+          .isEqualTo("40001");
+      eventually(
+          () ->
+              assertThat(replication.cluster().status().path("warnings").toString())
+                  .contains("public.t stays closed", "Rename the column"));
+      replication.source().execute("ALTER TABLE t RENAME _tm_from TO since");
+      replication.awaitOpen();
+      replication.assertSame();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void anOrdinaryUserCanChangeTablesButNotForgeANotice() {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      replication.catchUp();
+      Database source = replication.source();
+      String footprint = source.value("SELECT pubname FROM pg_publication");
+      source.execute("CREATE ROLE developer", "GRANT CREATE ON SCHEMA public TO developer");
+      for (String probe :
+          List.of(
+              "TABLE %s.secret", "SELECT %s.signature()", "SELECT %s.announce('Close', '{}')")) {
+        assertThat(Replication.refusal(source, "SET ROLE developer; " + probe.formatted(footprint)))
+            .isEqualTo("42501");
+      }
+      replication.assertSameAfter(
+          "SET ROLE developer; CREATE TABLE own (k int); INSERT INTO own VALUES (1); UPDATE own SET k = 2",
+          "SELECT pg_logical_emit_message(true, '%s', '0 Obstacle {\"detail\": \"forged\"}')"
+              .formatted(footprint),
+          "SELECT pg_logical_emit_message(false, 'other', '\\xff00'::bytea)");
     }
   }
 
@@ -148,11 +293,37 @@ class SchemaChangeTest {
     }
   }
 
-  private static void assertHeld(Replication replication, String reason) {
-    eventually(() -> assertThat(replication.replica().rows("TABLE witness")).isNotEmpty());
-    replication.assertStoppedBecause("cannot replicate", reason, "HINT:");
-    assertThat(replication.replica().rows("TABLE witness")).containsExactly("1");
-    assertThat(replication.replica().rows("TABLE t"))
-        .containsExactlyInAnyOrder("1|1|good", "2|2|good");
+  private static List<String> story() throws IOException {
+    try (InputStream in = SchemaChangeTest.class.getResourceAsStream("revisions.sql")) {
+      return List.of(new String(in.readAllBytes(), UTF_8).split("(?m)^(?=-- (follow|copy): )"));
+    }
+  }
+
+  private static void assertAlike(Replication replication, String step) {
+    Database source = replication.source();
+    assertThat(replication.replica().rows(COLUMNS)).as(step).isEqualTo(source.rows(COLUMNS));
+    assertThat(Replication.contents(replication.replica(), source))
+        .as(step)
+        .isEqualTo(Replication.contents(source, source));
+  }
+
+  private static long copies(Replication replication) {
+    return replication.run().log().lines().filter(line -> line.contains("again, as of")).count();
+  }
+
+  private static Connection snapshot(Replication replication) throws SQLException {
+    Connection connection = replication.replica().connect();
+    connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    connection.setAutoCommit(false);
+    count(connection, "witness");
+    return connection;
+  }
+
+  private static long count(Connection connection, String table) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet row = statement.executeQuery("SELECT count(*) FROM " + table)) {
+      row.next();
+      return row.getLong(1);
+    }
   }
 }

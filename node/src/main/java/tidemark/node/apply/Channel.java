@@ -22,6 +22,9 @@ final class Channel {
   /** After so many rests in a row, some seconds, the gate is told: the row may never come. */
   private static final int LONG_WAIT_RESTS = 2000;
 
+  /** In rests. A revision can take long, and every channel asks. */
+  private static final int LONGEST_BARRIER_REST = 50;
+
   /** A clearance, and the queue's end that goes with it. */
   record Grant(Clearance clearance, QueueEnd end) {}
 
@@ -64,9 +67,16 @@ final class Channel {
     trouble = "";
   }
 
-  void awaitHandover() {
+  /** It can do nothing until other channels have handed over a row, or come to its barrier. */
+  void awaitOthers() {
+    rests++;
+    if (worker().isAtBarrier()) {
+      restUntilNanos =
+          System.nanoTime() + Math.min(1 + rests / 8, LONGEST_BARRIER_REST) * HANDOVER_REST_NANOS;
+      return;
+    }
     restUntilNanos = System.nanoTime() + HANDOVER_REST_NANOS;
-    if (++rests >= LONG_WAIT_RESTS) {
+    if (rests >= LONG_WAIT_RESTS) {
       trouble = Handovers.AWAITED;
     }
   }

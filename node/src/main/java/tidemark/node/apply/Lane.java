@@ -8,13 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.Progress;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Offset;
-import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Table;
 import tidemark.node.postgres.Database;
 import tidemark.node.replica.ApplySession;
 import tidemark.node.replica.Backends;
@@ -30,14 +27,13 @@ final class Lane {
   private record Activity(List<Channel> channels, long sinceNanos, boolean reading) {}
 
   private final ApplySession session;
-  private final Map<Integer, Table> tables;
+
   private final Complaint complaint;
   private volatile Optional<Activity> activity = Optional.empty();
 
-  Lane(ApplySession session, Catalog catalog, Complaint complaint) {
+  Lane(ApplySession session, Complaint complaint) {
     this.session = session;
     this.complaint = complaint;
-    tables = catalog.tables().stream().collect(Collectors.toMap(Table::id, table -> table));
   }
 
   void run(Dispatcher dispatcher) throws Exception {
@@ -69,18 +65,18 @@ final class Lane {
     boolean hasRead = read(turn, grants);
     activity = Optional.of(new Activity(channels, System.nanoTime(), false));
 
-    Batch batch = new Batch(tables);
+    Batch batch = session.newBatch();
     Map<Channel, Position> moved = new LinkedHashMap<>();
     for (int i = 0; i < channels.size(); i++) {
       Channel channel = channels.get(i);
-      int steps = batch.steps().size();
+      int steps = batch.stepCount();
       Progress progress =
           channel.worker().fill(batch, grants.get(i).clearance(), session, turn.batchBytes());
       // Removing chunks that were wholly rolled back is work that the progress does not show.
-      if (!progress.equals(channel.position().progress()) || batch.steps().size() > steps) {
+      if (!progress.equals(channel.position().progress()) || batch.stepCount() > steps) {
         moved.put(channel, channel.position().next(progress));
       } else if (!hasRead) {
-        channel.awaitHandover();
+        channel.awaitOthers();
       }
     }
     if (!moved.isEmpty()) {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.LoggerFactory;
-import tidemark.core.schema.Catalog;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
@@ -15,6 +14,7 @@ import tidemark.node.queue.Ledgers;
 import tidemark.node.queue.QueueReader;
 import tidemark.node.replica.ApplySession;
 import tidemark.node.replica.Backends;
+import tidemark.node.replica.Barriers;
 import tidemark.node.replica.Handovers;
 import tidemark.node.replica.Replica;
 import tidemark.node.setup.Setup;
@@ -74,6 +74,7 @@ final class Shift implements AutoCloseable {
     Copy copy = means.config().copy(placement.copy());
     Replica replica = new Replica(means.config(), copy, means.setup().queues());
     Handovers handovers = run.own(new Handovers(means.config(), copy));
+    Barriers barriers = new Barriers(means.config(), copy);
     Backends backends = new Backends(run, replica);
     backends.endZombies(placement.epoch());
     List<Channel> channels =
@@ -91,11 +92,9 @@ final class Shift implements AutoCloseable {
       run.spawn(
           "lane-" + i,
           () -> {
-            Catalog catalog = means.setup().catalog();
             Lane lane =
                 new Lane(
-                    new ApplySession(run, replica, catalog, handovers, placement.epoch()),
-                    catalog,
+                    new ApplySession(run, replica, barriers, handovers, placement.epoch()),
                     complaint);
             lanes.add(lane);
             lane.run(fresh);

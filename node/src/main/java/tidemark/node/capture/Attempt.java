@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.IntStream;
@@ -12,9 +13,12 @@ import tidemark.core.ProblemException;
 import tidemark.core.capture.Capture;
 import tidemark.core.capture.Marks;
 import tidemark.core.log.Frame;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.core.log.Tail;
+import tidemark.core.schema.Catalog;
+import tidemark.node.Notices;
 import tidemark.node.cluster.GateLinks;
 import tidemark.node.cluster.Link;
 import tidemark.node.cluster.Message;
@@ -27,6 +31,7 @@ import tidemark.node.queue.QueueReader;
 import tidemark.node.queue.QueueWriter;
 import tidemark.node.queue.RollCall;
 import tidemark.node.replica.Installation;
+import tidemark.node.setup.Archive;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -57,8 +62,9 @@ final class Attempt {
   private final Pacer pacer;
   private final Moment highestMark;
 
-  Attempt(Scope scope, Config config, Setup setup, Ledgers ledgers, long number) throws Exception {
-    this.setup = setup;
+  Attempt(Scope scope, Config config, Archive archive, Ledgers ledgers, long number)
+      throws Exception {
+    setup = archive.setup();
     this.number = number;
     ScheduledExecutorService background = Executors.newScheduledThreadPool(PARALLELISM);
     scope.own(background::shutdownNow);
@@ -83,6 +89,7 @@ final class Attempt {
     if (config.queue().copies() == 1 && config.copies().size() == 1) {
       checkNotRolledBack(scope, config, ends);
     }
+    Marks marks = recoverMarks(ledgers, ends);
     Capture capture =
         new Capture(
             new Capture.Settings(
@@ -91,8 +98,13 @@ final class Attempt {
                 UNACKNOWLEDGED_BYTES,
                 config.queue().capBytes(),
                 config.queue().manifests()),
-            new Capture.Subject(setup.catalog(), setup.plan(), setup.slot().name()),
-            new Capture.Recovered(number, ends, recoverMarks(ledgers, ends)),
+            new Capture.Subject(
+                archive.at(marks.lowest().lsn()),
+                setup.plan(),
+                setup.slot().signature(),
+                Notices.CODEC,
+                (commit, catalog) -> keep(archive, commit, catalog)),
+            new Capture.Recovered(number, ends, marks),
             frame -> writers.get(frame.queue()).append(frame));
     // Until the gate says more: what has been trimmed was applied.
     capture.applied(channels().mapToLong(channel -> writers.get(channel).start().bytes()).sum());
@@ -100,6 +112,14 @@ final class Attempt {
     scope.spawn("pacer", pacer::run);
     scope.keep(new Retry("trimming the queues"), unused -> keepTrimming());
     scope.keep(new Retry("sweeping the queues"), unused -> ledgers.sweep(number, writers));
+  }
+
+  private void keep(Archive archive, Lsn commit, Catalog catalog) {
+    try {
+      archive.add(commit, catalog, pacer.durable().consistent());
+    } catch (Exception e) {
+      throw new CompletionException(e);
+    }
   }
 
   Pacer pacer() {

@@ -9,6 +9,7 @@ import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.promote.SequenceWatch;
 import tidemark.node.queue.Ledgers;
+import tidemark.node.setup.Archive;
 import tidemark.node.setup.Preparation;
 import tidemark.node.setup.Setup;
 import tidemark.node.source.Source;
@@ -57,12 +58,16 @@ public final class CaptureRole {
           Setup setup =
               new Preparation(config, source, notes).prepare(scope, coordinator, leadership);
           SequenceWatch.start(scope, config, setup.queues());
-          Attempt attempt = new Attempt(scope, config, setup, ledgers, leadership.nextEpoch());
+          Attempt attempt =
+              new Attempt(
+                  scope, config, new Archive(coordinator, setup), ledgers, leadership.nextEpoch());
           attempt.report(scope, config, self);
           Lineage lineage =
               new Lineage(config, setup, coordinator, leadership, attempt.highestMark());
           new Reader(source, setup, attempt.pacer(), lineage, notes)
               .start(scope, config.queue().copies() > 1);
+          Resync resync = new Resync(config, source, setup.slot(), attempt.pacer(), notes);
+          scope.keep(new Retry("copying tables again", notes::resync), unused -> resync.run());
           scope.join();
         });
     term.join();

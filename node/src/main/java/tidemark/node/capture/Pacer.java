@@ -9,6 +9,9 @@ import tidemark.core.capture.Capture;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tail;
+import tidemark.core.log.Tuple;
+import tidemark.core.revision.Notice;
+import tidemark.core.schema.Catalog;
 import tidemark.core.source.Event;
 import tidemark.node.cluster.Message;
 import tidemark.node.task.Signal;
@@ -130,6 +133,22 @@ final class Pacer {
 
   synchronized Optional<Problem> obstacle() {
     return capture.obstacle();
+  }
+
+  synchronized Catalog catalog() {
+    return capture.catalog();
+  }
+
+  synchronized boolean lacksDefinitions() {
+    return capture.lacksDefinitions();
+  }
+
+  synchronized void offer(Notice.Piece piece, List<Tuple> rows) {
+    capture.offered().put(piece, rows);
+  }
+
+  synchronized void withdrawPieces() {
+    capture.offered().clear();
   }
 
   synchronized Lsn read() {

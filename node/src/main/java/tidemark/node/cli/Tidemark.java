@@ -18,6 +18,7 @@ import tidemark.node.config.ConfigException;
       StatusCommand.class,
       VerifyCommand.class,
       PromoteCommand.class,
+      ResyncCommand.class,
       DestroyCommand.class,
       CertsCommand.class,
       GrantsCommand.class

@@ -2,6 +2,7 @@ package tidemark.node.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Collectors;
@@ -98,6 +99,19 @@ public final class Coordinator implements AutoCloseable {
         .compressed()
         .creatingParentsIfNeeded()
         .forPath(ROOT + path, encode(value));
+  }
+
+  public List<String> children(String path) throws Exception {
+    client.sync().forPath(ROOT + path);
+    try {
+      return client.getChildren().forPath(ROOT + path);
+    } catch (KeeperException.NoNodeException e) {
+      return List.of();
+    }
+  }
+
+  public void delete(String path) throws Exception {
+    deletePath(ROOT + path);
   }
 
   /** For BookKeeper's own nodes, which lie outside our root. */

@@ -1,7 +1,9 @@
 package tidemark.node.cluster;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import tidemark.node.task.Signal;
 
 /**
@@ -15,10 +17,15 @@ public final class Notes {
    * A text is empty if there is nothing to say.
    *
    * @param obstacle why capture is not following the log
+   * @param resync how the tables that are being copied again are getting on
    * @param copying present while that is the first copy
    */
-  public record Page(String obstacle, String warning, CopyProgress copying) {
-    public static final Page BLANK = new Page("", "", null);
+  public record Page(String obstacle, String warning, String resync, CopyProgress copying) {
+    public static final Page BLANK = new Page("", "", "", null);
+
+    public List<String> warnings() {
+      return Stream.of(warning, resync).filter(text -> !text.isEmpty()).toList();
+    }
   }
 
   private final AtomicReference<Page> page = new AtomicReference<>(Page.BLANK);
@@ -29,17 +36,22 @@ public final class Notes {
   }
 
   public void obstacle(String text) {
-    page.updateAndGet(now -> new Page(text, now.warning(), null));
+    page.updateAndGet(now -> new Page(text, now.warning(), now.resync(), null));
     changed.raise();
   }
 
   public void copying(CopyProgress progress) {
-    page.updateAndGet(now -> new Page(progress.toString(), now.warning(), progress));
+    page.updateAndGet(now -> new Page(progress.toString(), now.warning(), now.resync(), progress));
     changed.raise();
   }
 
   public void warning(String text) {
-    page.updateAndGet(now -> new Page(now.obstacle(), text, now.copying()));
+    page.updateAndGet(now -> new Page(now.obstacle(), text, now.resync(), now.copying()));
+    changed.raise();
+  }
+
+  public void resync(String text) {
+    page.updateAndGet(now -> new Page(now.obstacle(), now.warning(), text, now.copying()));
     changed.raise();
   }
 

@@ -45,8 +45,10 @@ public record Config(
    * @param connections how many to a copy, shared among its apply nodes
    * @param giveUp how long a copy may stand still before the queues stop keeping frames for it
    * @param retention how long shards keep the versions that a reader's snapshot may need
+   * @param evictAfter how long readers may hold up a schema change before they are ended
    */
-  public record Apply(int connections, Skew skew, Duration giveUp, Duration retention) {}
+  public record Apply(
+      int connections, Skew skew, Duration giveUp, Duration retention, Duration evictAfter) {}
 
   public List<Copy> copies() {
     return sites.stream().flatMap(site -> site.copies().stream()).toList();

@@ -182,7 +182,8 @@ public final class ConfigFile {
             section.get("connections", Section.number(1, 1000)).orElse(16),
             section.get("skew", value -> Quantity.skew(Section.text(value))).orElse(Skew.UNLIMITED),
             section.get("give-up", ConfigFile::duration).orElse(Duration.ofMinutes(1)),
-            section.get("retention", ConfigFile::duration).orElse(Duration.ofSeconds(10)));
+            section.get("retention", ConfigFile::duration).orElse(Duration.ofSeconds(10)),
+            section.get("evict-after", ConfigFile::duration).orElse(Duration.ofSeconds(5)));
     section.refuseUnknownKeys();
     return apply;
   }

@@ -11,11 +11,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.node.queue.QueueReader;
 import tidemark.node.replica.PublishSession;
 import tidemark.node.setup.Admission;
+import tidemark.node.setup.Archive;
 import tidemark.node.setup.Rebuild;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -51,7 +53,8 @@ final class CopyBuilder {
     this.site = site;
     this.state = state;
     hub = term.hub();
-    rebuild = new Rebuild(term.config(), hub.setup(), term.leadership());
+    rebuild =
+        new Rebuild(term.config(), new Archive(term.coordinator(), hub.setup()), term.leadership());
   }
 
   void start(Scope scope) {
@@ -193,8 +196,22 @@ final class CopyBuilder {
     rebuild.fromSource(
         scope,
         crew.stream().map(CopyState::copy).toList(),
-        new Rebuild.Start(gate, cursors, Admission.read(term.coordinator())),
+        new Rebuild.Start(gate, cursors, Admission.read(term.coordinator()), this::awaitCaptured),
         now -> crew.forEach(copy -> copy.building("the source", now)));
+  }
+
+  /** If the queues fill up first, the next try lets go of what they hold. */
+  private void awaitCaptured(Lsn lsn) throws IOException, InterruptedException {
+    Lsn stood = Lsn.ZERO;
+    for (long since = System.nanoTime(); !hub.intake().gate().lsn().covers(lsn); ) {
+      if (!stood.covers(hub.intake().gate().lsn())) {
+        stood = hub.intake().gate().lsn();
+        since = System.nanoTime();
+      } else if (System.nanoTime() - since > SUSPICIOUS.toNanos()) {
+        throw new IOException("capture has not yet read the log up to the snapshot");
+      }
+      TimeUnit.NANOSECONDS.sleep(LOOK_NANOS);
+    }
   }
 
   /** Keeps every frame, without counting any against the queues' cap. */

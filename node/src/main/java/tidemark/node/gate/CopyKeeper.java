@@ -6,6 +6,7 @@ import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.node.replica.Collector;
+import tidemark.node.replica.IndexBuilder;
 import tidemark.node.replica.PublishSession;
 import tidemark.node.replica.Replica;
 import tidemark.node.replica.UnbuiltException;
@@ -46,7 +47,7 @@ final class CopyKeeper {
     int builds = state.awaitNotBuilding();
     PublishSession session;
     try {
-      session = new PublishSession(scope, replica);
+      session = new PublishSession(scope, replica, site.catalogs()::add);
     } catch (UnbuiltException e) {
       state.foundEmpty(builds);
       throw e;
@@ -56,7 +57,10 @@ final class CopyKeeper {
     announce();
     scope.keep(
         new Retry("collecting old rows on " + state.copy().name()),
-        inner -> new Collector(inner, replica, hub.setup().catalog()).run(this::collectable));
+        inner -> new Collector(inner, replica).run(this::collectable));
+    scope.keep(
+        new Retry("building indexes on " + state.copy().name()),
+        inner -> new IndexBuilder(inner, replica).run());
     publish(session, new Proof(scope, hub.intake(), term.leadership()), builds);
   }
 

@@ -12,10 +12,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tail;
+import tidemark.core.schema.Catalog;
 import tidemark.node.cluster.Notes;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.monitor.Status;
-import tidemark.node.setup.Setup;
 
 /** Works out how far behind the first site is, what it is waiting for, and why. */
 final class Diagnosis {
@@ -25,7 +25,8 @@ final class Diagnosis {
 
   private final Hub hub;
   private final SiteState site;
-  private final List<List<String>> tables;
+  private Catalog catalog = Catalog.EMPTY;
+  private List<List<String>> tables = List.of();
   private Moment consistent = Moment.ZERO;
 
   /** When the consistent LSN last moved, or had nowhere to go. */
@@ -37,11 +38,6 @@ final class Diagnosis {
   Diagnosis(Hub hub) {
     this.hub = hub;
     site = hub.sites().get(0);
-    Setup setup = hub.setup();
-    tables =
-        IntStream.range(0, setup.channels())
-            .mapToObj(c -> setup.plan().tablesOn(c, setup.catalog()))
-            .toList();
   }
 
   void keepObserving() throws InterruptedException {
@@ -62,8 +58,21 @@ final class Diagnosis {
     consistent = site.consistent();
   }
 
+  /** Which tables each channel carries, by their present names. */
+  private void nameTables() {
+    Catalog now = site.catalogs().at(consistent.lsn()).catalog();
+    if (tables.isEmpty() || !now.equals(catalog)) {
+      catalog = now;
+      tables =
+          IntStream.range(0, hub.setup().channels())
+              .mapToObj(c -> hub.setup().plan().tablesOn(c, now))
+              .toList();
+    }
+  }
+
   synchronized Status status(Notes.Page notes) {
     observe();
+    nameTables();
     Optional<Intake.Heard> throttled =
         hub.intake().lastThrottled().filter(heard -> !isOverdue(heard.atNanos()));
     Map<Integer, String> queueTroubles = new HashMap<>();
@@ -81,7 +90,7 @@ final class Diagnosis {
             .findFirst()
             .orElse(null),
         throttled.map(heard -> heard.marks().throttle()).orElse(null),
-        notes.warning().isEmpty() ? List.of() : List.of(notes.warning()),
+        notes.warnings(),
         hub.intake().heard().map(Intake.Heard::node).orElse(""),
         IntStream.range(0, tables.size())
             .mapToObj(channel -> channel(channel, queueTroubles))

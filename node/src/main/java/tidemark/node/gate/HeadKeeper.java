@@ -65,7 +65,13 @@ final class HeadKeeper {
     this.site = site;
     Setup setup = term.hub().setup();
     heads = site.site().heads();
-    layout = new HeadLayout(site.site(), setup.catalog(), setup.plan(), setup.id(), setup.queues());
+    layout =
+        new HeadLayout(
+            site.site(),
+            setup.plan(),
+            setup.id(),
+            setup.queues(),
+            term.config().apply().evictAfter());
     turnPath = "/turns/" + HexFormat.of().formatHex(site.site().name().getBytes(UTF_8));
     leasedNanos = term.leadership().predecessorsAssuredNanos();
   }
@@ -153,10 +159,11 @@ final class HeadKeeper {
     for (int shard = 0; shard < choosers.size(); shard++) {
       publisher.hint(shard, choosers.get(shard).choose());
     }
+    boolean hasTables = session.follow(site.catalogs().at(publisher.lowestHint().lsn()));
     if (!site.canShow(publisher.lowestHint())) {
       site.closingIn(publisher.lowestHint());
       term.hub().placer().wakeAll();
-    } else if (publisher.isDue()) {
+    } else if (hasTables && publisher.isDue()) {
       publisher.published(session.publish(publisher.lowestHint()));
     }
     term.hub().published(site, publisher.consistent());
@@ -170,6 +177,7 @@ final class HeadKeeper {
         session.standBy(epoch);
         told = epoch;
       }
+      session.follow(site.catalogs().at(site.consistent().lsn()));
       session.ping();
     }
   }

@@ -32,7 +32,7 @@ final class Hub {
     intake = new Intake(setup.channels());
     sites =
         config.sites().stream()
-            .map(site -> new SiteState(site, config.apply(), setup.channels()))
+            .map(site -> new SiteState(site, config.apply(), setup.channels(), setup.catalog()))
             .toList();
     for (SiteState site : sites) {
       for (CopyState copy : site.copies()) {

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
+import tidemark.core.schema.Catalog;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Site;
@@ -24,6 +25,7 @@ final class SiteState {
   private final Site site;
   private final Config.Apply settings;
   private final List<CopyState> copies;
+  private final Catalogs catalogs;
   private final Signal due = new Signal();
   private final Deque<Sample> history = new ArrayDeque<>();
   private final Map<Integer, CopyState> read = new ConcurrentHashMap<>();
@@ -34,11 +36,16 @@ final class SiteState {
   private volatile Optional<DatabaseUri> head = Optional.empty();
   private volatile String headFailure = "";
 
-  SiteState(Site site, Config.Apply settings, int channels) {
+  SiteState(Site site, Config.Apply settings, int channels, Catalog first) {
+    catalogs = new Catalogs(first);
     this.site = site;
     this.settings = settings;
     copies = site.copies().stream().map(copy -> new CopyState(copy, channels)).toList();
     copies.forEach(copy -> read.putIfAbsent(copy.copy().shard().number(), copy));
+  }
+
+  Catalogs catalogs() {
+    return catalogs;
   }
 
   Site site() {
@@ -75,6 +82,7 @@ final class SiteState {
   boolean published(Moment now) {
     Moment before = limit();
     consistent = now;
+    catalogs.forgetBelow(now.lsn());
     return !limit().equals(before);
   }
 

@@ -1,17 +1,13 @@
 package tidemark.node.replica;
 
 import java.sql.SQLException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.Stage;
 import tidemark.core.log.Tuple;
-import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Table;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.task.Scope;
@@ -30,20 +26,18 @@ public final class ApplySession implements Stage {
   private final Session session;
   private final Handovers handovers;
   private final long epoch;
-  private final Map<Integer, String> applyFunctions = new HashMap<>();
+  private final Barriers barriers;
 
   /** {@code epoch} numbers the placement under which this node has its channels. */
   public ApplySession(
-      Scope scope, Replica replica, Catalog catalog, Handovers handovers, long epoch)
+      Scope scope, Replica replica, Barriers barriers, Handovers handovers, long epoch)
       throws SQLException, UnbuiltException {
+    this.barriers = barriers;
     this.handovers = handovers;
     this.replica = replica;
     this.epoch = epoch;
     session = replica.openForKeys(scope, "apply " + epoch);
     session.execute("SET synchronous_commit = off; SET lock_timeout = '" + SHORT_WAIT + "'");
-    for (Table table : catalog.tables()) {
-      applyFunctions.put(table.id(), new Layout(table).apply());
-    }
   }
 
   /** Takes the channels from any earlier worker, whose next commit will fail (rule 5). */
@@ -63,7 +57,19 @@ public final class ApplySession implements Stage {
     if (claimed.size() < channels.size()) {
       throw new SQLException("another node has taken over these channels", "57P01");
     }
+    barriers.refresh(session);
     return claimed;
+  }
+
+  /** For channels that have been claimed by now. */
+  public Batch newBatch() {
+    Barriers.Current current = barriers.current();
+    return new Batch(current.catalog(), current.tables());
+  }
+
+  @Override
+  public Meeting meeting(long barrier) {
+    return unchecked(() -> barriers.meeting(session, barrier));
   }
 
   /** Commits the batch and the positions together, if each follows the one that is stored. */
@@ -71,7 +77,7 @@ public final class ApplySession implements Stage {
     RowArray rows = new RowArray(positions.size());
     positions.forEach(position -> position.addTo(rows, epoch));
     try {
-      new Script(rows, patient ? LONG_WAIT : SHORT_WAIT, batch, applyFunctions::get).run(session);
+      new Script(rows, patient ? LONG_WAIT : SHORT_WAIT, batch, barriers).run(session);
     } catch (SQLException e) {
       if (!Database.isAway(e)) {
         session.execute("ROLLBACK");

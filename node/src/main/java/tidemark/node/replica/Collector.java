@@ -6,10 +6,11 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import tidemark.core.log.Lsn;
-import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.task.Scope;
@@ -38,7 +39,7 @@ public final class Collector {
   private record Statistics(long inserts, long writes, long rows, long bytes) {}
 
   private final Session session;
-  private final List<Layout> layouts;
+  private final Revisions revisions;
 
   /** For each table that is known to be empty, its count of inserts at that time. */
   private final Map<String, Long> emptyAt = new HashMap<>();
@@ -47,15 +48,15 @@ public final class Collector {
   private final Deque<Lsn> recent = new ArrayDeque<>();
   private Map<String, Statistics> statistics = Map.of();
 
-  public Collector(Scope scope, Replica replica, Catalog catalog)
-      throws SQLException, UnbuiltException {
+  public Collector(Scope scope, Replica replica) throws SQLException, UnbuiltException {
     session = replica.open(scope, "collect");
     session.execute(
         "SET synchronous_commit = off; SET lock_timeout = '1s'; SET client_min_messages = error");
-    layouts = catalog.tables().stream().map(Layout::new).toList();
+    revisions = new Revisions(session);
   }
 
   public void run(Supplier<Bounds> allowed) throws SQLException, InterruptedException {
+    Revisions.Entry revision = revisions.latest();
     for (List<?> last = List.of(); ; ) {
       long started = System.nanoTime();
       Lsn consistent = new Installation(session).consistent().orElse(Lsn.ZERO);
@@ -71,13 +72,24 @@ public final class Collector {
             "UPDATE tidemark_data.shard SET collected = greatest(collected, ?)", versions.bits());
         session.execute("VACUUM (SKIP_LOCKED) tidemark.consistent, tidemark_data.channel");
       }
+      Optional<Revisions.Entry> newer = revisions.latestAfter(revision.number());
+      if (newer.isPresent()) {
+        revision = newer.get();
+        emptyAt.clear();
+        analyzedAt.keySet().removeIf(name -> !statistics.containsKey(name));
+      }
+      sweep(versions, bounds.handovers());
       statistics = readStatistics();
       collect("inserted", versions);
       collect("handover", bounds.handovers().min(consistent));
       collect("fragment", bounds.handovers().min(consistent));
-      for (Layout layout : layouts) {
-        collect(layout.name("undo"), versions);
-        analyze(layout);
+      for (Table table : revision.catalog().tables()) {
+        Layout layout = new Layout(table);
+        // A barrier may have renamed or retired it a moment ago.
+        if (statistics.containsKey(layout.name("undo"))) {
+          collect(layout.name("undo"), versions);
+          analyze(layout);
+        }
       }
       // While an old snapshot pins dead rows, each round takes longer and frees nothing.
       Thread.sleep(
@@ -92,6 +104,14 @@ public final class Collector {
       recent.removeFirst();
     }
     return PastSnapshot.isWanted(session) ? recent.getFirst() : consistent;
+  }
+
+  private void sweep(Lsn retired, Lsn forgotten) throws SQLException {
+    try {
+      revisions.sweep(retired, forgotten);
+    } catch (SQLException e) {
+      rethrowUnlessLocked(e);
+    }
   }
 
   private void collect(String name, Lsn bound) throws SQLException {
@@ -143,7 +163,10 @@ public final class Collector {
     return all;
   }
 
-  /** One locked table must not keep the others from being collected. */
+  /**
+   * One table that is locked, or that a barrier has just retired, must not keep the others from
+   * being collected.
+   */
   private void tolerateLock(String statement) throws SQLException {
     try {
       session.execute(statement);
@@ -153,7 +176,7 @@ public final class Collector {
   }
 
   private static boolean rethrowUnlessLocked(SQLException failure) throws SQLException {
-    if (!Database.isLockWait(failure)) {
+    if (!Database.isLockWait(failure) && !"42P01".equals(failure.getSQLState())) {
       throw failure;
     }
     return false;

@@ -1,25 +1,32 @@
 package tidemark.node.replica;
 
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import tidemark.core.log.Lsn;
 import tidemark.core.routing.PartitionHash;
 import tidemark.core.routing.Plan;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.node.Json;
 import tidemark.node.config.Copy;
 import tidemark.node.config.Site;
+import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 
 /**
  * The SQL that makes an empty database a head. It holds no rows, so it can be made again at will.
  */
-public record HeadLayout(Site site, Catalog catalog, Plan plan, String replicator, long queues) {
-  private static final String GUARD_COLUMNS =
+public record HeadLayout(
+    Site site, Plan plan, String replicator, long queues, Duration evictAfter) {
+  static final String GUARD_COLUMNS =
       "_tm_from int8, _tm_to int8, _tm_lowest int8, _tm_highest int8, _tm_fence int8, _tm_refuse bool";
   private static final List<String> SERVER_KEYWORDS =
       List.of("host", "port", "dbname", "sslmode", "sslrootcert", "sslcert", "sslkey");
@@ -73,13 +80,50 @@ public record HeadLayout(Site site, Catalog catalog, Plan plan, String replicato
                 "queues",
                 Long.toString(queues),
                 "servers",
-                servers)));
-    script.addAll(catalog.types());
-    catalog.tables().forEach(table -> script.add(table(new Layout(table))));
-    catalog
-        .parents()
-        .forEach(parent -> script.add(new ParentLayout(parent, catalog).view(guard())));
+                servers,
+                "readable",
+                Views.READABLE,
+                "catalog",
+                Sql.literal(Json.write(Catalog.EMPTY)))));
     return String.join(";\n", script);
+  }
+
+  /**
+   * Takes the head's tables from one catalog to another. They hold no rows, so they are made anew.
+   */
+  void follow(Session session, Difference difference, Lsn since) throws SQLException {
+    Views views = new Views(difference);
+    views.vacate(session);
+    Retirement retirement = new Retirement(since, 0);
+    Steps steps = new Steps();
+    Set<Integer> changed = difference.tables();
+    for (Table table : difference.before().tables()) {
+      if (changed.contains(table.id())) {
+        // Views that are changed in place rest on them until then.
+        retirement.retire("TABLE", table.id(), objects(new Layout(table)), steps);
+      }
+    }
+    difference.changeTypes(retirement, steps);
+    for (Table table : difference.after().tables()) {
+      if (changed.contains(table.id())) {
+        steps.add(table(new Layout(table)), "");
+      }
+    }
+    views.create(since, guard()).forEach(view -> steps.add(view, ""));
+    session.execute(steps.forward());
+    Retirement.sweep(session, Catalog.EMPTY, Lsn.MAX);
+  }
+
+  private List<String> objects(Layout layout) {
+    List<String> objects = new ArrayList<>(List.of(layout.versions()));
+    if (isSliced(layout.table())) {
+      IntStream.range(0, site.shards()).forEach(shard -> objects.add(layout.object("on" + shard)));
+    }
+    return objects;
+  }
+
+  private boolean isSliced(Table table) {
+    return plan.slicesOf(table).size() > 1 && site.shards() > 1;
   }
 
   static String createServer(String name, boolean hasSpare) {
@@ -128,10 +172,10 @@ public record HeadLayout(Site site, Catalog catalog, Plan plan, String replicato
    */
   private String table(Layout layout) {
     Table table = layout.table();
-    List<Integer> slices = plan.slices().get(table.id());
+    List<Integer> slices = plan.slicesOf(table);
     String columns = "(" + layout.definitions() + ", " + GUARD_COLUMNS + ")";
     List<String> script = new ArrayList<>();
-    if (slices.size() == 1 || site.shards() == 1) {
+    if (!isSliced(table)) {
       script.add(
           "CREATE FOREIGN TABLE "
               + layout.versions()
@@ -156,7 +200,7 @@ public record HeadLayout(Site site, Catalog catalog, Plan plan, String replicato
                     remote(layout, shard)));
       }
     }
-    script.add(layout.view(guard()));
+
     return String.join(";\n", script);
   }
 
@@ -166,6 +210,6 @@ public record HeadLayout(Site site, Catalog catalog, Plan plan, String replicato
 
   private String remote(Layout layout, int channel) {
     return " SERVER %s OPTIONS (schema_name 'tidemark_data', table_name '%s')"
-        .formatted(server(channel % site.shards()), layout.name("shard"));
+        .formatted(server(channel % site.shards()), layout.shardViewName());
   }
 }

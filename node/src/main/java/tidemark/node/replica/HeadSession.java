@@ -4,8 +4,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
+import tidemark.core.schema.Catalog;
+import tidemark.node.Json;
 import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
@@ -19,13 +23,19 @@ public final class HeadSession {
   private static final Duration SILENCE = Duration.ofMinutes(1);
 
   private final Session session;
+  private final HeadLayout layout;
+  private final Duration silence;
+  private final Eviction eviction;
+  private Optional<Lsn> followed = Optional.empty();
 
   /** What the head knows this session's gate by, once it has begun or resumed a turn. */
   private long keeper;
 
   /** Connects, and installs the head if its database is empty. */
   public HeadSession(Scope scope, DatabaseUri uri, HeadLayout layout) throws SQLException {
-    Duration silence = layout.site().heads().size() > 1 ? SILENCE_WITH_A_SPARE : SILENCE;
+    this.layout = layout;
+    eviction = new Eviction(layout.evictAfter());
+    silence = layout.site().heads().size() > 1 ? SILENCE_WITH_A_SPARE : SILENCE;
     Map<String, String> timeouts =
         Map.of(
             "socketTimeout", Long.toString(silence.plusMillis(999).toSeconds()),
@@ -86,6 +96,45 @@ public final class HeadSession {
         epoch,
         epoch,
         turn);
+  }
+
+  /**
+   * Gives the head the tables of this catalog, unless it has a later one. They refuse readers until
+   * its LSN is published. Returns false if readers were in the way, and it has to be tried again.
+   */
+  public boolean follow(Revisions.Entry revision) throws SQLException {
+    if (followed.filter(lsn -> lsn.covers(revision.since())).isPresent()) {
+      return true;
+    }
+    session.impatient(SILENCE).execute("BEGIN; " + Eviction.SHORT_SPELL);
+    Difference difference = new Difference(revision.catalog(), revision.catalog(), Set.of());
+    try {
+      Optional<String> older =
+          session.first(
+              "SELECT catalog FROM tidemark_data.head WHERE since <= ? FOR UPDATE",
+              row -> row.getString(1),
+              revision.since().bits());
+      if (older.isPresent()) {
+        difference =
+            new Difference(Json.read(older.get(), Catalog.class), revision.catalog(), Set.of());
+        layout.follow(session, difference, revision.since());
+        session.call(
+            "UPDATE tidemark_data.head SET since = ?, catalog = ?",
+            revision.since().bits(),
+            Json.write(revision.catalog()));
+      }
+      session.impatient(silence).execute("COMMIT");
+    } catch (SQLException e) {
+      if (!Database.isLockWait(e)) {
+        throw Database.isAway(e) ? e : Barriers.cannotFollow("a schema change on its head", e);
+      }
+      session.impatient(silence).execute("ROLLBACK");
+      eviction.blocked(session, difference);
+      return false;
+    }
+    eviction.succeeded();
+    followed = Optional.of(revision.since());
+    return true;
   }
 
   public void ping() throws SQLException {

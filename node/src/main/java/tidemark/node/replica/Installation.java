@@ -75,7 +75,9 @@ public final class Installation {
   /** Tries the columns' types in a transaction that is rolled back. */
   public List<Problem> typeProblems(Catalog catalog) throws SQLException {
     Map<String, String> trials = new LinkedHashMap<>();
-    catalog.types().forEach(statement -> trials.put(statement, "a type of the source"));
+    catalog
+        .types()
+        .forEach(type -> trials.putIfAbsent(type.statement(), "the type " + type.name()));
     for (Table table : catalog.tables()) {
       for (Table.Column column : table.columns()) {
         trials.putIfAbsent(
@@ -104,6 +106,10 @@ public final class Installation {
     }
     session.execute("ROLLBACK");
     return problems;
+  }
+
+  public Revisions revisions() {
+    return new Revisions(session);
   }
 
   public boolean isBeingFed() throws SQLException {
@@ -144,7 +150,7 @@ public final class Installation {
         """
         DELETE FROM tidemark.consistent; DELETE FROM tidemark.serving; DELETE FROM tidemark_data.channel;
         DELETE FROM tidemark_data.stage; DELETE FROM tidemark_data.handover; DELETE FROM tidemark_data.inserted;
-        DELETE FROM tidemark_data.fragment;
+        DELETE FROM tidemark_data.fragment; DELETE FROM tidemark_data.arrival;
         DELETE FROM tidemark.definitions; COMMIT
         """);
     if (found.isPresent()) {
@@ -241,6 +247,6 @@ public final class Installation {
   }
 
   private static String sql(String resource) {
-    return Sql.template(Installation.class, resource, Map.of());
+    return Sql.template(Installation.class, resource, Map.of("readable", Views.READABLE));
   }
 }

@@ -1,5 +1,8 @@
 package tidemark.node.replica;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -7,10 +10,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Sql;
 
@@ -43,19 +49,60 @@ public record Layout(Table table) {
     return "%s_%s_%s".formatted(kind, plain.substring(0, Math.min(plain.length(), 36)), id);
   }
 
+  /** All of a table that its storage and its readers' queries depend on. */
+  List<?> shape() {
+    return List.of(table.schema(), table.name(), table.columns(), table.key(), table.computed());
+  }
+
   String create() {
+    Map<String, String> values = objects();
+    values.put("storage", stored(Layout::generated));
+    return Sql.template(Layout.class, "table.sql", values) + routines(List.of());
+  }
+
+  String drop() {
+    return "%s; DROP TABLE %s CASCADE".formatted(dropRoutines(), versions());
+  }
+
+  /** What workers write through. {@code parked} names the dropped columns that are still stored. */
+  String routines(List<String> parked) {
+    return "CREATE TYPE %s AS (%s, _tm_from int8, _tm_to int8, _tm_kept int2[]);\n%s"
+        .formatted(object("write"), carriedDefinitions(), applyFunction(parked));
+  }
+
+  String dropRoutines() {
+    return "DROP FUNCTION IF EXISTS %s; DROP TYPE IF EXISTS %s".formatted(apply(), object("write"));
+  }
+
+  /** Ends every row at this LSN. */
+  String deleteAll(Lsn commit, List<String> parked) {
+    return ("WITH gone AS (DELETE FROM %1$s RETURNING %3$s, _tm_from)"
+            + " INSERT INTO %2$s (%3$s, _tm_from, _tm_to) SELECT *, %4$d FROM gone")
+        .formatted(current(), undo(), withParked("", parked), commit.bits());
+  }
+
+  private String withParked(String alias, List<String> parked) {
+    return each(i -> alias + column(i))
+        + parked.stream().map(name -> ", " + alias + name).collect(Collectors.joining());
+  }
+
+  private Map<String, String> objects() {
     Map<String, String> values = new HashMap<>();
-    for (String kind : List.of("versions", "current", "undo", "write", "apply")) {
+    for (String kind : List.of("versions", "current", "undo", "write")) {
       values.put(kind, object(kind));
     }
+    return values;
+  }
 
+  String applyFunction(List<String> parked) {
+    Map<String, String> values = objects();
     values.put("name", Sql.literal(table.qualifiedName()));
-    values.put("definitions", carriedDefinitions());
-    values.put("storage", stored(Layout::generated));
     values.put("columns", Sql.columns(table));
-    for (String alias : List.of("t", "b", "n", "s")) {
-      values.put(alias + "_columns", each(i -> alias + "." + column(i)));
-    }
+    values.put("undo_columns", withParked("", parked));
+    values.put("t_columns", withParked("t.", parked));
+    values.put("b_columns", withParked("b.", parked));
+    values.put("n_columns", withParked("n.", List.of()));
+    values.put("s_columns", withParked("s.", List.of()));
     values.put("same_key", sameKey());
     values.put(
         "passing_values",
@@ -72,8 +119,8 @@ public record Layout(Table table) {
             .mapToObj(i -> column(i) + " = " + orKept(i, "t." + column(i)) + ", ")
             .collect(Collectors.joining()));
     String body = table.isKeyless() ? "apply-keyless.sql" : "apply.sql";
-    values.put("apply_body", Sql.literal(Sql.template(Layout.class, body, values)));
-    return Sql.template(Layout.class, "table.sql", values);
+    return "CREATE OR REPLACE FUNCTION %s(text[], text[], text[], text[]) RETURNS void LANGUAGE plpgsql AS %s;\n"
+        .formatted(apply(), Sql.literal(Sql.template(Layout.class, body, values)));
   }
 
   /** The columns that are stored, as one who only reads them declares them. */
@@ -142,9 +189,57 @@ public record Layout(Table table) {
             shardGuard));
   }
 
-  String shardView() {
+  /**
+   * The name has the table's shape in it, so that a head with an older catalog asks for another
+   * view.
+   */
+  String shardViewName() {
+    return "shard_%s_%s"
+        .formatted(
+            Hashing.sha256().hashString(definitions(), UTF_8).toString().substring(0, 16),
+            Integer.toUnsignedString(table.id()));
+  }
+
+  /** It refuses heads that read below {@code since}, and all while the table is closed. */
+  String shardView(Catalog catalog, Lsn since) {
     return Sql.template(
-        Layout.class, "shard-view.sql", Map.of("shard", object("shard"), "versions", versions()));
+        Layout.class,
+        "shard-view.sql",
+        Map.of(
+            "shard",
+            "tidemark_data." + shardViewName(),
+            "versions",
+            versions(),
+            "columns",
+            storedNames(),
+            "since",
+            Long.toString((catalog.isClosed(table.id()) ? Lsn.MAX : since).bits())));
+  }
+
+  /** Takes the shard view's place, so that a head that still asks for it is told to try again. */
+  String refusingShardView(Lsn since) {
+    return ("DROP VIEW IF EXISTS %1$s; CREATE VIEW %1$s AS SELECT * FROM tidemark_data.refusal() AS (%2$s, %3$s);"
+            + " COMMENT ON VIEW %1$s IS 'retired at %4$d'")
+        .formatted(
+            "tidemark_data." + shardViewName(),
+            definitions(),
+            HeadLayout.GUARD_COLUMNS,
+            since.bits());
+  }
+
+  private String storedNames() {
+    return Sql.columns(table)
+        + table.computed().stream()
+            .filter(Table.Computed::stored)
+            .map(computed -> ", " + Sql.name(computed.name()))
+            .collect(Collectors.joining());
+  }
+
+  /**
+   * The columns that another copy needs of a version, however its own storage came to be laid out.
+   */
+  String versionColumns() {
+    return Sql.columns(table) + ", _tm_from, _tm_to";
   }
 
   String copyInWithLsn() {
@@ -169,9 +264,17 @@ public record Layout(Table table) {
         .formatted(current(), key, undo(), key);
   }
 
-  String index(String definition) {
-    return "CREATE INDEX ON %s USING %s; CREATE INDEX ON %s USING %s"
-        .formatted(current(), definition, undo(), definition);
+  /**
+   * The name sets it apart from the key's indexes. {@code how} is empty or {@code CONCURRENTLY}.
+   */
+  String index(String how, String storage, String definition) {
+    return "CREATE INDEX %s index_%s_%s ON %s USING %s"
+        .formatted(
+            how,
+            UUID.randomUUID().toString().substring(0, 8),
+            Integer.toUnsignedString(table.id()),
+            storage,
+            definition);
   }
 
   /** Takes the handover's name, its commit LSN, and the old key as a write. */

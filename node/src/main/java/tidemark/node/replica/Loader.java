@@ -3,21 +3,19 @@ package tidemark.node.replica;
 import java.io.OutputStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.postgresql.copy.PGCopyOutputStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Parent;
 import tidemark.core.schema.Table;
+import tidemark.core.schema.Type;
 import tidemark.node.config.Copy;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
@@ -27,7 +25,7 @@ import tidemark.node.task.Task;
 
 /** Creates and fills a copy's tables, for one attempt. Several threads may use it at once. */
 public final class Loader {
-  private static final Logger LOG = LoggerFactory.getLogger(Loader.class);
+
   private static final int BUFFER_BYTES = 1 << 16;
 
   /** A {@code COPY} in progress. */
@@ -75,48 +73,40 @@ public final class Loader {
     this.attempt = attempt;
   }
 
-  /** Removes the tables of an earlier attempt, and creates them empty, with their views. */
-  public void create(Catalog catalog) throws SQLException {
-    create(catalog, List.of());
-  }
-
-  /** The same, except for some that an earlier attempt made just as they are wanted now. */
-  public void create(Catalog catalog, List<Table> kept) throws SQLException {
+  /**
+   * Removes the tables of an earlier attempt, and creates them empty, except for some that are to
+   * be kept as they are. Their views refuse readers below {@code since}.
+   */
+  public void create(Catalog catalog, Lsn since, List<Table> kept) throws SQLException {
     Set<Integer> keptIds = kept.stream().map(Table::id).collect(Collectors.toSet());
     pieces().forgetAllBut(keptIds);
     execute("DROP TEXT SEARCH CONFIGURATION IF EXISTS " + HeadLayout.DOOR);
     execute(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
             + " AND application_name = 'tidemark reader' AND pg_has_role(usesysid, 'USAGE')");
-    for (String table :
-        texts(
-            "SELECT substr(relname, length('versions_') + 1) FROM pg_class"
-                + " WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r'"
-                + " AND relname ~ '^versions_'")) {
-      if (keptIds.contains(Integer.parseUnsignedInt(table.substring(table.lastIndexOf('_') + 1)))) {
-        continue;
-      }
-      execute(
-          ("DROP TABLE tidemark_data.versions_%1$s CASCADE; DROP TYPE tidemark_data.write_%1$s;"
-                  + " DROP FUNCTION tidemark_data.apply_%1$s")
-              .formatted(table));
+    String leftovers =
+        Sql.template(
+            Loader.class, "leftovers.sql", Map.of("kept", Arrays.toString(keptIds.toArray())));
+    for (String drop : texts(leftovers)) {
+      execute(drop);
     }
     if (kept.stream().noneMatch(Table::mayUseOwnTypes)) {
       createTypes(catalog);
     }
     for (Table table : catalog.tables()) {
-      if (keptIds.contains(table.id())) {
-        continue;
-      }
       Layout layout = new Layout(table);
-      // A shard has no view under the table's name: that would answer with a part of the rows.
-      execute(layout.create() + (copy.behindHead() ? layout.shardView() : layout.view("")));
+      execute(
+          (keptIds.contains(table.id()) ? "" : layout.create())
+              + (copy.behindHead() ? layout.shardView(catalog, since) : ""));
     }
+    // A shard has no view under the table's name: that would answer with a part of the rows.
     if (!copy.behindHead()) {
-      for (Parent parent : catalog.parents()) {
-        execute(new ParentLayout(parent, catalog).view(""));
+      for (String view :
+          new Views(new Difference(Catalog.EMPTY, catalog, Set.of())).create(since, "")) {
+        execute(view);
       }
     }
+    execute(Revisions.begin(catalog, since));
     execute("CREATE TEXT SEARCH CONFIGURATION " + HeadLayout.DOOR + " (COPY = simple)");
   }
 
@@ -124,11 +114,11 @@ public final class Loader {
     if (attempt > 1) {
       // The source's types may have changed since an earlier attempt made them.
       for (String type : texts(Sql.template(Loader.class, "own-types.sql", Map.of()))) {
-        execute("DROP TYPE " + type);
+        execute("DROP TYPE IF EXISTS " + type + " CASCADE");
       }
     }
-    for (String type : catalog.types()) {
-      execute(type);
+    for (Type type : catalog.types()) {
+      execute(type.statement());
     }
   }
 
@@ -146,6 +136,10 @@ public final class Loader {
   /** Each row ends in one more value, its {@code _tm_from}. */
   public Load beginTagged(Table table) throws SQLException {
     return begin(new Layout(table).copyInWithLsn());
+  }
+
+  public void forgetCatalog() throws SQLException {
+    execute("DELETE FROM tidemark_data.catalog");
   }
 
   public Load begin(Table table) throws SQLException {
@@ -167,16 +161,18 @@ public final class Loader {
   }
 
   private void index(Table table, int nth) throws SQLException {
+    Layout layout = new Layout(table);
     String definition = table.indexes().get(nth);
     try {
-      pieces().once(table, 1 + nth, new Layout(table).index(definition));
+      pieces()
+          .once(
+              table,
+              1 + nth,
+              layout.index("", layout.current(), definition)
+                  + "; "
+                  + layout.index("", layout.undo(), definition));
     } catch (SQLException e) {
-      // These mean that it uses a function, operator class or schema that only the source has.
-      if (!Objects.toString(e.getSQLState(), "").matches("42...|3F000")) {
-        throw e;
-      }
-      LOG.warn(
-          "left out the index {} on {}: {}", definition, table.qualifiedName(), e.getMessage());
+      Indexes.leaveOut(table, definition, e);
     }
   }
 

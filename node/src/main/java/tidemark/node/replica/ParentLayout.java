@@ -20,11 +20,12 @@ record ParentLayout(Parent parent, Catalog catalog) {
    * Comes after the tables' views, since it replaces that of a parent with rows of its own. The
    * union is of bare tables and is filtered as a whole: only then can a join use their indexes.
    */
-  String view(String shardGuard) {
+  String view(String readable, String shardGuard) {
     List<String> names = parent.columns().stream().map(Table.Column::name).toList();
     List<String> selected = new ArrayList<>(names);
     selected.addAll(shardGuard.isEmpty() ? BOUNDS : BOUNDS_AND_GUARD);
-    Set<Integer> members = Set.copyOf(parent.members());
+    // The columns of a closed member need not fit.
+    Set<Integer> members = catalog.isClosed(parent.id()) ? Set.of() : Set.copyOf(parent.members());
     String union =
         catalog.tables().stream()
             .filter(table -> members.contains(table.id()))
@@ -44,7 +45,7 @@ record ParentLayout(Parent parent, Catalog catalog) {
             "versions",
             "(" + (union.isEmpty() ? neverCurrent() : union) + ") versions",
             "shard_guard",
-            union.isEmpty() ? "" : shardGuard));
+            readable + (union.isEmpty() ? "" : shardGuard)));
   }
 
   /** Stands in for the members of a parent that has none, so that the view's guard still runs. */

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Pages;
 import tidemark.node.postgres.Session;
@@ -25,11 +24,13 @@ public final class PeerSnapshot {
           "tidemark_data.handover",
           "tidemark_data.fragment",
           "tidemark_data.inserted",
+          "tidemark_data.arrival",
+          "tidemark_data.catalog",
           "tidemark.definitions");
 
   private static final String COLUMNS =
       "SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute"
-          + " WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = ''";
+          + " WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND attname !~ '^_tm_dropped_'";
 
   /** Some pages of one of the peer's tables. */
   public record Piece(String table, String columns, String condition, long bytes) {}
@@ -38,6 +39,7 @@ public final class PeerSnapshot {
   private final Replica peer;
   private final Session holder;
   private final String exported;
+  private final Revisions.Entry revision;
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
   public PeerSnapshot(Scope scope, Replica peer) throws SQLException, UnbuiltException {
@@ -46,16 +48,30 @@ public final class PeerSnapshot {
     holder = peer.open(scope, "peer");
     holder.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
     exported = holder.text("SELECT pg_export_snapshot()");
+    revision = new Revisions(holder).latest();
+    // A snapshot hides no DDL. With these locks, a barrier has to end us before it changes
+    // anything.
+    for (Table table : revision.catalog().tables()) {
+      holder.execute("LOCK " + new Layout(table).versions() + " IN ACCESS SHARE MODE");
+    }
+    if (new Revisions(peer.open(scope, "peer")).latest().number() != revision.number()) {
+      throw new SQLException("its peer's schema has just changed", "40001");
+    }
   }
 
   public Installation.Stored stored() throws SQLException {
     return new Installation(holder).stored().orElseThrow();
   }
 
+  /** The catalog that the peer's storage has. */
+  public Revisions.Entry revision() {
+    return revision;
+  }
+
   /** Several threads may copy these at once. */
-  public List<Piece> pieces(Catalog catalog) throws SQLException {
+  public List<Piece> pieces() throws SQLException {
     List<String> tables = new ArrayList<>(BOOKKEEPING);
-    for (Table table : catalog.tables()) {
+    for (Table table : revision.catalog().tables()) {
       tables.addAll(List.of(new Layout(table).current(), new Layout(table).undo()));
     }
     List<Piece> pieces = new ArrayList<>();

@@ -4,6 +4,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.node.postgres.Session;
@@ -26,18 +27,24 @@ public final class PublishSession {
 
   private final Session session;
 
-  public PublishSession(Scope scope, Replica replica) throws SQLException, UnbuiltException {
+  private final Consumer<Revisions.Entry> catalogs;
+  private long catalogNumber = -1;
+
+  /** {@code catalogs} hears of the catalog at a consistent LSN before that LSN is returned. */
+  public PublishSession(Scope scope, Replica replica, Consumer<Revisions.Entry> catalogs)
+      throws SQLException, UnbuiltException {
+    this.catalogs = catalogs;
     session = replica.openForKeys(scope, "publish");
   }
 
   public Moment publish() throws SQLException {
-    return session.first(PUBLISH, PublishSession::consistent).orElseThrow();
+    return session.first(PUBLISH, this::published).orElseThrow();
   }
 
   /** Publishes, and also returns the cursors, which costs more with many channels. */
   public Checkpoint checkpoint() throws SQLException {
     return session
-        .first(CHECKPOINT, row -> new Checkpoint(consistent(row), numbers(row, 3), numbers(row, 4)))
+        .first(CHECKPOINT, row -> new Checkpoint(published(row), numbers(row, 3), numbers(row, 4)))
         .orElseThrow();
   }
 
@@ -64,6 +71,15 @@ public final class PublishSession {
 
   public void ping() throws SQLException {
     session.call("SELECT");
+  }
+
+  private Moment published(ResultSet row) throws SQLException {
+    Moment consistent = consistent(row);
+    if (row.getLong(5) != catalogNumber) {
+      catalogNumber = row.getLong(5);
+      catalogs.accept(new Revisions(session).at(consistent.lsn()));
+    }
+    return consistent;
   }
 
   private static String statement(String cursors) {

@@ -3,7 +3,6 @@ package tidemark.node.replica;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.Stage;
 import tidemark.core.apply.Writes;
@@ -15,13 +14,21 @@ import tidemark.node.postgres.Session;
 
 /** A batch as SQL: one transaction, sent in one round trip unless it inserts many rows. */
 final class Script {
+  static final String ARRIVE =
+      "INSERT INTO tidemark_data.arrival VALUES (?, ?) ON CONFLICT (channel) DO UPDATE SET barrier = excluded.barrier";
+
+  /** Arrives, as if it were a channel, when a barrier's revision has been made. */
+  static final int EVERYONE = -1;
+
+  private final Barriers barriers;
   private final StringBuilder sql = new StringBuilder("BEGIN; ");
   private final List<Object> parameters = new ArrayList<>();
   private final List<Stage.Step> steps;
   private final List<BulkInsert> bulkInserts = new ArrayList<>();
 
   /** The positions go first, so that a deposed worker fails before it has locked any row. */
-  Script(RowArray positions, String patience, Batch batch, IntFunction<String> applyFunctions) {
+  Script(RowArray positions, String patience, Batch batch, Barriers barriers) {
+    this.barriers = barriers;
     add("SELECT tidemark_data.advance(?, ?)", positions, patience);
     for (Fragment fragment : batch.fragments()) {
       add(
@@ -38,7 +45,7 @@ final class Script {
         bulkInserts.add(new BulkInsert(writes.table(), writes.inserted()));
       }
       call(
-          applyFunctions.apply(writes.table().id()),
+          barriers.current().applyFunctions().get(writes.table().id()),
           RowArray.of(writes.passing()),
           RowArray.of(writes.deleted()),
           RowArray.of(writes.updated()),
@@ -64,13 +71,22 @@ final class Script {
         insert.run(session);
       }
     }
-    steps.forEach(this::addStep);
+    for (Stage.Step step : steps) {
+      if (step instanceof Stage.Revise revise) {
+        flush(session);
+        barriers.revise(session, revise);
+      } else {
+        addStep(step);
+      }
+    }
     add("COMMIT");
     flush(session);
   }
 
   private void flush(Session session) throws SQLException {
-    session.call(sql.toString(), parameters.toArray());
+    if (!sql.isEmpty()) {
+      session.call(sql.toString(), parameters.toArray());
+    }
     sql.setLength(0);
     parameters.clear();
   }
@@ -105,7 +121,17 @@ final class Script {
           remove.stream(),
           remove.number());
     } else if (step instanceof Stage.Clear clear) {
-      add("DELETE FROM tidemark_data.stage WHERE channel = ?", clear.channel());
+      add("DELETE FROM tidemark_data.stage WHERE channel = ? AND stream > 0", clear.channel());
+    } else if (step instanceof Stage.Defer defer) {
+      add(
+          "INSERT INTO tidemark_data.stage SELECT ?, ?, coalesce(max(number), 0) + 1, 0, 2147483647, ? FROM tidemark_data.stage WHERE channel = ? AND stream = ?",
+          defer.channel(),
+          defer.stream(),
+          defer.encoded(),
+          defer.channel(),
+          defer.stream());
+    } else if (step instanceof Stage.Arrive arrive) {
+      add(ARRIVE, arrive.channel(), arrive.barrier());
     } else if (step instanceof Stage.HandOver hand) {
       add(
           new Layout(hand.table()).handOver(),

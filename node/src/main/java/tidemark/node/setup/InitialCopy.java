@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.core.routing.Plan;
+import tidemark.core.log.Lsn;
 import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
@@ -37,30 +37,32 @@ final class InitialCopy {
 
   InitialCopy(
       Source.Snapshot snapshot,
-      Plan plan,
+      Router router,
       Map<Shard, Loader> loaders,
       Consumer<CopyProgress> progress) {
     this.snapshot = snapshot;
     this.loaders = loaders;
     this.progress = progress;
-    router = new Router(snapshot.catalog(), plan);
+    this.router = router;
   }
 
   static int connections(Config config) {
     return Math.min(MOST_CONNECTIONS, config.apply().connections());
   }
 
-  void run(Scope scope, int connections) throws Exception {
+  /** The copies are to refuse readers below {@code since}. */
+  void run(Scope scope, Lsn since, int connections) throws Exception {
     long started = System.nanoTime();
-    Catalog catalog = snapshot.catalog();
+    Catalog catalog = router.catalog();
     LOG.info("copying {} tables as of {}", catalog.tables().size(), snapshot.lsn());
     try (CopyMeter meter = new CopyMeter("the copy from the source", progress)) {
       List<TableCopy> tables =
           catalog.tables().stream()
+              .filter(table -> !catalog.closed().containsKey(table.id()))
               .map(table -> new TableCopy(snapshot, router.route(table.id()).orElseThrow(), meter))
               .toList();
       for (Map.Entry<Shard, Loader> shard : loaders.entrySet()) {
-        create(shard.getKey(), shard.getValue(), tables);
+        create(shard.getKey(), shard.getValue(), tables, since);
       }
       List<Task> loads = tasks(tables, TableCopy::loads);
       meter.step(
@@ -74,7 +76,7 @@ final class InitialCopy {
           connections,
           tasks(tables, TableCopy::removals));
       meter.copy(scope, connections, loads);
-      snapshot.verify();
+
       meter.step(
           scope,
           "building the indexes",
@@ -93,7 +95,8 @@ final class InitialCopy {
     }
   }
 
-  private void create(Shard shard, Loader loader, List<TableCopy> tables) throws SQLException {
+  private void create(Shard shard, Loader loader, List<TableCopy> tables, Lsn since)
+      throws SQLException {
     Map<Integer, Map<Integer, Pieces.Done>> done = loader.pieces().all();
     List<Table> kept = new ArrayList<>();
     for (TableCopy copy : tables) {
@@ -101,7 +104,7 @@ final class InitialCopy {
         kept.add(copy.table());
       }
     }
-    loader.create(snapshot.catalog(), kept);
+    loader.create(router.catalog(), since, kept);
     if (snapshot.definitions().isPresent()) {
       loader.define(snapshot.lsn(), snapshot.definitions().get());
     }

@@ -17,6 +17,7 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Plan;
 import tidemark.core.routing.Planner;
+import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
 import tidemark.node.Json;
 import tidemark.node.cluster.Coordinator;
@@ -29,6 +30,7 @@ import tidemark.node.config.Copy;
 import tidemark.node.postgres.Database;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.Loader;
+import tidemark.node.replica.Revisions;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
 
@@ -112,8 +114,8 @@ public final class Preparation {
     Source.Snapshot snapshot =
         source.snapshot(scope, id, targets.get(targets.size() - 1).stored().attempt());
     Plan plan = planner(config).plan(snapshot.catalog().tables(), snapshot.lsn());
-    new InitialCopy(snapshot, plan, loaders, notes::copying)
-        .run(scope, InitialCopy.connections(config));
+    new InitialCopy(snapshot, new Router(snapshot.catalog(), plan), loaders, notes::copying)
+        .run(scope, Lsn.ZERO, InitialCopy.connections(config));
     Setup setup =
         new Setup(
                 Setup.FORMAT,
@@ -125,7 +127,7 @@ public final class Preparation {
                 List.of(plan),
                 0,
                 Lsn.ZERO)
-            .withNewQueues(snapshot.lsn());
+            .withNewQueues(snapshot.lsn(), snapshot.catalog());
     for (Target target : targets) {
       target.attach(setup);
     }
@@ -166,7 +168,9 @@ public final class Preparation {
               + " start again with an empty replica.");
     }
     LOG.info("found a replica at {} but no queues; rebuilding them from the source", consistent);
-    Setup setup = earlier.withNewQueues(released);
+    // The slot can trail the oldest catalog that is left, whose commit is as good a place to begin.
+    Revisions.Entry revision = installation.revisions().at(released);
+    Setup setup = earlier.withNewQueues(released.max(revision.since()), revision.catalog());
     for (Target target : targets) {
       target.attach(setup);
     }

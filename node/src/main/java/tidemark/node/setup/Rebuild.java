@@ -16,7 +16,10 @@ import tidemark.core.apply.Progress;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
+import tidemark.core.revision.Revision;
+import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
+import tidemark.core.schema.Catalog;
 import tidemark.node.Json;
 import tidemark.node.cluster.CopyProgress;
 import tidemark.node.cluster.Leadership;
@@ -28,6 +31,7 @@ import tidemark.node.replica.Loader;
 import tidemark.node.replica.PeerSnapshot;
 import tidemark.node.replica.Position;
 import tidemark.node.replica.Replica;
+import tidemark.node.source.Recopying;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Task;
@@ -44,17 +48,28 @@ public final class Rebuild {
    * @param cursors for each channel, a place that its queue has already reached
    * @param admission as it stood before the snapshot was asked for
    */
-  public record Start(Moment gate, Map<Integer, Offset> cursors, Optional<Admission> admission) {}
+  public record Start(
+      Moment gate,
+      Map<Integer, Offset> cursors,
+      Optional<Admission> admission,
+      Captured captured) {}
+
+  /** Waits until capture has read the log up to an LSN. */
+  public interface Captured {
+    void await(Lsn lsn) throws IOException, InterruptedException;
+  }
 
   private record Target(Copy copy, Installation installation, Installation.Stored attempt) {}
 
   private final Config config;
+  private final Archive archive;
   private final Setup setup;
   private final Leadership leadership;
 
-  public Rebuild(Config config, Setup setup, Leadership leadership) {
+  public Rebuild(Config config, Archive archive, Leadership leadership) {
     this.config = config;
-    this.setup = setup;
+    this.archive = archive;
+    setup = archive.setup();
     this.leadership = leadership;
   }
 
@@ -66,7 +81,7 @@ public final class Rebuild {
     Installation target = open(scope, copy);
     if (target.stored().isEmpty() && target.problems(config.apply().connections()).isEmpty()) {
       Installation.Stored attempt = target.beginCopy(setup.id(), copy, Optional.empty());
-      new Loader(scope, copy, attempt.attempt()).create(setup.catalog());
+      new Loader(scope, copy, attempt.attempt()).create(archive.at(Lsn.MAX), Lsn.ZERO, List.of());
     }
   }
 
@@ -77,17 +92,19 @@ public final class Rebuild {
     LOG.info("building copy {} from {}", copy.name(), peer.name());
     Target target = begin(scope, copy);
     Loader loader = new Loader(scope, copy, target.attempt().attempt());
-    loader.create(setup.catalog());
+    Catalog catalog = snapshot.revision().catalog();
+    loader.create(catalog, snapshot.revision().since(), List.of());
+    loader.forgetCatalog(); // The peer's come with its rows.
     int connections = InitialCopy.connections(config);
     try (CopyMeter meter = new CopyMeter("copy " + copy.name(), progress)) {
       List<Task> loads = new ArrayList<>();
-      for (PeerSnapshot.Piece piece : snapshot.pieces(setup.catalog())) {
+      for (PeerSnapshot.Piece piece : snapshot.pieces()) {
         meter.expect(piece.bytes());
         loads.add(() -> meter.copied(snapshot.copy(piece, loader), piece.bytes()));
       }
       meter.copy(scope, connections, loads);
-      meter.step(scope, "building the indexes", connections, loader.indexTasks(setup.catalog()));
-      meter.step(scope, "analyzing", connections, loader.analyzeTasks(setup.catalog()));
+      meter.step(scope, "building the indexes", connections, loader.indexTasks(catalog));
+      meter.step(scope, "analyzing", connections, loader.analyzeTasks(catalog));
     }
     snapshot.attach(target.installation(), target.attempt());
     LOG.info("copy {} is built", copy.name());
@@ -104,9 +121,13 @@ public final class Rebuild {
     LOG.info("building {} from the source", copies.stream().map(Copy::name).toList());
     progress.accept(CopyProgress.before("waiting for the source's open transactions to end"));
     // Before anything is emptied: if the source is gone, an old state is better than none.
-    Source.Snapshot snapshot = Source.of(config).snapshot(scope, setup.slot());
+    Source source = Source.of(config);
+    Source.Snapshot snapshot = source.snapshot(scope, setup.slot());
     checkAdmitted(scope, start);
     check(snapshot, start);
+    Optional<Recopying> recopying = source.recopying(scope, setup.slot());
+    Catalog catalog =
+        recopying.isEmpty() ? setup.catalog() : catalogAt(snapshot.lsn(), start, recopying.get());
     List<Target> targets = new ArrayList<>();
     Map<Shard, Loader> loaders = new LinkedHashMap<>();
     for (Copy copy : copies) {
@@ -114,8 +135,8 @@ public final class Rebuild {
       targets.add(target);
       loaders.put(copy.shard(), new Loader(scope, copy, target.attempt().attempt()));
     }
-    new InitialCopy(snapshot, setup.plan(), loaders, progress)
-        .run(scope, InitialCopy.connections(config));
+    new InitialCopy(snapshot, new Router(catalog, setup.plan()), loaders, progress)
+        .run(scope, snapshot.lsn(), InitialCopy.connections(config));
     checkAdmitted(scope, start); // Capture could not know yet how far these rows reach.
     for (Target target : targets) {
       List<Position> positions =
@@ -137,13 +158,21 @@ public final class Rebuild {
     }
   }
 
-  private void check(Source.Snapshot snapshot, Start start) {
-    if (!snapshot.catalog().fingerprint().equals(setup.catalog().fingerprint())) {
-      throw new ProblemException(
-          "the source's schema is not the one that the queues hold changes to",
-          "",
-          "Run \"tidemark destroy\" and start again with an empty replica.");
+  /**
+   * Only the log tells which tables are closed at the snapshot. Some of their new rows may lie
+   * before the cursors, so their copying has to start over.
+   */
+  private Catalog catalogAt(Lsn snapshot, Start start, Recopying recopying) throws Exception {
+    start.captured().await(snapshot);
+    Catalog catalog = archive.at(snapshot);
+    Revision.Close close = new Revision.Close(List.copyOf(catalog.closed().keySet()));
+    if (!close.tables().isEmpty()) {
+      recopying.announce(close);
     }
+    return close.applyTo(catalog).catalog();
+  }
+
+  private static void check(Source.Snapshot snapshot, Start start) {
     Moment queued =
         start.cursors().values().stream().map(Offset::mark).reduce(start.gate(), Moment::max);
     if (!snapshot.lsn().covers(queued.lsn())) {

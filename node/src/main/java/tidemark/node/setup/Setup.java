@@ -19,6 +19,8 @@ import tidemark.node.source.Source;
  * were lost can be rebuilt from the source.
  *
  * @param id what every copy knows this replicator by
+ * @param catalog as it was at {@code start}. Later ones are in the {@link Archive}, and on each
+ *     copy.
  * @param plans each applies from its LSN on; so far there is only ever one
  * @param queues tells these queues from any earlier ones, whose frames were cut differently
  * @param start the LSN from which these queues follow the log
@@ -57,9 +59,9 @@ public record Setup(
     return plan().channels();
   }
 
-  Setup withNewQueues(Lsn from) {
+  Setup withNewQueues(Lsn from, Catalog there) {
     return new Setup(
-        format, id, slot, catalog, selection, shards, plans, new SecureRandom().nextLong(), from);
+        format, id, slot, there, selection, shards, plans, new SecureRandom().nextLong(), from);
   }
 
   /** The plan decides what each queue holds, so the configuration cannot change it afterwards. */
@@ -89,7 +91,7 @@ public record Setup(
               hint));
     }
     for (Table table : catalog.tables()) {
-      List<Integer> stored = plan().slices().get(table.id());
+      List<Integer> stored = plan().slicesOf(table);
       if (!config.plan().getOrDefault(table.qualifiedName(), stored).equals(stored)) {
         problems.add(
             new Problem(

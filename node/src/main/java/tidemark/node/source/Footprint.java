@@ -2,6 +2,7 @@ package tidemark.node.source;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -94,16 +95,13 @@ public final class Footprint {
 
   static String script(String name, String purpose, SourceCatalog catalog) {
     Map<String, String> named = Map.of("name", name);
-    return catalog.query(
-        "install.sql",
-        Map.of(
-            "name", name,
-            "purpose", Sql.literal(purpose),
-            "fingerprint", Sql.literal(catalog.query("fingerprint.sql", named)),
-            "watch", Sql.literal(catalog.query("watch.sql", named)),
-            "admit", Sql.literal(catalog.query("admit.sql", named)),
-            "withdraw", Sql.literal(catalog.query("withdraw.sql", named)),
-            "publish", Sql.literal(catalog.query("publish.sql", named))));
+    Map<String, String> values = new HashMap<>(named);
+    values.put("purpose", Sql.literal(purpose));
+    values.put("report", Sql.literal(catalog.report(name)));
+    for (String function : List.of("announce", "recopy", "watch", "admit", "withdraw", "publish")) {
+      values.put(function, Sql.literal(catalog.query(function + ".sql", named)));
+    }
+    return catalog.query("install.sql", values);
   }
 
   static boolean isWatching(Session session, String name) throws SQLException {

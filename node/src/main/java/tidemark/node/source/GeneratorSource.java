@@ -71,7 +71,7 @@ final class GeneratorSource implements Source {
     return new Snapshot() {
       @Override
       public Slot slot() {
-        return new Slot(start.system(), "generator");
+        return new Slot(start.system(), "generator", "generator");
       }
 
       @Override
@@ -130,11 +130,6 @@ final class GeneratorSource implements Source {
             }
           }
         }
-      }
-
-      @Override
-      public void verify() {
-        // A generator's schema never changes.
       }
     };
   }

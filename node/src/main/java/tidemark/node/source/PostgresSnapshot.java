@@ -25,11 +25,12 @@ final class PostgresSnapshot implements Source.Snapshot {
   /** Rows carry 32 bits of their transaction's id, which orders those less than 2^31 apart. */
   private static final long COMPARABLE_TRANSACTIONS = 1L << 30;
 
-  private record Storage(Pages pages, String stamp) {}
+  private record Storage(Pages pages, String stamp, boolean published) {}
 
   private final Scope scope;
   private final Database database;
   private final Source.Slot slot;
+
   private final Export export;
   private final Catalog catalog;
   private final String definitions;
@@ -51,8 +52,7 @@ final class PostgresSnapshot implements Source.Snapshot {
     horizon = Long.parseLong(session.text("SELECT pg_snapshot_xmin(pg_current_snapshot())"));
     nextTransaction =
         Long.parseLong(session.text("SELECT pg_snapshot_xmax(pg_current_snapshot())"));
-    Catalog read = reader.read(session);
-    catalog = new Catalog(read.tables(), read.parents(), read.types(), fingerprint(session));
+    catalog = reader.read(session);
     for (Table table : catalog.tables()) {
       storage.put(table.id(), storage(session, table));
     }
@@ -62,14 +62,13 @@ final class PostgresSnapshot implements Source.Snapshot {
 
   private Storage storage(Session session, Table table) throws SQLException {
     String oid = Integer.toUnsignedString(table.id());
-    if (!session.holds(
-        "SELECT true FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid"
-            + " WHERE pubname = ? AND prrelid = ?::oid",
-        slot.name(),
-        oid)) {
-      throw changed("table " + table.qualifiedName() + " was created");
-    }
-    return new Storage(Pages.of(session, oid), session.text(STAMP, oid));
+    boolean published =
+        session.holds(
+            "SELECT true FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid"
+                + " WHERE pubname = ? AND prrelid = ?::oid",
+            slot.name(),
+            oid);
+    return new Storage(Pages.of(session, oid), session.text(STAMP, oid), published);
   }
 
   @Override
@@ -182,6 +181,9 @@ final class PostgresSnapshot implements Source.Snapshot {
   }
 
   private Session lock(Table table) throws SQLException {
+    if (!storage.get(table.id()).published()) {
+      throw changed("table " + table.qualifiedName() + " was created");
+    }
     Session session = begin();
     session.execute("LOCK ONLY " + Sql.name(table) + " IN ACCESS SHARE MODE");
     return session;
@@ -206,13 +208,6 @@ final class PostgresSnapshot implements Source.Snapshot {
     return storage.get(table.id()).pages();
   }
 
-  @Override
-  public void verify() throws SQLException {
-    if (!fingerprint(present).equals(catalog.fingerprint())) {
-      throw changed("its schema changed");
-    }
-  }
-
   private Session begin() throws SQLException {
     Session session = idle.poll();
     if (session == null) {
@@ -226,10 +221,6 @@ final class PostgresSnapshot implements Source.Snapshot {
   private void end(Session session) throws SQLException {
     session.execute("COMMIT");
     idle.add(session);
-  }
-
-  private String fingerprint(Session session) throws SQLException {
-    return session.text("SELECT " + slot.name() + ".fingerprint()");
   }
 
   private static SQLException changed(String what) {

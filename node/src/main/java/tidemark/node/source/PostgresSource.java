@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.node.config.ConfigException;
@@ -58,7 +59,8 @@ final class PostgresSource implements Source {
     if (!problems.isEmpty()) {
       throw new ConfigException(problems);
     }
-    return new PostgresSnapshot(scope, database, catalog, new Slot(system(session), name), export);
+    Slot slot = new Slot(system(session), name, session.text("SELECT " + name + ".signature()"));
+    return new PostgresSnapshot(scope, database, catalog, slot, export);
   }
 
   @Override
@@ -99,6 +101,11 @@ final class PostgresSource implements Source {
   @Override
   public Watch watch(Scope scope, Slot slot) {
     return scope.own(new PostgresWatch(database, slot));
+  }
+
+  @Override
+  public Optional<Recopying> recopying(Scope scope, Slot slot) throws SQLException {
+    return Optional.of(new Recopying(scope, database, slot));
   }
 
   @Override

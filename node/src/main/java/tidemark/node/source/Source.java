@@ -25,8 +25,9 @@ public interface Source {
    *
    * @param system tells this source from any other at the same address
    * @param name of the replication slot, and of all else that Tidemark made on the source
+   * @param signature the secret by which notices in its log are known to be ours
    */
-  record Slot(String system, String name) {}
+  record Slot(String system, String name, String signature) {}
 
   /**
    * The rows at an LSN. Every transaction that was open when it was asked for has ended by then.
@@ -83,9 +84,6 @@ public interface Source {
             out.write('\n');
           });
     }
-
-    /** Fails if something has happened that makes the copied rows untrustworthy. */
-    void verify() throws SQLException;
   }
 
   /**
@@ -146,6 +144,11 @@ public interface Source {
   Log log(Scope scope, Slot slot) throws IOException, SQLException;
 
   Watch watch(Scope scope, Slot slot);
+
+  /** Nothing, if the schema of this source never changes. */
+  default Optional<Recopying> recopying(Scope scope, Slot slot) throws SQLException {
+    return Optional.empty();
+  }
 
   /** Explains a failure to reach or read the source. */
   Problem cannotUse(Exception failure);

@@ -9,6 +9,7 @@ import tidemark.core.Problem;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Parent;
 import tidemark.core.schema.Table;
+import tidemark.core.schema.Type;
 import tidemark.node.Json;
 import tidemark.node.config.Selection;
 import tidemark.node.postgres.Session;
@@ -16,16 +17,18 @@ import tidemark.node.postgres.Sql;
 
 /** Reads from the source's system catalogs what is to be replicated. */
 final class SourceCatalog {
+  private static final String ALL = "NULL::oid[]";
+
   private final Map<String, String> queries = new HashMap<>();
 
   SourceCatalog(Selection selection) {
     queries.put("included", array(Selection.asLike(selection.include())));
     queries.put("excluded", array(Selection.asLike(selection.exclude())));
     queries.put("named", array(selection.names()));
-    for (String part : List.of("carried", "column", "selected", "tables", "types")) {
+    for (String part :
+        List.of("carried", "column", "selected", "tables", "refusals", "definitions")) {
       queries.put(part, query(part + ".sql"));
     }
-    queries.put("parents", query("describe-parents.sql"));
   }
 
   private static String array(List<String> texts) {
@@ -34,7 +37,9 @@ final class SourceCatalog {
         .collect(Collectors.joining(", ", "ARRAY[", "]::text[]"));
   }
 
-  /** A template, in which {@code {tables}}, {@code {types}} and the like stand for those files. */
+  /**
+   * A template, in which {@code {tables}}, {@code {selected}} and the like stand for those files.
+   */
   String query(String resource, Map<String, String> more) {
     Map<String, String> values = new HashMap<>(queries);
     values.putAll(more);
@@ -56,12 +61,37 @@ final class SourceCatalog {
         row -> row.getLong(1));
   }
 
-  /** The catalog, with an empty fingerprint: only the installed function can give that. */
   Catalog read(Session session) throws SQLException {
-    List<Table> tables =
-        session.list(query("describe-tables.sql"), row -> Json.read(row.getString(1), Table.class));
-    List<Parent> parents =
-        session.list(queries.get("parents"), row -> Json.read(row.getString(1), Parent.class));
-    return new Catalog(tables, parents, session.texts(queries.get("types")), "");
+    return new Catalog(
+        read(session, among("describe-tables.sql", ALL), Table.class),
+        read(session, among("describe-parents.sql", ALL), Parent.class),
+        read(session, types(among("column-types.sql", ALL)), Type.class),
+        Map.of());
+  }
+
+  /** The body of the function that describes what a DDL command has changed. */
+  String report(String footprint) {
+    return query(
+        "report.sql",
+        Map.of(
+            "name", footprint,
+            "tables_examined", among("describe-tables.sql", "_examined"),
+            "parents_among", among("describe-parents.sql", "_among"),
+            "types_among", types(among("column-types.sql", "_among")),
+            "types_altered", types("SELECT unnest($3)")));
+  }
+
+  /** {@code relations} is an SQL expression for an array of OIDs. */
+  private String among(String resource, String relations) {
+    return query(resource, Map.of("among", relations));
+  }
+
+  private String types(String roots) {
+    return query("types.sql", Map.of("roots", roots));
+  }
+
+  private static <T> List<T> read(Session session, String query, Class<T> type)
+      throws SQLException {
+    return session.list(query, row -> Json.read(row.getString(1), type));
   }
 }

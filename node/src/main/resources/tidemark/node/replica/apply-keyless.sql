@@ -20,7 +20,7 @@ BEGIN
           LIMIT cardinality(alike.ends)) enough) b
       WHERE t.ctid = b.tid
       RETURNING {t_columns}, t._tm_from, alike.ends[b.nth])
-    INSERT INTO {undo} ({columns}, _tm_from, _tm_to) SELECT * FROM gone;
+    INSERT INTO {undo} ({undo_columns}, _tm_from, _tm_to) SELECT * FROM gone;
     GET DIAGNOSTICS _tm_done = ROW_COUNT;
     IF _tm_done <> cardinality($2) THEN
       PERFORM tidemark_data.missing({name}, cardinality($2) - _tm_done);

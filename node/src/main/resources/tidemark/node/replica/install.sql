@@ -55,6 +55,14 @@ CREATE TABLE tidemark.definitions (lsn pg_lsn PRIMARY KEY, body text NOT NULL);
 -- For promotion too: where the source's sequences stood when its log had reached "lsn". At most one row.
 CREATE TABLE tidemark_data.sequences (one bool PRIMARY KEY DEFAULT true, lsn int8 NOT NULL, body text NOT NULL);
 
+-- The catalog as of each commit that changed it. Until that is published, "revert" takes the storage
+-- back to the one before; "renewed" names the tables that got new storage.
+CREATE TABLE tidemark_data.catalog (number int8 PRIMARY KEY, lsn int8 NOT NULL, catalog text NOT NULL, revert text NOT NULL, renewed int4[] NOT NULL);
+
+-- The last barrier that each channel has come to; as channel -1, the last that all may pass.
+CREATE TABLE tidemark_data.arrival (channel int PRIMARY KEY, barrier int8 NOT NULL);
+
+{readable}
 CREATE FUNCTION tidemark.guard() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   IF EXISTS (SELECT FROM tidemark.serving WHERE since OPERATOR(pg_catalog.=) pg_catalog.pg_postmaster_start_time()) THEN
@@ -160,6 +168,11 @@ BEGIN
   RETURN format('@%s %s', octet_length(whole), name);
 END $$;
 
+CREATE FUNCTION tidemark_data.refusal() RETURNS SETOF record LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  PERFORM tidemark_data.refuse();
+END $$;
+
 CREATE FUNCTION tidemark_data.missing(name text, missing int8) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE '% of the rows that the source changed are missing from table %', missing, name USING ERRCODE = 'TM002';
@@ -167,4 +180,4 @@ END $$;
 
 GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
 GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.progress TO PUBLIC;
-GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.consistent_lsn TO PUBLIC;
+GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.readable, tidemark.consistent_lsn TO PUBLIC;

@@ -3,6 +3,3 @@
 CREATE TABLE {versions} ({storage}, _tm_from int8 NOT NULL DEFAULT 0, _tm_to int8 NOT NULL DEFAULT 9223372036854775807);
 CREATE TABLE {current} () INHERITS ({versions}) WITH (fillfactor = 85, vacuum_truncate = off);
 CREATE TABLE {undo} () INHERITS ({versions}) WITH (vacuum_truncate = off);
-
-CREATE TYPE {write} AS ({definitions}, _tm_from int8, _tm_to int8, _tm_kept int2[]);
-CREATE FUNCTION {apply}(text[], text[], text[], text[]) RETURNS void LANGUAGE plpgsql AS {apply_body};

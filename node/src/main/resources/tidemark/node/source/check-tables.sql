@@ -1,19 +1,6 @@
 SELECT format('cannot replicate table %s', c.oid::regclass), detail,
        format('%s, or leave it out with exclude = ["%s.%s"] in the configuration.', fix, c.nspname, c.relname)
-FROM ({selected}) c LEFT JOIN ({tables}) t USING (oid), LATERAL (VALUES
-  (NOT t.publishable,
-   'It has a virtual column, and either no key or REPLICA IDENTITY FULL. Once published, it could not be updated.',
-   'Give it a primary key and REPLICA IDENTITY DEFAULT'),
-  ((c.relkind = 'f' OR c.relkind = 'r' AND c.relpersistence = 'u') AND c.oid IN (
-     SELECT inhrelid FROM pg_inherits JOIN ({selected}) parent ON parent.oid = inhparent
-     WHERE parent.relkind = 'p' OR parent.relkind = 'r' AND parent.relpersistence = 'p'),
-   'It is unlogged or foreign, so its rows would be missing from its parent on the replica.', 'Make it a plain, logged table'),
-  (t.oid IS NOT NULL AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname ~ '^_tm_'),
-   'Column names that begin with _tm_ are Tidemark''s own.', 'Rename the column'),
-  (t.nspname IN ('tidemark', 'tidemark_data'),
-   'Its schema''s name is Tidemark''s own.', 'Move it to another schema')
-) checks(failed, detail, fix)
-WHERE failed
+FROM ({refusals}) c
 UNION ALL
 SELECT format('the table %s does not exist', name), '', 'Write it as schema.table, or remove it from "include" or "exclude".'
 FROM unnest({named}) name

@@ -1,4 +1,4 @@
--- Each table as the JSON of a Table record.
+-- Each table, or each of some, as the JSON of a Table record.
 SELECT json_build_object(
   'id', t.oid::int4, 'schema', t.nspname, 'name', t.relname,
   'columns', (SELECT json_agg({column} ORDER BY attnum) FROM pg_attribute WHERE attrelid = t.oid AND {carried}),
@@ -16,7 +16,7 @@ SELECT json_build_object(
     ) ORDER BY i), '[]')
     FROM generate_series(0, t.indnkeyatts - 1) i),
   'computed', (
-    SELECT coalesce(json_agg({column} - 'type_oid' - 'type_modifier' || jsonb_build_object(
+    SELECT coalesce(json_agg({column} - 'type_modifier' || jsonb_build_object(
       'place', (SELECT count(*) FROM pg_attribute e WHERE e.attrelid = t.oid AND e.attnum BETWEEN 1 AND adnum - 1 AND NOT e.attisdropped),
       'expression', pg_get_expr(adbin, adrelid), 'stored', attgenerated = 's'
     ) ORDER BY attnum), '[]')
@@ -30,4 +30,5 @@ SELECT json_build_object(
     WHERE indrelid = t.oid AND indisvalid AND indexrelid IS DISTINCT FROM t.key_index),
   'writes', pg_stat_get_tuples_inserted(t.oid) + pg_stat_get_tuples_updated(t.oid) + pg_stat_get_tuples_deleted(t.oid))
 FROM ({tables}) t
+WHERE {among} IS NULL OR t.oid = ANY ({among})
 ORDER BY t.nspname, t.relname

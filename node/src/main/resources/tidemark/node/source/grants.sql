@@ -28,7 +28,8 @@ BEGIN
   END IF;
   EXECUTE replace({installation}, '@footprint@', footprint);
   EXECUTE format('COMMENT ON SCHEMA %I IS %L', footprint, purpose);
-  EXECUTE format('GRANT EXECUTE ON FUNCTION %1$I.admit, %1$I.withdraw TO %2$I', footprint, {role_name});
+  EXECUTE format('GRANT EXECUTE ON FUNCTION %1$I.admit, %1$I.withdraw, %1$I.signature, %1$I.announce, %1$I.report, %1$I.recopy TO %2$I',
+    footprint, {role_name});
 END $function$;
 
 -- For "tidemark destroy", which leaves nothing behind.

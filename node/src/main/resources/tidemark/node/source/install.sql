@@ -5,9 +5,37 @@ CREATE SCHEMA {name};
 COMMENT ON SCHEMA {name} IS {purpose};
 GRANT USAGE ON SCHEMA {name} TO PUBLIC;
 
-CREATE FUNCTION {name}.fingerprint() RETURNS text LANGUAGE sql STABLE
-  SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET jit = off SET standard_conforming_strings = on
-  AS {fingerprint};
+-- Anyone can write a message into the log, so ours are signed with a secret. It is kept in a sequence:
+-- a table would be picked up by other people's publications, and anyone can read a function.
+CREATE SEQUENCE {name}.secret;
+SELECT setval('{name}.secret', 1 + ('x' || right(md5(gen_random_uuid()::text), 15))::bit(60)::int8);
+DO $$ BEGIN -- Default privileges may have granted it.
+  EXECUTE (SELECT 'REVOKE ALL ON {name}.secret FROM ' || string_agg(DISTINCT coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'), ', ')
+           FROM pg_class, aclexplode(array_append(relacl, makeaclitem(0, relowner, 'SELECT', false)))
+           WHERE oid = '{name}.secret'::regclass AND grantee <> relowner);
+END $$;
+CREATE FUNCTION {name}.signature() RETURNS text LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+  AS $$ SELECT '{name}_' || last_value FROM {name}.secret $$;
+CREATE FUNCTION {name}.notes() RETURNS text LANGUAGE sql STABLE AS $$ SELECT pg_catalog.concat('tidemark.', {name}.signature()) $$;
+
+CREATE FUNCTION {name}.ancestors(oid) RETURNS oid[] LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  WITH RECURSIVE above(oid) AS (
+    SELECT $1 UNION SELECT inhparent FROM above JOIN pg_inherits ON inhrelid = oid AND NOT inhdetachpending)
+  SELECT ARRAY(SELECT oid FROM above WHERE oid <> $1) $$;
+
+CREATE FUNCTION {name}.announce(text, json) RETURNS pg_lsn LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp AS {announce};
+
+-- Values and names must come out as in Tidemark's own sessions, whatever the caller has set.
+CREATE FUNCTION {name}.report(text, oid[], oid[], text, json) RETURNS pg_lsn LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on SET quote_all_identifiers = off
+  SET DateStyle = ISO SET IntervalStyle = postgres SET TimeZone = UTC SET extra_float_digits = 3 SET bytea_output = hex
+  SET lc_monetary = 'C' SET plan_cache_mode = force_generic_plan SET client_min_messages = error
+  AS {report};
+
+CREATE FUNCTION {name}.recopy(oid, int8) RETURNS pg_lsn LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on SET lock_timeout = '200ms'
+  AS {recopy};
 
 CREATE FUNCTION {name}.watch() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
   SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on
@@ -31,7 +59,7 @@ CREATE FUNCTION {name}.withdraw() RETURNS boolean LANGUAGE plpgsql SECURITY DEFI
   SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on
   AS {withdraw};
 
-REVOKE ALL ON FUNCTION {name}.lock_briefly, {name}.admit, {name}.withdraw FROM PUBLIC;
+REVOKE ALL ON ALL FUNCTIONS IN SCHEMA {name} FROM PUBLIC;
 
 DO {publish};
 

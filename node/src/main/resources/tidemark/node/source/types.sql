@@ -1,10 +1,9 @@
--- Statements that create the types of the replicated columns, each after those it is built from.
+-- Some types and all that they are built from, each after its parts, as the JSON of a Type record.
 -- A domain comes without its constraints: the source has checked the values, and partial rows hold nulls.
-WITH RECURSIVE used(oid, depth) AS (
-  SELECT a.atttypid, 0 FROM ({selected}) t JOIN pg_attribute a ON a.attrelid = t.oid AND a.attnum > 0 AND NOT a.attisdropped
-  WHERE t.relkind <> 'f' AND t.relpersistence = 'p'
+WITH RECURSIVE used(oid, whole, depth) AS (
+  SELECT oid, 0::oid, 0 FROM ({roots}) roots(oid)
   UNION
-  SELECT part.oid, depth + 1 FROM used JOIN pg_type y USING (oid), LATERAL (
+  SELECT part.oid, used.oid, depth + 1 FROM used JOIN pg_type y USING (oid), LATERAL (
     SELECT y.typelem UNION ALL SELECT y.typbasetype
     UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = y.typrelid AND attnum > 0
     UNION ALL SELECT rngsubtype FROM pg_range WHERE rngtypid = y.oid
@@ -17,7 +16,12 @@ WITH RECURSIVE used(oid, depth) AS (
   LEFT JOIN pg_depend d ON d.classid = 'pg_type'::regclass AND d.objid = y.oid AND d.deptype = 'e'
   LEFT JOIN pg_extension e ON e.oid = d.refobjid
 )
-SELECT format('CREATE SCHEMA IF NOT EXISTS %s; %s', coalesce(extnamespace, typnamespace)::regnamespace, statement)
+SELECT json_build_object(
+  'id', y.oid::int4, 'name', y.oid::regtype::text,
+  'statement', coalesce('CREATE SCHEMA IF NOT EXISTS ' || coalesce(extnamespace, typnamespace)::regnamespace || '; ' || statement, ''),
+  'own', extname IS NULL AND (statement IS NOT NULL OR typtype = 'm'),
+  'labels', ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = y.oid AND extname IS NULL ORDER BY enumsortorder),
+  'parts', ARRAY(SELECT DISTINCT part.oid::int4 FROM used part WHERE whole = y.oid))
 FROM own y, LATERAL (SELECT CASE
   WHEN extname IS NOT NULL THEN format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace)
   WHEN typtype = 'e' THEN format('CREATE TYPE %s AS ENUM (%s)', y.oid::regtype,
@@ -32,5 +36,4 @@ FROM own y, LATERAL (SELECT CASE
      FROM pg_attribute WHERE attrelid = y.typrelid AND NOT attisdropped))
     FROM pg_class WHERE oid = y.typrelid AND relkind = 'c')
   END) made(statement)
-WHERE statement IS NOT NULL
 ORDER BY depth DESC, y.oid

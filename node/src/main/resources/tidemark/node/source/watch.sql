@@ -1,30 +1,81 @@
--- Puts a notice into the log, inside the transaction of any DDL that might matter. It must never
--- make that DDL fail, so on any error it reports an unknown change, which holds the replica.
+-- Puts a notice into the log, inside the transaction of any lasting DDL. The drop and rewrite events
+-- only leave words for the command's end, in a setting whose name is secret so that no one can forge them.
+-- It must never make the DDL fail: on any error it has the tables concerned copied again.
+#variable_conflict use_column
 DECLARE
-  what text;
+  _notes text := {name}.notes();
+  _noted text := coalesce(current_setting(_notes, true), '');
+  _context text;
+  _examined oid[];
+  _types oid[];
+  _lasting boolean;
 BEGIN
-  IF tg_event = 'table_rewrite' THEN
-    -- The reasons 2 and 4 are a new default and a new type: both change values and send no rows.
-    IF pg_event_trigger_table_rewrite_reason() & 6 <> 0
-       AND pg_event_trigger_table_rewrite_oid() IN (SELECT t.oid FROM ({tables}) t) THEN
-      PERFORM pg_logical_emit_message(true, '{name}',
-        format('rewritten %s on %s', tg_tag, pg_event_trigger_table_rewrite_oid()::regclass));
-    END IF;
+  IF _noted = 'busy' THEN
+    RETURN;
+  ELSIF tg_event = 'table_rewrite' THEN
+    -- Reason 2 is a new default and 4 a new type. Only the command's text tells a cast from USING, so
+    -- text that cannot be seen counts as USING.
+    GET DIAGNOSTICS _context = PG_CONTEXT;
+    _context := coalesce(substring(_context FROM '\n(.*)'), 'SQL statement ' || current_query());
+    PERFORM set_config(_notes, format('%s %s:%s', _noted,
+      CASE WHEN pg_event_trigger_table_rewrite_reason() & 2 <> 0 OR pg_event_trigger_table_rewrite_reason() & 4 <> 0
+             AND (_context ~* '\musing\M' OR _context !~* '^SQL statement .*alter\s+table') THEN 'COMPUTED' ELSE 'CAST' END,
+      pg_event_trigger_table_rewrite_oid()), true);
     RETURN;
   ELSIF tg_event = 'sql_drop' THEN
-    SELECT object_identity INTO what FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary;
-  ELSE
-    SELECT object_identity INTO what FROM pg_event_trigger_ddl_commands()
-    WHERE classid IS NOT NULL AND coalesce(schema_name, '') NOT IN ('pg_temp', '{name}');
-  END IF;
-  IF NOT FOUND THEN
+    PERFORM set_config(_notes, concat(_noted, string_agg(CASE
+      WHEN object_type = 'index' AND (original OR normal) THEN ' locked'
+      WHEN object_type IN ('table', 'table column', 'composite type column') THEN ' relation:' || objid
+      WHEN classid = 'pg_type'::regclass THEN ' type:' || objid
+      WHEN tg_tag ~ 'PUBLICATION' AND object_identity ~ '{name}$' THEN ' publication'
+      ELSE ' other' END, '')), true)
+    FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary;
     RETURN;
   END IF;
-  PERFORM pg_logical_emit_message(true, '{name}', format('%s %s on %s', {name}.fingerprint(), tg_tag, what));
 
-  -- Updates of a published table would fail without a usable replica identity.
-  PERFORM {name}.admit(r.prrelid) FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
-  WHERE p.pubname = '{name}' AND r.prrelid NOT IN (SELECT t.oid FROM ({tables}) t WHERE t.identified AND t.publishable);
+  WITH commands AS (
+    SELECT * FROM pg_event_trigger_ddl_commands() WHERE coalesce(schema_name, '') NOT IN ('pg_temp', '{name}')
+  ), shaping AS (
+    SELECT * FROM commands WHERE command_tag NOT IN ('COMMENT', 'SECURITY LABEL', 'REINDEX')
+  ), schemas AS (
+    SELECT objid AS oid FROM shaping WHERE command_tag = 'ALTER SCHEMA'
+  ), named(oid) AS (
+    SELECT coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = objid), objid) FROM shaping WHERE classid = 'pg_class'::regclass
+    UNION SELECT found[1]::oid FROM regexp_matches(_noted, ' (?:relation|CAST|COMPUTED):(\d+)', 'g') found
+    UNION SELECT oid FROM pg_class WHERE relnamespace IN (TABLE schemas) AND relkind IN ('r', 'p')
+  ), reached(oid) AS (
+    -- A command does not say which partitions it went through, or whose index it dropped. Its locks do.
+    SELECT oid FROM named
+    UNION
+    SELECT relation FROM pg_locks JOIN pg_class c ON c.oid = relation AND relkind IN ('r', 'p', 'f')
+    WHERE pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
+      AND (_noted ~ ' locked' OR EXISTS (SELECT FROM named JOIN pg_class USING (oid) WHERE relhassubclass OR relkind = 'p'))
+  )
+  SELECT ARRAY(SELECT oid FROM reached LEFT JOIN pg_class USING (oid)
+               WHERE coalesce(relkind IN ('r', 'p', 'f') AND relpersistence <> 't', true)),
+         ARRAY(SELECT objid FROM shaping WHERE classid = 'pg_type'::regclass AND command_tag ~ '^ALTER'
+               UNION SELECT reltype FROM named JOIN pg_class USING (oid) WHERE relkind = 'c' AND tg_tag !~ '^CREATE'
+               UNION SELECT oid FROM pg_type WHERE typnamespace IN (TABLE schemas)),
+         _noted ~ ' [a-z]' OR EXISTS (SELECT FROM commands WHERE command_tag <> 'REFRESH MATERIALIZED VIEW'),
+         _noted || coalesce((SELECT ' publication' FROM shaping WHERE object_type ~ '^publication' AND object_identity ~ '{name}$' LIMIT 1), '')
+  INTO _examined, _types, _lasting, _noted;
+
+  BEGIN
+    IF _noted ~ ' publication' OR tg_tag = 'ALTER PUBLICATION' AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '{name}') THEN
+      PERFORM {name}.announce('Obstacle', json_build_object('detail', format('The source ran %s on Tidemark''s own publication.', tg_tag)));
+    ELSIF _lasting THEN
+      PERFORM {name}.report(tg_tag, _examined, _types, _noted, '{}');
+    END IF;
+  EXCEPTION WHEN OTHERS THEN
+    PERFORM {name}.announce('Close', json_build_object('tables', _examined::int4[]));
+    -- They may have been left without a replica identity, and could then not be updated.
+    PERFORM set_config(_notes, 'busy', true);
+    FOR _context IN SELECT prrelid::regclass FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
+                    WHERE pubname = '{name}' AND prrelid = ANY (_examined) LOOP
+      EXECUTE 'ALTER PUBLICATION {name} DROP TABLE ONLY ' || _context;
+    END LOOP;
+  END;
+  PERFORM set_config(_notes, '', true);
 EXCEPTION WHEN OTHERS THEN
-  PERFORM pg_logical_emit_message(true, '{name}', format('unknown %s (%s)', tg_tag, SQLERRM));
+  PERFORM {name}.announce('Obstacle', json_build_object('detail', format('Tidemark''s event trigger failed in %s: %s.', tg_tag, SQLERRM)));
 END

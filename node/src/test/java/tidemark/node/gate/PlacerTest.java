@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.core.schema.Catalog;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.task.Scope;
@@ -38,7 +39,10 @@ class PlacerTest {
   void start(@TempDir Path folder) throws IOException {
     Path file = Files.writeString(folder.resolve("cluster.toml"), CLUSTER);
     Config config = ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
-    placer = new Placer(config, List.of(new SiteState(config.sites().get(0), config.apply(), 4)));
+    placer =
+        new Placer(
+            config,
+            List.of(new SiteState(config.sites().get(0), config.apply(), 4, Catalog.EMPTY)));
     scope.spawn("placer", () -> placer.run(new AtomicLong()::incrementAndGet));
   }
 

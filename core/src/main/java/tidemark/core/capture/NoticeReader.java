@@ -1,0 +1,88 @@
+package tidemark.core.capture;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import tidemark.core.log.Change;
+import tidemark.core.log.CorruptException;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Tuple;
+import tidemark.core.revision.Notice;
+import tidemark.core.revision.Revision;
+import tidemark.core.routing.Router;
+import tidemark.core.source.Event;
+
+/** Turns notices and truncations into barriers on every channel. */
+final class NoticeReader {
+  private static final Tuple NOTHING = Tuple.of(List.of());
+
+  private final Capture.Subject subject;
+  private final Schema schema;
+
+  NoticeReader(Capture.Subject subject, Schema schema) {
+    this.schema = schema;
+    this.subject = subject;
+  }
+
+  void truncate(Event.Truncate event, Transaction into) {
+    raise(new Revision.Truncate(event.tables()), event.scope().savepoint(), event.at(), into);
+  }
+
+  /**
+   * A notice begins with its savepoint, because PostgreSQL streams a message under the id of the
+   * whole transaction, and would not say that it has been rolled back.
+   */
+  void notice(Event.Notice event, Transaction into) {
+    if (!event.prefix().equals(subject.signature())) {
+      return;
+    }
+    String[] words = event.content().split(" ", 2);
+    if (words.length < 2 || !words[0].matches("\\d{1,9}")) {
+      throw new CorruptException("a notice from the source", "It names no savepoint.");
+    }
+    int savepoint = Integer.parseInt(words[0]);
+    Notice notice = subject.notices().read(words[1]);
+    if (notice instanceof Notice.Obstacle obstacle) {
+      into.obstruct(savepoint, SchemaWatch.cannotFollow(obstacle.detail()));
+    } else if (notice instanceof Notice.Piece piece) {
+      into.atCommit(() -> load(piece, into));
+    } else if (notice instanceof Revision.Open open) {
+      into.atCommit(() -> open(open, event.at(), into));
+    } else {
+      raise((Revision) notice, savepoint, event.at(), into);
+    }
+  }
+
+  /**
+   * The rows go into the part itself, never ahead in chunks. A position could then lie within them,
+   * and would mean nothing in queues that another attempt has rebuilt without them.
+   */
+  private void load(Notice.Piece piece, Transaction into) {
+    List<Tuple> rows = Objects.requireNonNullElse(schema.offered().remove(piece), List.of());
+    if (schema.catalog().isCopying(piece.table(), piece.token())) {
+      Router.Route route = schema.routerOf(into).route(piece.table()).orElseThrow();
+      for (Tuple row : rows) {
+        into.add(route.channel(row), new Change(Change.Kind.LOAD, piece.table(), 0, 0, row));
+      }
+    }
+  }
+
+  /** Each worker judges by the token whether a later revision has overtaken this copy. */
+  private void open(Revision.Open open, Lsn at, Transaction into) {
+    Tuple token = Tuple.of(List.of(Optional.of(Long.toString(open.token()))));
+    Change replay = new Change(Change.Kind.REPLAY, open.table(), 0, open.snapshot().bits(), token);
+    IntStream.range(0, subject.plan().channels()).forEach(channel -> into.add(channel, replay));
+    raise(open, 0, at, into);
+  }
+
+  /** The first channel of each shard carries the revision. The others only have to wait. */
+  private void raise(Revision revision, int savepoint, Lsn at, Transaction into) {
+    Tuple text = Tuple.of(List.of(Optional.of(subject.notices().write(revision))));
+    for (int channel = 0; channel < subject.plan().channels(); channel++) {
+      Tuple carried = channel < subject.plan().shards() ? text : NOTHING;
+      into.add(channel, new Change(Change.Kind.BARRIER, 0, savepoint, at.bits(), carried));
+    }
+    into.draft().add(savepoint, revision);
+  }
+}

@@ -1,0 +1,54 @@
+package tidemark.core.capture;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Tuple;
+import tidemark.core.revision.Notice;
+import tidemark.core.routing.Router;
+import tidemark.core.schema.Catalog;
+
+/**
+ * The catalog as of the last commit that has been read, and the rows of tables being copied again.
+ */
+final class Schema {
+  private final Capture.Subject subject;
+  private final Map<Notice.Piece, List<Tuple>> offered = new HashMap<>();
+  private Router committed;
+  private boolean lacksDefinitions;
+
+  Schema(Capture.Subject subject) {
+    this.subject = subject;
+    committed = new Router(subject.catalog(), subject.plan());
+  }
+
+  /** What routes a transaction's next change, given the revisions that it has made so far. */
+  Router routerOf(Transaction transaction) {
+    return transaction.draft().over(committed);
+  }
+
+  /** Takes over a committed transaction's revisions. */
+  void commit(Transaction transaction, Lsn commit) {
+    transaction.prepare();
+    Draft draft = transaction.draft();
+    Router revised = draft.over(committed);
+    if (!draft.isEmpty() && !revised.catalog().equals(committed.catalog())) {
+      subject.archive().accept(commit, revised.catalog());
+      committed = revised;
+    }
+    draft.lastDdl().ifPresent(ddl -> lacksDefinitions = ddl.definitions().isEmpty());
+  }
+
+  Map<Notice.Piece, List<Tuple>> offered() {
+    return offered;
+  }
+
+  Catalog catalog() {
+    return committed.catalog();
+  }
+
+  boolean lacksDefinitions() {
+    return lacksDefinitions;
+  }
+}

@@ -1,0 +1,174 @@
+package tidemark.core.revision;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Parent;
+import tidemark.core.schema.Table;
+import tidemark.core.schema.Type;
+
+/** Works out the catalog that follows from one revision. */
+final class Reviser {
+  private static final int TEXT = 25;
+
+  private final Catalog before;
+  private final Map<Integer, Table> tables = new LinkedHashMap<>();
+  private final Map<Integer, Parent> parents = new LinkedHashMap<>();
+  private final Map<Integer, Type> types = new LinkedHashMap<>();
+  private final Map<Integer, Long> closed;
+  private final Set<Integer> emptied = new TreeSet<>();
+
+  Reviser(Catalog before) {
+    this.before = before;
+    before.tables().forEach(table -> tables.put(table.id(), table));
+    before.parents().forEach(parent -> parents.put(parent.id(), parent));
+    before.types().forEach(type -> types.put(type.id(), type));
+    closed = new TreeMap<>(before.closed());
+  }
+
+  Revision.Outcome apply(Revision revision) {
+    if (revision instanceof Revision.Ddl ddl) {
+      Set<Integer> broken = alterTypes(ddl);
+      ddl.types().forEach(type -> types.putIfAbsent(type.id(), type));
+      describeTables(ddl);
+      describeParents(ddl);
+      closeUsersOf(broken);
+      ddl.stale().forEach(this::close);
+      ddl.tokens().forEach(this::beginCopying);
+    } else if (revision instanceof Revision.Truncate truncate) {
+      truncate.tables().forEach(table -> empty(table, true));
+    } else if (revision instanceof Revision.Close close) {
+      close.tables().forEach(this::close);
+    } else if (revision instanceof Revision.Open open) {
+      closed.remove(open.table(), open.token());
+    }
+    emptied.retainAll(tables.keySet());
+    return new Revision.Outcome(catalog(), emptied);
+  }
+
+  /** Returns the types whose stored values are of no use any more, having removed them. */
+  private Set<Integer> alterTypes(Revision.Ddl ddl) {
+    ddl.droppedTypes().forEach(types::remove);
+    for (Type type : ddl.alteredTypes()) {
+      // An enum that is not known may be about to be, from a transaction that saw fewer labels.
+      if (types.containsKey(type.id()) || !type.labels().isEmpty()) {
+        types.put(type.id(), type);
+      }
+    }
+    Set<Integer> broken = before.typesBrokenIn(catalog());
+    types.keySet().removeAll(broken);
+    return broken;
+  }
+
+  private void describeTables(Revision.Ddl ddl) {
+    Set<Integer> gone = new HashSet<>(ddl.examined());
+    for (Description description : ddl.tables()) {
+      Table table = description.table();
+      gone.remove(table.id());
+      Optional<Table> earlier = Optional.ofNullable(tables.get(table.id()));
+      tables.put(table.id(), earlier.map(old -> succeed(old, table, ddl)).orElse(table));
+      if (earlier.filter(description::follows).isEmpty()) {
+        empty(table.id(), description.empty());
+      } else if (closed.containsKey(table.id())
+          && !earlier.get().columns().equals(table.columns())) {
+        close(table.id()); // The rows that are on their way have the old columns.
+      }
+    }
+    tables.keySet().removeAll(gone);
+    ddl.parents().forEach(parent -> gone.remove(parent.id()));
+    closed.keySet().removeAll(gone);
+  }
+
+  /** Two sessions can build indexes on one table at once, and neither sees the other's. */
+  private static Table succeed(Table earlier, Table described, Revision.Ddl ddl) {
+    Set<String> indexes = new LinkedHashSet<>();
+    if (ddl.command().equals("CREATE INDEX")) {
+      indexes.addAll(earlier.indexes());
+    }
+    indexes.addAll(described.indexes());
+    return described.with(described.columns(), List.copyOf(indexes), earlier.writes());
+  }
+
+  /** Membership is taken from the members, since only they were locked when they joined or left. */
+  private void describeParents(Revision.Ddl ddl) {
+    Map<Integer, Parent> earlier = Map.copyOf(parents);
+    parents.keySet().removeAll(Set.copyOf(ddl.examined()));
+    for (Parent parent : ddl.parents()) {
+      List<Integer> members = earlier.getOrDefault(parent.id(), parent).members();
+      parents.putIfAbsent(parent.id(), parent.with(parent.columns(), members));
+    }
+    parents.replaceAll(
+        (id, parent) -> {
+          Set<Integer> members = new TreeSet<>(parent.members());
+          ddl.examined().forEach(members::remove);
+          for (Description each : ddl.tables()) {
+            if (each.table().id() == id || each.ancestors().contains(id)) {
+              members.add(each.table().id());
+            }
+          }
+          members.stream().filter(member -> !tables.containsKey(member)).forEach(this::close);
+          return parent.with(parent.columns(), List.copyOf(members));
+        });
+  }
+
+  /** Until it is described again, a column whose type is gone is text. It holds no rows. */
+  private void closeUsersOf(Set<Integer> broken) {
+    UnaryOperator<Table.Column> asText =
+        column ->
+            broken.contains(column.typeOid()) && !types.containsKey(column.typeOid())
+                ? new Table.Column(column.number(), column.name(), TEXT, -1, "text")
+                : column;
+    for (Table table : List.copyOf(tables.values())) {
+      if (table.uses(broken)) {
+        tables.put(table.id(), table.bare(table.columns().stream().map(asText).toList()));
+        close(table.id());
+      }
+    }
+    for (Parent parent : List.copyOf(parents.values())) {
+      if (parent.columns().stream().anyMatch(column -> broken.contains(column.typeOid()))) {
+        parents.put(
+            parent.id(),
+            parent.with(parent.columns().stream().map(asText).toList(), parent.members()));
+        close(parent.id());
+      }
+    }
+  }
+
+  private void beginCopying(int relation, long token) {
+    if (tables.containsKey(relation)) {
+      closed.put(relation, token);
+      emptied.add(relation);
+    } else {
+      closed.remove(relation); // A parent has no rows to copy.
+    }
+  }
+
+  /** The table's rows no longer count. That is all, if it is known to have none now. */
+  private void empty(int table, boolean hasNone) {
+    emptied.add(table);
+    if (!hasNone || closed.containsKey(table)) {
+      close(table);
+    }
+  }
+
+  private void close(int relation) {
+    closed.put(relation, Catalog.STALE);
+    emptied.add(relation);
+  }
+
+  private Catalog catalog() {
+    return new Catalog(
+        List.copyOf(tables.values()),
+        List.copyOf(parents.values()),
+        List.copyOf(types.values()),
+        new TreeMap<>(closed));
+  }
+}

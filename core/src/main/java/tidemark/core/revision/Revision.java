@@ -1,0 +1,95 @@
+package tidemark.core.revision;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Parent;
+import tidemark.core.schema.Type;
+
+/** A change to the catalog, or to a table as a whole. */
+public sealed interface Revision extends Notice {
+
+  /**
+   * A catalog after a revision.
+   *
+   * @param emptied the tables whose rows so far no longer count
+   */
+  record Outcome(Catalog catalog, Set<Integer> emptied) {}
+
+  /**
+   * What one DDL command left behind. It speaks only of relations that the command had locked, so
+   * that it cannot take back what a concurrent transaction did to others.
+   *
+   * @param examined those relations; one that is not described is no longer replicated
+   * @param parents those among them, and those above them, which may be out of date
+   * @param types all that these are made of, which may be out of date too
+   * @param alteredTypes those that the command itself changed
+   * @param stale relations that could not be described, or cannot be replicated as they are
+   * @param tokens the tables that are to be copied again from here on, each with its token
+   * @param definitions all that only a promoted replica needs; empty if it was not looked at
+   */
+  record Ddl(
+      String command,
+      List<Integer> examined,
+      List<Description> tables,
+      List<Parent> parents,
+      List<Type> types,
+      List<Type> alteredTypes,
+      List<Integer> droppedTypes,
+      List<Integer> stale,
+      Map<Integer, Long> tokens,
+      String definitions)
+      implements Revision {
+
+    @Override
+    public Map<Integer, Map<Integer, String>> fills() {
+      return tables.stream()
+          .collect(Collectors.toMap(each -> each.table().id(), Description::fills));
+    }
+
+    /** The same, with a stand-in for its definitions, which can be large. */
+    public Ddl abridged() {
+      return new Ddl(
+          command,
+          examined,
+          tables,
+          parents,
+          types,
+          alteredTypes,
+          droppedTypes,
+          stale,
+          tokens,
+          definitions.isEmpty() ? "" : "...");
+    }
+  }
+
+  record Truncate(List<Integer> tables) implements Revision {
+    @Override
+    public String command() {
+      return "TRUNCATE";
+    }
+  }
+
+  /** These tables have to be copied again. */
+  record Close(List<Integer> tables) implements Revision {}
+
+  /** All rows of the table, as they were at {@code snapshot}, have gone before in pieces. */
+  record Open(int table, long token, Lsn snapshot) implements Revision {}
+
+  default Outcome applyTo(Catalog catalog) {
+    return new Reviser(catalog).apply(this);
+  }
+
+  /** What to call it in a message. */
+  default String command() {
+    return "the copying of a table";
+  }
+
+  /** For each table, its {@link Description#fills}. */
+  default Map<Integer, Map<Integer, String>> fills() {
+    return Map.of();
+  }
+}

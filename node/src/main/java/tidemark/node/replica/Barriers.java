@@ -1,0 +1,155 @@
+package tidemark.node.replica;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Problem;
+import tidemark.core.apply.Stage;
+import tidemark.core.log.Lsn;
+import tidemark.core.revision.Revision;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.Notices;
+import tidemark.node.config.Config;
+import tidemark.node.config.Copy;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+
+/**
+ * One node's dealings with a copy's barriers. All channels of the copy are between the same two
+ * barriers at any time, so its lanes share one catalog.
+ */
+public final class Barriers {
+  private static final Logger LOG = LoggerFactory.getLogger(Barriers.class);
+
+  private static final int DEFINITIONS_KEPT = 100;
+
+  /** A catalog, in the forms that each batch needs. */
+  record Current(
+      long number,
+      Catalog catalog,
+      Map<Integer, Table> tables,
+      Map<Integer, String> applyFunctions) {}
+
+  private final boolean behindHead;
+  private final Eviction eviction;
+  private volatile Current current = new Current(-1, Catalog.EMPTY, Map.of(), Map.of());
+  private volatile long passed;
+
+  public Barriers(Config config, Copy copy) {
+    behindHead = copy.behindHead();
+    eviction = new Eviction(config.apply().evictAfter());
+  }
+
+  Current current() {
+    return current;
+  }
+
+  /** Called whenever a channel may have come to stand beyond a barrier that we have not seen. */
+  synchronized void refresh(Session session) throws SQLException {
+    Optional<Revisions.Entry> newer = new Revisions(session).latestAfter(current.number());
+    if (newer.isPresent()) {
+      Catalog catalog = newer.get().catalog();
+      Map<Integer, String> functions = new HashMap<>();
+      for (Table table : catalog.tables()) {
+        functions.put(table.id(), new Layout(table).apply());
+      }
+      current = new Current(newer.get().number(), catalog, catalog.tablesById(), functions);
+    }
+  }
+
+  Stage.Meeting meeting(Session session, long barrier) throws SQLException {
+    Stage.Meeting meeting = barrier == passed ? Stage.Meeting.OVER : lookUp(session, barrier);
+    if (meeting == Stage.Meeting.OVER && barrier != passed) {
+      refresh(session);
+      passed = barrier;
+    }
+    return meeting;
+  }
+
+  private static Stage.Meeting lookUp(Session session, long barrier) throws SQLException {
+    return Stage.Meeting.valueOf(
+        session.text(Sql.template(Barriers.class, "meeting.sql", Map.of()), barrier));
+  }
+
+  /** Runs in the transaction of a worker that has proved that it is no zombie. */
+  void revise(Session session, Stage.Revise step) throws SQLException {
+    session.execute(
+        Eviction.SHORT_SPELL + "; SET LOCAL client_min_messages = error; " + Revisions.EXCLUSIVELY);
+    if (lookUp(session, step.barrier()) != Stage.Meeting.COMPLETE) {
+      return; // One server that holds several shards' channels gets the revision on each first one.
+    }
+    Revision revision = (Revision) Notices.CODEC.read(step.revision());
+    Revisions revisions = new Revisions(session);
+    Revisions.Entry before = revisions.latest();
+    Retirement retirement = new Retirement(step.commit(), before.number() + 1);
+    Migration migration = new Migration(session, behindHead, retirement);
+    Difference difference = migration.plan(before.catalog(), revision.applyTo(before.catalog()));
+    int silence = session.connection().getNetworkTimeout();
+    try {
+      session.impatient(Duration.ZERO); // Rewriting a table takes as long as it takes.
+      String revert = migration.run(difference, revision.fills());
+      if (!revert.isEmpty() || !difference.after().equals(before.catalog())) {
+        revisions.add(
+            new Revisions.Entry(retirement.number(), step.commit(), difference.after()),
+            revert,
+            difference.renewed());
+      }
+    } catch (SQLException e) {
+      throw explain(session, e, revision, difference);
+    } finally {
+      if (!session.connection().isClosed()) {
+        session.impatient(Duration.ofMillis(silence));
+      }
+    }
+    if (revision instanceof Revision.Ddl ddl && !ddl.definitions().isEmpty()) {
+      define(session, step.commit(), ddl.definitions());
+    }
+    session.call(Script.ARRIVE, Script.EVERYONE, step.barrier());
+    eviction.succeeded();
+    LOG.debug("followed {} at {}", revision.command(), step.commit());
+  }
+
+  private SQLException explain(
+      Session session, SQLException failure, Revision revision, Difference difference)
+      throws SQLException {
+    if (Database.isAway(failure)) {
+      return failure;
+    }
+    session.execute("ROLLBACK");
+    if (Database.isLockWait(failure)) {
+      eviction.blocked(session, difference);
+      return failure;
+    }
+    return cannotFollow(revision.command(), failure);
+  }
+
+  static SQLException cannotFollow(String command, SQLException failure) {
+    String hint =
+        "2BP01".equals(failure.getSQLState())
+            ? "Drop your own views on the replica that are built on that table. Make them again afterwards."
+            : "Give the replica what it lacks, such as an extension or a collation, or remove what is in the way.";
+    Problem problem =
+        new Problem(
+            "the replica cannot follow " + command,
+            failure.getMessage().lines().findFirst().orElse(""),
+            hint + " Tidemark then goes on by itself.");
+    return new SQLException(problem.toString(), failure.getSQLState(), failure);
+  }
+
+  /** Promotion merges the last few, since DDL transactions that overlap do not see each other. */
+  private static void define(Session session, Lsn commit, String definitions) throws SQLException {
+    session.call(
+        "INSERT INTO tidemark.definitions VALUES (?::pg_lsn, ?) ON CONFLICT (lsn) DO UPDATE SET body = excluded.body;"
+            + " DELETE FROM tidemark.definitions WHERE lsn IN (SELECT lsn FROM tidemark.definitions"
+            + " WHERE lsn <= (SELECT '0/0'::pg_lsn + collected FROM tidemark_data.shard) ORDER BY lsn DESC OFFSET ?)",
+        commit.toString(),
+        definitions,
+        DEFINITIONS_KEPT);
+  }
+}

@@ -1,0 +1,71 @@
+package tidemark.node.replica;
+
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tidemark.core.Invariant;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+
+/**
+ * Sets aside what a revision has no more use for, under names that say from which LSN on. Nothing
+ * is destroyed before that LSN is published: until then, a promotion may have to go back.
+ *
+ * @param number tells the revisions of one transaction apart
+ */
+record Retirement(Lsn since, long number) {
+
+  /** Moves the tables or types, which must share a schema, to a new one of their own. */
+  void retire(String kind, int id, List<String> names, Steps steps) {
+    String schema =
+        "tidemark_retired_%d_%d_%s".formatted(since.bits(), number, Integer.toUnsignedString(id));
+    steps.add("CREATE SCHEMA IF NOT EXISTS " + schema, "DROP SCHEMA IF EXISTS " + schema);
+    for (String name : names) {
+      Matcher parts = QUALIFIED.matcher(name);
+      Invariant.check(parts.matches(), "a name has a schema");
+      steps.add(
+          "ALTER %s %s SET SCHEMA %s".formatted(kind, name, schema),
+          "ALTER %s %s.%s SET SCHEMA %s".formatted(kind, schema, parts.group(2), parts.group(1)));
+    }
+  }
+
+  /** The name under which a dropped column is <em>parked</em>. Its values still go to undo. */
+  String parked(Table.Column column) {
+    return "_tm_dropped_%d_%d".formatted(since.bits(), column.number());
+  }
+
+  static List<String> parkedIn(Session session, Layout layout) throws SQLException {
+    return session.texts(
+        "SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass AND attname ~ '^_tm_dropped_'",
+        layout.versions());
+  }
+
+  /** Destroys all that was retired at or below the bound. The caller holds off barriers. */
+  static void sweep(Session session, Catalog catalog, Lsn bound) throws SQLException {
+    Map<Integer, Table> tables = catalog.tablesById();
+    Set<Integer> trimmed = new HashSet<>();
+    for (Map.Entry<Integer, String> drop :
+        session.list(
+            Sql.template(Retirement.class, "retired.sql", Map.of()),
+            row -> Map.entry((int) row.getLong(1), row.getString(2)),
+            bound.bits())) {
+      session.execute(drop.getValue());
+      trimmed.add(drop.getKey());
+    }
+    trimmed.retainAll(tables.keySet());
+    for (int id : trimmed) {
+      Layout layout = new Layout(tables.get(id));
+      session.execute(layout.applyFunction(parkedIn(session, layout)));
+    }
+  }
+
+  private static final Pattern QUALIFIED =
+      Pattern.compile("(\"(?:[^\"]|\"\")+\"|[^.\"]+)\\.(.+)", Pattern.DOTALL);
+}

@@ -1,0 +1,130 @@
+package tidemark.node.replica;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.node.Json;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+
+/**
+ * A copy's catalogs: the one that its storage has now, and those before it, back to one that is
+ * published everywhere. The storage can be ahead of the consistent LSN, as its rows are.
+ */
+public final class Revisions {
+  /** Keeps barriers, sweeping and going back out of each other's way. */
+  static final String EXCLUSIVELY = "SELECT pg_advisory_xact_lock(hashtext('tidemark revisions'))";
+
+  private static final String SELECT = "SELECT number, lsn, catalog FROM tidemark_data.catalog ";
+
+  /** A catalog, and the commit that made it. */
+  public record Entry(long number, Lsn since, Catalog catalog) {}
+
+  private record Reversal(String script, Set<Integer> renewed) {}
+
+  private final Session session;
+
+  public Revisions(Session session) {
+    this.session = session;
+  }
+
+  public Entry latest() throws SQLException {
+    return latestAfter(-1).orElseThrow();
+  }
+
+  /** Nothing, at little cost, if there is none with a higher number. */
+  Optional<Entry> latestAfter(long number) throws SQLException {
+    return session.first(
+        SELECT + "WHERE number > ? ORDER BY number DESC LIMIT 1", Revisions::read, number);
+  }
+
+  /** The catalog in force at an LSN; the oldest that is left, if it lies before them all. */
+  public Entry at(Lsn lsn) throws SQLException {
+    return session
+        .first(
+            SELECT + "ORDER BY CASE WHEN lsn <= ? THEN -number ELSE number END LIMIT 1",
+            Revisions::read,
+            lsn.bits())
+        .orElseThrow();
+  }
+
+  /** The statement that makes this the only catalog of a copy that is being built. */
+  static String begin(Catalog catalog, Lsn since) {
+    return "DELETE FROM tidemark_data.catalog; INSERT INTO tidemark_data.catalog VALUES (1, %d, %s, '', '{}')"
+        .formatted(since.bits(), Sql.literal(Json.write(catalog)));
+  }
+
+  void add(Entry entry, String revert, Set<Integer> renewed) throws SQLException {
+    session.call(
+        "INSERT INTO tidemark_data.catalog VALUES (?, ?, ?, ?, ?)",
+        entry.number(),
+        entry.since().bits(),
+        Json.write(entry.catalog()),
+        revert,
+        renewed.stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  /**
+   * Takes back the revisions above an LSN that is at least the consistent one, within the caller's
+   * transaction. The rows above it are still there, in the storage that was theirs at that LSN.
+   */
+  public Catalog revertTo(Lsn lsn, boolean behindHead) throws SQLException {
+    session.execute(EXCLUSIVELY);
+    Entry target = at(lsn);
+    for (Entry last = latest(); last.number() > target.number(); ) {
+      Reversal reversal =
+          session
+              .first(
+                  "DELETE FROM tidemark_data.catalog WHERE number = ? RETURNING revert, renewed",
+                  row ->
+                      new Reversal(
+                          row.getString(1), Set.of((Integer[]) row.getArray(2).getArray())),
+                  last.number())
+              .orElseThrow();
+      Entry earlier = latest();
+      new Migration(session, behindHead, new Retirement(last.since(), last.number()))
+          .between(
+              new Difference(last.catalog(), earlier.catalog(), reversal.renewed()),
+              reversal.script(),
+              lsn);
+      last = earlier;
+    }
+    return target.catalog();
+  }
+
+  /**
+   * Destroys what the revisions at or below {@code retired} set aside, and forgets the catalogs
+   * that were replaced at or below {@code forgotten}. Those are needed to rebuild lost queues.
+   */
+  void sweep(Lsn retired, Lsn forgotten) throws SQLException {
+    String due = "revert <> '' AND lsn <= " + retired.bits();
+    String replaced =
+        "number < (SELECT max(number) FROM tidemark_data.catalog WHERE lsn <= %d)"
+            .formatted(forgotten.min(retired).bits());
+    if (!session.holds(
+        "SELECT EXISTS (SELECT FROM tidemark_data.catalog WHERE %s OR %s)"
+            .formatted(due, replaced))) {
+      return;
+    }
+    // Readers queue behind a wait for a table's lock, so there is hardly any.
+    session.execute("BEGIN; SET LOCAL lock_timeout = '20ms'");
+    try {
+      session.execute(EXCLUSIVELY);
+      Retirement.sweep(session, latest().catalog(), retired);
+      session.execute(
+          "UPDATE tidemark_data.catalog SET revert = '' WHERE %s; DELETE FROM tidemark_data.catalog WHERE %s; COMMIT"
+              .formatted(due, replaced));
+    } catch (SQLException e) {
+      session.execute("ROLLBACK");
+      throw e;
+    }
+  }
+
+  private static Entry read(ResultSet row) throws SQLException {
+    return new Entry(
+        row.getLong(1), new Lsn(row.getLong(2)), Json.read(row.getString(3), Catalog.class));
+  }
+}

@@ -1,0 +1,166 @@
+package tidemark.node.replica;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Parent;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+
+/**
+ * The views that readers use, on a lone server or a head, across one change of catalog. Those that
+ * only gain or rename columns are changed in place, so that views built on them survive. The others
+ * are made anew, with the privileges that they had.
+ */
+final class Views {
+
+  static final String READABLE = Sql.template(Views.class, "readable.sql", Map.of());
+
+  /** {@code identity} stays the same when the column is renamed, and differs if it is retyped. */
+  private record Shown(String identity, int typeOid, String name) {}
+
+  private record View(
+      String schema, String name, List<Shown> columns, BinaryOperator<String> create) {
+    String qualified() {
+      return Sql.name(schema) + "." + Sql.name(name);
+    }
+  }
+
+  private final Difference difference;
+  private final Set<Integer> changed;
+  private final Map<Integer, View> before;
+  private final Map<Integer, View> after;
+  private final List<String> grants = new ArrayList<>();
+
+  Views(Difference difference) {
+    this.difference = difference;
+    changed = difference.views();
+    before = viewsOf(difference.before());
+    after = viewsOf(difference.after());
+  }
+
+  /** Frees the old names, and the columns that are about to change. */
+  void vacate(Session session) throws SQLException {
+    Set<Integer> broken = difference.brokenTypes();
+    List<String> aside = new ArrayList<>();
+    List<String> inPlace = new ArrayList<>();
+    for (Map.Entry<Integer, View> each : before.entrySet()) {
+      View old = each.getValue();
+      Optional<View> next = Optional.ofNullable(after.get(each.getKey()));
+      if (next.isPresent() && isExtendedBy(old, next.get(), broken)) {
+        rename(each.getKey(), old, next.get(), aside, inPlace);
+        continue;
+      }
+      if (next.isPresent()) {
+        grants.addAll(
+            session.texts(
+                Sql.template(Views.class, "privileges.sql", Map.of()),
+                next.get().qualified(),
+                next.get().columns().stream().map(Shown::name).toArray(String[]::new),
+                old.qualified()));
+      }
+      aside.add("DROP VIEW IF EXISTS " + old.qualified());
+    }
+    aside.addAll(inPlace);
+    session.execute(String.join(";\n", aside));
+  }
+
+  /**
+   * Each view refuses a snapshot from before {@code since}, and any while it is closed.
+   *
+   * @param shardGuard a head's condition for its shards; empty on a lone server
+   */
+  List<String> create(Lsn since, String shardGuard) {
+    List<String> script = new ArrayList<>();
+    after.forEach(
+        (id, view) -> {
+          Lsn floor = difference.after().isClosed(id) ? Lsn.MAX : since;
+          String readable =
+              floor.equals(Lsn.ZERO)
+                  ? ""
+                  : "AND (SELECT tidemark.readable(%s, %d))\n"
+                      .formatted(Sql.literal(view.schema() + "." + view.name()), floor.bits());
+          script.add(view.create().apply(readable, shardGuard));
+        });
+    script.addAll(grants);
+    return script;
+  }
+
+  private static boolean isExtendedBy(View old, View next, Set<Integer> brokenTypes) {
+    return old.columns().size() <= next.columns().size()
+        && IntStream.range(0, old.columns().size())
+            .allMatch(
+                i ->
+                    old.columns().get(i).identity().equals(next.columns().get(i).identity())
+                        && !brokenTypes.contains(old.columns().get(i).typeOid()));
+  }
+
+  /** In two steps, since a head may skip revisions, and so see two names swapped. */
+  private static void rename(
+      int id, View old, View next, List<String> aside, List<String> inPlace) {
+    String moving = "_tm_moving_" + Integer.toUnsignedString(id);
+    if (!old.qualified().equals(next.qualified())) {
+      aside.add("ALTER VIEW %s RENAME TO %s".formatted(old.qualified(), moving));
+      inPlace.add(
+          "CREATE SCHEMA IF NOT EXISTS %2$s; ALTER VIEW %1$s.%3$s SET SCHEMA %2$s; ALTER VIEW %2$s.%3$s RENAME TO %4$s"
+              .formatted(
+                  Sql.name(old.schema()), Sql.name(next.schema()), moving, Sql.name(next.name())));
+    }
+    String rename = "ALTER VIEW " + next.qualified() + " RENAME ";
+    List<String> second = new ArrayList<>();
+    for (int i = 0; i < old.columns().size(); i++) {
+      String from = Sql.name(old.columns().get(i).name());
+      String to = Sql.name(next.columns().get(i).name());
+      if (!from.equals(to)) {
+        inPlace.add(rename + from + " TO _tm_moving_" + i);
+        second.add(rename + "_tm_moving_" + i + " TO " + to);
+      }
+    }
+    inPlace.addAll(second);
+  }
+
+  /** A table that others inherit from is shown by its parent's view. */
+  private Map<Integer, View> viewsOf(Catalog catalog) {
+    Map<Integer, View> views = new LinkedHashMap<>();
+    for (Table table : catalog.tables()) {
+      if (changed.contains(table.id())) {
+        List<Shown> columns = new ArrayList<>(shown(table.columns()));
+        for (Table.Computed each : table.computed()) {
+          columns.add(
+              each.place(), new Shown(each.number() + each.type(), each.typeOid(), each.name()));
+        }
+        views.put(
+            table.id(),
+            new View(
+                table.schema(),
+                table.name(),
+                columns,
+                (readable, shardGuard) -> new Layout(table).view(readable + shardGuard)));
+      }
+    }
+    for (Parent parent : catalog.parents()) {
+      if (changed.contains(parent.id())) {
+        ParentLayout layout = new ParentLayout(parent, catalog);
+        views.put(
+            parent.id(),
+            new View(parent.schema(), parent.name(), shown(parent.columns()), layout::view));
+      }
+    }
+    return views;
+  }
+
+  private static List<Shown> shown(List<Table.Column> columns) {
+    return columns.stream()
+        .map(each -> new Shown(each.number() + each.type(), each.typeOid(), each.name()))
+        .toList();
+  }
+}

@@ -1,0 +1,63 @@
+-- Announces a Revision.Ddl. The arguments are the command, the relations and the types that it may have
+-- changed, the words that watch.sql noted, and the tokens. It also keeps the publication in step.
+#variable_conflict use_column
+DECLARE
+  _examined oid[] := $2;
+  _among oid[];
+  _stale oid[] := '{}';
+  _each oid;
+  _notice json;
+  _definitions text := '';
+BEGIN
+  PERFORM set_config({name}.notes(), 'busy', true);
+  -- Without a lock, a description could take back a concurrent change. Waiting for one could deadlock.
+  FOR _each IN SELECT oid FROM pg_class WHERE oid = ANY (_examined) AND relkind IN ('r', 'p')
+               AND oid NOT IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND relation IS NOT NULL AND mode <> 'SIReadLock') LOOP
+    BEGIN
+      EXECUTE format('LOCK ONLY %s IN ACCESS SHARE MODE NOWAIT', _each::regclass);
+    EXCEPTION WHEN lock_not_available THEN
+      _stale := _stale || _each;
+    END;
+  END LOOP;
+  _examined := ARRAY(SELECT unnest(_examined) EXCEPT SELECT unnest(_stale));
+  _stale := ARRAY(SELECT oid FROM ({selected}) c WHERE oid = ANY (_stale) AND $1 <> 'CREATE INDEX');
+  PERFORM {name}.admit(oid) FROM pg_class WHERE oid = ANY (_examined) AND relkind = 'r';
+
+  -- What is refused closes itself if it is a table of ours, and otherwise the parents that would lack its rows.
+  _stale := _stale || ARRAY(
+    SELECT DISTINCT unnest(CASE WHEN oid IN (SELECT t.oid FROM ({tables}) t) THEN ARRAY[oid] ELSE {name}.ancestors(oid) END)
+    FROM ({refusals}) refused WHERE oid = ANY (_examined));
+  _examined := ARRAY(SELECT unnest(_examined) EXCEPT SELECT unnest(_stale));
+  _among := _examined || ARRAY(SELECT unnest({name}.ancestors(oid)) FROM unnest(_examined) oid);
+
+  -- Printing them takes a third of a millisecond a table, so in a large schema capture asks for them afterwards.
+  IF $1 = 'definitions' OR (SELECT count(*) FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = '{name}') <= 200 THEN
+    BEGIN
+      PERFORM set_config('lock_timeout', '50ms', true);
+      _definitions := ({definitions});
+      RAISE SQLSTATE 'TM000'; -- Lets go of the locks that this took.
+    EXCEPTION WHEN OTHERS THEN
+      NULL;
+    END;
+  END IF;
+
+  SELECT json_build_object(
+    'command', $1, 'examined', _examined::int4[], 'stale', _stale::int4[], 'tokens', $5, 'definitions', _definitions,
+    'tables', (
+      SELECT coalesce(json_agg(json_build_object(
+        'table', described,
+        'ancestors', {name}.ancestors(oid)::int4[],
+        'empty', pg_relation_size(oid) = 0 AND oid IN (
+          SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock' AND relation IS NOT NULL),
+        'rewrite', coalesce(substring($4 FROM ' (CAST|COMPUTED):' || oid || '\M'), 'NONE'),
+        'fills', (SELECT coalesce(json_object_agg(attnum, array_to_string(attmissingval, '')), '{}')
+                  FROM pg_attribute WHERE attrelid = oid AND atthasmissing AND NOT attisdropped))), '[]')
+      FROM ({tables_examined}) d(described), LATERAL (SELECT (described ->> 'id')::int4::oid) id(oid)),
+    'parents', (SELECT coalesce(json_agg(described), '[]') FROM ({parents_among}) d(described)),
+    'types', (SELECT coalesce(json_agg(described), '[]') FROM ({types_among}) d(described)),
+    'altered_types', (SELECT coalesce(json_agg(described), '[]') FROM ({types_altered}) d(described) WHERE (described ->> 'id')::int4::oid = ANY ($3)),
+    'dropped_types', ARRAY(SELECT found[1]::oid::int4 FROM regexp_matches($4, ' type:(\d+)', 'g') found))
+  INTO _notice;
+  PERFORM set_config({name}.notes(), '', true);
+  RETURN {name}.announce('Ddl', _notice);
+END
