@@ -3,7 +3,9 @@ package tidemark.lab.rig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import tidemark.core.ProblemException;
@@ -47,11 +49,14 @@ final class Ports implements AutoCloseable {
 
   private boolean unused() {
     for (int port = first(); port < first() + BLOCK - 1; port++) {
-      Optional<ServerSocket> probe = listen(port);
-      if (probe.isEmpty()) {
+      // Bound, but not listening: a child that is being started holds our sockets for a moment, and
+      // one that listened would then keep the port from its first user.
+      try (Socket probe = new Socket()) {
+        probe.setReuseAddress(true);
+        probe.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+      } catch (IOException taken) {
         return false;
       }
-      release(probe.get());
     }
     return true;
   }
