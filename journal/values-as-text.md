@@ -25,6 +25,15 @@ the *key* changes, the new row may belong to another channel. A barrier across c
 column, would both have cost every user. Instead the old channel copies the row to a `handover` table, and the new one waits for it.
 That takes a round trip for each such row, so a bulk update of the keys of rows with large values is slow.
 
+## Values of 100 MB
+Carried whole, a value is copied at each step: into a chunk, into frames, out of them, out of the stage, into a row literal and by the
+driver, and every channel may do so at once. Saving some of those copies would only have moved the limit. Instead capture cuts a value
+above 2 MB into fragments, which travel and are staged like any change, and the row holds only its SHA-256. The replica joins them, and a
+handover moves them between shards one by one. Apply's memory then does not depend on a value's size; capture holds the source's message,
+once. With one heap of 512 MB for all roles, eight values of 100 MB in one transaction arrived in 35 s, on an overloaded machine.
+
+The first copy gets whole rows from the driver, so each connection first asks the source how long its longest will be (`RowRoom`).
+
 ## What went wrong
 The handover first used `::text`, which drops the trailing blanks of a `char(n)`: a silent difference, found by comparing every type
 with the source.
