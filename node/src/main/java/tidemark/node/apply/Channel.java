@@ -6,7 +6,6 @@ import tidemark.core.apply.Progress;
 import tidemark.core.apply.Worker;
 import tidemark.core.gate.Clearance;
 import tidemark.core.log.Moment;
-import tidemark.core.log.Tail;
 import tidemark.node.queue.QueueEnd;
 import tidemark.node.queue.QueueReader;
 import tidemark.node.replica.Handovers;
@@ -32,7 +31,7 @@ final class Channel {
 
   final int id;
   final QueueReader queue;
-  volatile Grant grant = new Grant(Clearance.NONE, new QueueEnd(Tail.UNKNOWN, 0));
+  volatile Grant grant = new Grant(Clearance.NONE, QueueEnd.UNKNOWN);
   volatile Moment reach = Moment.ZERO;
   volatile String trouble = "";
 

@@ -79,7 +79,7 @@ final class Shift implements AutoCloseable {
     backends.endZombies(placement.epoch());
     List<Channel> channels =
         placement.channels().stream()
-            .map(id -> new Channel(id, run.own(new QueueReader(means.ledgers(), id))))
+            .map(id -> new Channel(id, new QueueReader(means.ledgers(), id)))
             .toList();
     Dispatcher fresh = new Dispatcher(placement, channels, means.progressed());
     synchronized (this) {

@@ -209,13 +209,12 @@ final class Attempt {
         new Marks(channels().mapToObj(channel -> ends.get(channel).mark()).toList(), next.mark());
     QueueEnd known =
         new QueueEnd(new Tail(end.frames(), end.bytes(), end.mark()), writers.get(queue).segment());
-    try (QueueReader reader = new QueueReader(ledgers, queue)) {
-      while (next.frames() < end.frames()) {
-        for (Frame manifest : reader.read(next.frames(), known, Frame.MAX_BODY_BYTES).get()) {
-          manifest.checkFollows(queue, next);
-          marks.durable(manifest);
-          next = manifest.end();
-        }
+    QueueReader reader = new QueueReader(ledgers, queue);
+    while (next.frames() < end.frames()) {
+      for (Frame manifest : reader.read(next.frames(), known, Frame.MAX_BODY_BYTES).get()) {
+        manifest.checkFollows(queue, next);
+        marks.durable(manifest);
+        next = manifest.end();
       }
     }
     return marks;

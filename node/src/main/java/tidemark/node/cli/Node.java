@@ -70,12 +70,12 @@ final class Node {
       CoordinationServer.start(servers, config, self);
     }
     Coordinator coordinator = servers.own(new Coordinator(config));
-    Ledgers ledgers = new Ledgers(config, coordinator);
+    Ledgers ledgers = servers.own(new Ledgers(config, coordinator));
     Switchboard switchboard = new Switchboard();
     for (Member.Role role : self.roles()) {
       switch (role) {
         case COORDINATION -> {}
-        case QUEUE -> roles.spawn("queue", new QueueServer(config, self, coordinator)::run);
+        case QUEUE -> roles.spawn("queue", new QueueServer(config, self, ledgers)::run);
         case CAPTURE ->
             roles.spawn(
                 "capture", new CaptureRole(config, self, coordinator, ledgers, switchboard)::run);

@@ -185,10 +185,9 @@ final class CopyBuilder {
     Map<Integer, Offset> cursors = new HashMap<>();
     for (CopyState copy : crew) {
       for (int channel : copy.channels()) {
-        try (QueueReader queue = new QueueReader(term.ledgers(), channel)) {
-          Offset empty = Offset.start(new Moment(hub.setup().start(), 0));
-          cursors.put(channel, queue.lastBreak(hub.intake().end(channel)).orElse(empty));
-        }
+        QueueReader queue = new QueueReader(term.ledgers(), channel);
+        Offset empty = Offset.start(new Moment(hub.setup().start(), 0));
+        cursors.put(channel, queue.lastBreak(hub.intake().end(channel)).orElse(empty));
       }
       copy.hold(checkpoint(copy, gate, cursors::get));
     }

@@ -1,6 +1,7 @@
 package tidemark.node.gate;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.gate.Gate;
@@ -15,14 +16,15 @@ final class Intake {
   record Heard(String node, Message.Marks marks, long atNanos) {}
 
   private final Gate gate;
-  private final long[] segments;
+  private final QueueEnd.Segment[] segments;
   private long attempt;
   private Optional<Heard> heard = Optional.empty();
   private Optional<Heard> throttled = Optional.empty();
 
   Intake(int channels) {
     gate = new Gate(channels);
-    segments = new long[channels];
+    segments = new QueueEnd.Segment[channels];
+    Arrays.fill(segments, QueueEnd.Segment.NONE);
   }
 
   /** Returns whether any tail moved. A deposed capture's marks are as true as any, only older. */
@@ -34,7 +36,7 @@ final class Intake {
     for (int channel = 0; channel < segments.length; channel++) {
       Tail before = gate.tail(channel);
       gate.report(channel, marks.ends().get(channel).tail());
-      segments[channel] = Math.max(segments[channel], marks.ends().get(channel).segment());
+      segments[channel] = segments[channel].later(marks.ends().get(channel).segment());
       moved |= !gate.tail(channel).equals(before);
     }
     if (from.attempt() >= attempt) {

@@ -20,13 +20,17 @@ record Chain(long attempt, List<Segment> segments, List<Long> dropped) {
    *
    * @param number one more than that of the segment before it
    */
-  record Segment(long number, long ledger, Offset start) {}
+  record Segment(long number, long ledger, Offset start) {
+    QueueEnd.Segment brief() {
+      return new QueueEnd.Segment(number, ledger, start.frames());
+    }
+  }
 
   Optional<Segment> last() {
     return segments.isEmpty() ? Optional.empty() : Optional.of(segments.get(segments.size() - 1));
   }
 
-  long lastNumber() {
+  private long lastNumber() {
     return last().map(Segment::number).orElse(0L);
   }
 
@@ -57,15 +61,5 @@ record Chain(long attempt, List<Segment> segments, List<Long> dropped) {
     List<Long> gone = new ArrayList<>(dropped);
     segments.stream().filter(s -> !kept.contains(s)).forEach(s -> gone.add(s.ledger()));
     return new Chain(attempt, List.copyOf(kept), gone);
-  }
-
-  Optional<Segment> holding(long frame) {
-    return segments.stream().filter(s -> s.start().frames() <= frame).reduce((a, b) -> b);
-  }
-
-  /** The first frame that lies beyond the segment. */
-  long endOf(Segment segment) {
-    int next = segments.indexOf(segment) + 1;
-    return next < segments.size() ? segments.get(next).start().frames() : Long.MAX_VALUE;
   }
 }

@@ -1,6 +1,5 @@
 package tidemark.node.queue;
 
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -13,7 +12,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.client.BKException;
-import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieClient;
@@ -49,20 +47,18 @@ final class LedgerCopy {
     this.metadata = metadata;
     ledger = metadata.getLedgerId();
     key = DigestManager.generateMasterKey(metadata.getPassword());
-    digest =
-        DigestManager.instantiate(
-            ledger,
-            metadata.getPassword(),
-            BookKeeper.DigestType.toProtoDigestType(
-                BookKeeper.DigestType.fromApiDigestType(metadata.getDigestType())),
-            ByteBufAllocator.DEFAULT,
-            true);
+    digest = Ledgers.digest(ledger);
   }
 
-  /** An old disk may have forgotten a fence, and entries that a recovery will ask about. */
+  /**
+   * An old disk may have forgotten a fence, and entries that a recovery will ask about. No fence is
+   * sent before coordination says so, so a ledger that is open there can go on taking entries.
+   */
   void distrust() throws IOException {
     bookie.getLedgerStorage().setMasterKey(ledger, key);
-    bookie.getLedgerStorage().setFenced(ledger);
+    if (metadata.getState() != LedgerMetadata.State.OPEN) {
+      bookie.getLedgerStorage().setFenced(ledger);
+    }
     if (metadata.isClosed()) {
       bookie.getLedgerStorage().clearLimboState(ledger);
     } else {
@@ -72,10 +68,11 @@ final class LedgerCopy {
 
   /**
    * Fetches every entry that may have been acknowledged, leaves limbo, and returns how many it
-   * fetched. A ledger that is still open is fenced on the way, so that its end stands still.
+   * fetched. A ledger that is in recovery is fenced on the way, so that its end stands still.
    */
   long complete(BookieClient others) throws Exception {
     bookie.getLedgerStorage().setMasterKey(ledger, key);
+    bookie.getLedgerStorage().setFenced(ledger);
     long last = metadata.isClosed() ? metadata.getLastEntryId() : Long.MAX_VALUE;
     long fetched = 0;
     for (long entry = 0; entry <= last; entry++) {

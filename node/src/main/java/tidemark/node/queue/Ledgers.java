@@ -2,11 +2,9 @@ package tidemark.node.queue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,56 +13,39 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.ClientContext;
 import org.apache.bookkeeper.client.LedgerHandle;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
-import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.discover.RegistrationClient;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieClient;
+import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.apache.bookkeeper.versioning.Versioned;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
-import tidemark.node.security.QueueTls;
 import tidemark.node.task.Retry;
+import tidemark.node.task.Scope;
 
 /** A node's BookKeeper client. It connects when it is first needed. */
 public final class Ledgers implements AutoCloseable {
   private static final BookKeeper.DigestType DIGEST = BookKeeper.DigestType.CRC32C;
   private static final byte[] NO_PASSWORD = {};
-  private static final int TIMEOUT_SECONDS = 5;
-  private static final int SESSION_MILLIS = 4000;
 
   /** Marks a ledger as ours, with the number of the capture attempt that made it. */
   private static final String ATTEMPT = "tidemark.attempt";
 
-  /** Above what capture leaves unacknowledged, so only a node that is left behind reaches it. */
-  private static final int UNSENT_BYTES = 128 << 20;
-
-  private static final int THREADS =
-      Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
-
-  /** Java's own sockets: the native ones can receive into direct buffers only. */
-  private final EventLoopGroup sockets =
-      new MultiThreadIoEventLoopGroup(
-          THREADS, new DefaultThreadFactory("queue-io", true), NioIoHandler.newFactory());
-
   private final Config config;
   private final Coordinator coordinator;
-  private final AtomicReference<BookKeeper> client = new AtomicReference<>();
-  private volatile Set<BookieId> writable = Set.of();
+  private final Scope scope = new Scope();
+  private volatile Optional<QueueClient> connected = Optional.empty();
 
   public Ledgers(Config config, Coordinator coordinator) {
     this.config = config;
     this.coordinator = coordinator;
-  }
-
-  static String metadataUri(Config config) {
-    return "zk+hierarchical://" + Coordinator.servers(config).replace(',', ';') + "/ledgers";
   }
 
   Coordinator coordinator() {
@@ -88,21 +69,19 @@ public final class Ledgers implements AutoCloseable {
     throw new IOException(whyTooFewNodes());
   }
 
-  /** A queue node registers as read-only while its disk is down to the reserve. */
   private String whyTooFewNodes() throws Exception {
-    List<String> full = new ArrayList<>();
-    for (Member node : config.membersWith(Member.Role.QUEUE)) {
-      if (coordinator.hasPath("/ledgers/available/readonly/" + bookieId(config, node))) {
-        full.add(node.name());
-      }
-    }
+    List<String> full = register().full().stream().map(this::name).sorted().toList();
     return full.isEmpty()
         ? "too few queue nodes are up"
         : "the disk is full on " + String.join(", ", full);
   }
 
-  static String bookieId(Config config, Member node) {
-    return config.isAlone() ? node.name() : node.queueAddress();
+  private String name(BookieId node) {
+    return config.membersWith(Member.Role.QUEUE).stream()
+        .filter(member -> QueueClient.bookieId(config, member).equals(node.toString()))
+        .map(Member::name)
+        .findAny()
+        .orElse(node.toString());
   }
 
   /** Stops the ledger's writer for good, and settles which entry is its last. */
@@ -110,8 +89,23 @@ public final class Ledgers implements AutoCloseable {
     return client().openLedger(ledger, DIGEST, NO_PASSWORD);
   }
 
-  LedgerHandle open(long ledger) throws Exception {
-    return client().openLedgerNoRecovery(ledger, DIGEST, NO_PASSWORD);
+  static DigestManager digest(long ledger) throws GeneralSecurityException {
+    return DigestManager.instantiate(
+        ledger,
+        NO_PASSWORD,
+        BookKeeper.DigestType.toProtoDigestType(DIGEST),
+        ByteBufAllocator.DEFAULT,
+        true);
+  }
+
+  /** The nodes that the ledger names; none if that cannot be found out. */
+  CompletableFuture<List<BookieId>> nodesOf(long ledger) throws Exception {
+    return client()
+        .getLedgerManager()
+        .readLedgerMetadata(ledger)
+        .thenApply(found -> found.getValue().getAllEnsembles().values())
+        .thenApply(ensembles -> ensembles.stream().flatMap(List::stream).distinct().toList())
+        .exceptionally(failure -> List.of());
   }
 
   void delete(long ledger) throws Exception {
@@ -143,18 +137,18 @@ public final class Ledgers implements AutoCloseable {
     }
   }
 
-  /** All of Tidemark's ledgers. */
+  /** All of this replicator's ledgers, as of now. */
   List<Versioned<LedgerMetadata>> all() throws Exception {
-    List<CompletableFuture<Versioned<LedgerMetadata>>> reads = new ArrayList<>();
+    connection().catchUp();
+    List<Versioned<LedgerMetadata>> all = new ArrayList<>();
     LedgerManager records = client().getLedgerManager();
     for (var ranges = records.getLedgerRanges(Coordinator.PATIENT_MILLIS); ranges.hasNext(); ) {
-      ranges.next().getLedgers().forEach(id -> reads.add(records.readLedgerMetadata(id)));
-    }
-    List<Versioned<LedgerMetadata>> all = new ArrayList<>();
-    for (CompletableFuture<Versioned<LedgerMetadata>> read : reads) {
-      unlessDeleted(read)
-          .filter(ledger -> ledger.getValue().getCustomMetadata().containsKey(ATTEMPT))
-          .ifPresent(all::add);
+      for (var read :
+          ranges.next().getLedgers().stream().map(records::readLedgerMetadata).toList()) {
+        unlessDeleted(read)
+            .filter(ledger -> ledger.getValue().getCustomMetadata().containsKey(ATTEMPT))
+            .ifPresent(all::add);
+      }
     }
     return all;
   }
@@ -175,8 +169,9 @@ public final class Ledgers implements AutoCloseable {
   }
 
   /** A compare-and-set. */
-  void replace(Versioned<LedgerMetadata> found, LedgerMetadata next) throws Exception {
-    client()
+  Versioned<LedgerMetadata> replace(Versioned<LedgerMetadata> found, LedgerMetadata next)
+      throws Exception {
+    return client()
         .getLedgerManager()
         .writeLedgerMetadata(next.getLedgerId(), next, found.getVersion())
         .get();
@@ -190,13 +185,17 @@ public final class Ledgers implements AutoCloseable {
     return new Ensembles(config.queue().copies(), present, writable);
   }
 
-  /** The nodes that take frames, as the client sees them. It follows ZooKeeper by itself. */
-  Set<BookieId> writable() {
-    return writable;
+  /** It follows coordination by itself, so this never waits once there is a connection. */
+  Register register() throws Exception {
+    return (Register) context().getPlacementPolicy();
   }
 
   BookieClient bookies() throws Exception {
-    return client().getClientCtx().getBookieClient();
+    return context().getBookieClient();
+  }
+
+  ClientContext context() throws Exception {
+    return client().getClientCtx();
   }
 
   static void release(LedgerHandle handle) {
@@ -208,60 +207,25 @@ public final class Ledgers implements AutoCloseable {
     client();
   }
 
-  private synchronized BookKeeper client() throws Exception {
-    if (client.get() == null) {
-      UnpackedLibraries.remove();
-      coordinator.awaitPath("/ledgers/INSTANCEID");
-      client.set(
-          BookKeeper.forConfig(settings())
-              .eventLoopGroup(sockets)
-              .allocator(new HeapBuffers())
-              .build());
-      var unused =
-          client
-              .get()
-              .getMetadataClientDriver()
-              .getRegistrationClient()
-              .watchWritableBookies(nodes -> writable = Set.copyOf(nodes.getValue()));
-    }
-    return client.get();
+  private BookKeeper client() throws Exception {
+    return connection().bookKeeper();
   }
 
-  private ClientConfiguration settings() {
-
-    ClientConfiguration settings = new ClientConfiguration();
-    settings.setMetadataServiceUri(metadataUri(config));
-    // It sets how soon the client gives up on a server that is paused or cut off.
-    settings.setZkTimeout(config.isAlone() ? Coordinator.PATIENT_MILLIS : SESSION_MILLIS);
-    settings.setUseV2WireProtocol(true).setNumWorkerThreads(THREADS);
-    settings.setThrottleValue(0);
-    settings.setAddEntryTimeout(TIMEOUT_SECONDS).setReadEntryTimeout(TIMEOUT_SECONDS);
-    settings.setClientConnectTimeoutMillis(2000);
-    // With no spare node to change to, two acknowledgements of three must simply do.
-    settings.setDelayEnsembleChange(true);
-    // Only a lone node changes its port. For others, a look-up would be made for each failed entry.
-    settings.setBookieAddressResolverEnabled(config.isAlone());
-    settings.setFirstSpeculativeReadTimeout(50).setMaxSpeculativeReadTimeout(400);
-    settings.setReorderReadSequenceEnabled(true).setReorderThresholdPendingRequests(20);
-    // What is meant for a paused node would otherwise pile up in memory without end.
-    settings.setClientWriteBufferHighWaterMark(UNSENT_BYTES);
-    settings
-        .setClientWriteBufferLowWaterMark(UNSENT_BYTES / 2)
-        .setWaitTimeoutOnBackpressureMillis(0);
-    QueueTls.secure(settings);
-    return settings;
+  private QueueClient connection() throws Exception {
+    if (connected.isEmpty()) {
+      synchronized (this) {
+        if (connected.isEmpty()) {
+          UnpackedLibraries.remove();
+          coordinator.awaitPath("/ledgers/INSTANCEID");
+          connected = Optional.of(scope.own(new QueueClient(config)));
+        }
+      }
+    }
+    return connected.orElseThrow();
   }
 
   @Override
-  public void close() throws BKException {
-    try {
-      if (client.get() != null) {
-        client.get().close();
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } finally {
-      var unused = sockets.shutdownGracefully();
-    }
+  public void close() {
+    scope.close();
   }
 }

@@ -2,6 +2,7 @@ package tidemark.node.queue;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 import org.apache.bookkeeper.client.LedgerHandle;
 import tidemark.core.log.CorruptException;
@@ -25,8 +26,12 @@ final class OwnedChain {
     if (found.value().attempt() >= attempt) {
       throw new DeposedException("capture");
     }
-    version = found.version();
-    store(new Chain(attempt, found.value().segments(), found.value().dropped()));
+    chain = new Chain(attempt, found.value().segments(), found.value().dropped());
+    version =
+        ledgers
+            .coordinator()
+            .replace(path, found.version(), chain)
+            .orElseThrow(() -> new DeposedException("capture"));
   }
 
   static String path(int queue) {
@@ -56,11 +61,9 @@ final class OwnedChain {
     return chain;
   }
 
-  /** Returns the new segment's number. */
-  synchronized long extend(long ledger, Offset start) throws Exception {
+  synchronized Chain.Segment extend(long ledger, Offset start) throws Exception {
     store(chain.plus(ledger, start));
-
-    return chain.lastNumber();
+    return chain.last().orElseThrow();
   }
 
   /**
@@ -85,12 +88,18 @@ final class OwnedChain {
     }
   }
 
+  /** A change of our own may have been stored though its answer was lost. This one replaces it. */
   private void store(Chain next) throws Exception {
-    version =
-        ledgers
-            .coordinator()
-            .replace(path, version, next)
-            .orElseThrow(() -> new DeposedException("capture"));
+    Coordinator coordinator = ledgers.coordinator();
+    OptionalInt stored = coordinator.replace(path, version, next);
+    while (stored.isEmpty()) {
+      Coordinator.Versioned<Chain> found = coordinator.readOrCreate(path, Chain.EMPTY, Chain.class);
+      if (found.value().attempt() != next.attempt()) {
+        throw new DeposedException("capture");
+      }
+      stored = coordinator.replace(path, found.version(), next);
+    }
+    version = stored.getAsInt();
     chain = next;
   }
 }

@@ -5,18 +5,28 @@ import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Tail;
 
 /**
- * What a reader needs to know of a queue's end.
+ * What a reader needs to know of a queue's end. With it, one that keeps up never asks coordination.
  *
- * @param segment the number of the writer's ledger. A reader whose copy of the chain is older must
- *     fetch it anew, or it could read a frame that was never acknowledged.
+ * @param segment the writer's ledger, which has every frame from its first up to the tail
  */
-public record QueueEnd(Tail tail, long segment) {
+public record QueueEnd(Tail tail, Segment segment) {
+  public static final QueueEnd UNKNOWN = new QueueEnd(Tail.UNKNOWN, Segment.NONE);
+
+  /** A {@link Chain.Segment}, in brief. */
+  public record Segment(long number, long ledger, long firstFrame) {
+    public static final Segment NONE = new Segment(0, 0, 0);
+
+    public Segment later(Segment other) {
+      return other.number > number ? other : this;
+    }
+  }
+
   public void writeTo(ByteWriter out) {
     tail.writeTo(out);
-    out.varint(segment);
+    out.varint(segment.number).varint(segment.ledger).varint(segment.firstFrame);
   }
 
   public static QueueEnd read(ByteReader in) {
-    return new QueueEnd(Tail.read(in), in.varint());
+    return new QueueEnd(Tail.read(in), new Segment(in.varint(), in.varint(), in.varint()));
   }
 }

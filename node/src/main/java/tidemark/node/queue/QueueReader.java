@@ -1,14 +1,13 @@
 package tidemark.node.queue;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.apache.bookkeeper.client.LedgerHandle;
-import org.apache.bookkeeper.client.api.LedgerEntries;
-import org.apache.bookkeeper.client.api.LedgerEntry;
-import tidemark.core.Invariant;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.checksum.DigestManager;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Offset;
@@ -17,20 +16,21 @@ import tidemark.node.cluster.Coordinator;
 /**
  * Reads one queue, for one thread at a time. It asks only for frames that the writer has reported
  * as acknowledged, so it need not wait for BookKeeper to pass that news along with the next entry.
+ * It opens no ledger either, which would have it wait for coordination.
  */
-public final class QueueReader implements AutoCloseable {
+public final class QueueReader {
   private static final int MAX_FRAMES = 2000;
   private static final int GIVE_UP_SECONDS = 20;
 
+  /** {@code nodes} is a hint at who has the ledger. It is used once it has arrived. */
+  private record Opened(
+      long ledger, DigestManager digest, CompletableFuture<List<BookieId>> nodes) {}
+
   private final Ledgers ledgers;
   private final int queue;
-  private Chain chain = Chain.EMPTY;
-  private volatile Optional<LedgerHandle> ledger = Optional.empty();
-  private int copies;
-  private volatile boolean failed;
-
-  /** After a lost connection, BookKeeper reads entry by entry and ignores the bound in bytes. */
-  private volatile long mostFrames = 16;
+  private final Route route = new Route();
+  private volatile Optional<Opened> opened = Optional.empty();
+  private volatile Optional<BookieId> lastToAnswer = Optional.empty();
 
   public QueueReader(Ledgers ledgers, int queue) {
     this.ledgers = ledgers;
@@ -49,32 +49,20 @@ public final class QueueReader implements AutoCloseable {
   /** At least one frame from index {@code from} on, and more within about {@code maxBytes}. */
   public CompletableFuture<List<Frame>> read(long from, QueueEnd end, long maxBytes)
       throws Exception {
-    if (failed) {
-      // A handle keeps state of its own, such as which nodes it holds to be at fault.
-      failed = false;
-      chain = Chain.EMPTY;
-      close();
+    route.announced(end.segment());
+    if (route.moveTo(from).isEmpty()) {
+      route.complete(ledgers.coordinator().read(OwnedChain.path(queue), Chain.class).orElseThrow());
     }
-    if (chain.lastNumber() < end.segment()) {
-      chain = ledgers.coordinator().read(OwnedChain.path(queue), Chain.class).orElseThrow();
-      Invariant.check(chain.lastNumber() >= end.segment(), "a chain is stored before it is used");
-    }
-    Chain.Segment segment = chain.holding(from).orElseThrow(() -> trimmed(from));
-    if (ledger
-        .filter(handle -> handle.getId() == segment.ledger() && !hasWidened(handle))
-        .isEmpty()) {
-      close();
-      ledger = Optional.of(ledgers.open(segment.ledger()));
-      copies = ledger.get().getLedgerMetadata().getEnsembleSize();
-    }
-    long available = Math.min(end.tail().frames(), chain.endOf(segment)) - from;
-    return ledger
-        .orElseThrow()
-        .batchReadUnconfirmedAsync(
-            from - segment.start().frames(), (int) Math.min(available, mostFrames), maxBytes)
-        .thenApply(entries -> learnSizes(frames(entries), maxBytes))
+    QueueEnd.Segment segment = route.moveTo(from).orElseThrow(() -> trimmed(from));
+    Opened ledger = open(segment.ledger());
+    int frames = (int) Math.min(MAX_FRAMES, Math.min(end.tail().frames(), route.end()) - from);
+    Fetch.Range range =
+        new Fetch.Range(
+            segment.ledger(), ledger.digest(), from - segment.firstFrame(), frames, maxBytes);
+    return Fetch.start(ledgers.context(), range, nodesToAsk(ledger))
         .orTimeout(GIVE_UP_SECONDS, TimeUnit.SECONDS)
-        .whenComplete((frames, failure) -> failed = failure != null);
+        .whenComplete(this::learn)
+        .thenApply(answer -> answer.entries().stream().map(Frame::decode).toList());
   }
 
   /**
@@ -90,24 +78,30 @@ public final class QueueReader implements AutoCloseable {
     return Optional.empty();
   }
 
-  private List<Frame> learnSizes(List<Frame> frames, long maxBytes) {
-    double average = frames.stream().mapToInt(Frame::sizeBytes).average().orElseThrow();
-    mostFrames = (long) Math.min(MAX_FRAMES, 1 + 2 * maxBytes / average);
-    return frames;
+  private Opened open(long ledger) throws Exception {
+    Optional<Opened> same = opened.filter(last -> last.ledger() == ledger);
+    if (same.isPresent()) {
+      return same.get();
+    }
+    Opened fresh = new Opened(ledger, Ledgers.digest(ledger), ledgers.nodesOf(ledger));
+    opened = Optional.of(fresh);
+    return fresh;
   }
 
-  /** A handle learns of a copy that {@link Repair} has added, but cannot read from it. */
-  private boolean hasWidened(LedgerHandle handle) {
-    return handle.getLedgerMetadata().getEnsembleSize() != copies;
+  /** Readers begin at different nodes, and each stays with the one that serves it. */
+  private List<BookieId> nodesToAsk(Opened ledger) throws Exception {
+    List<BookieId> named = ledger.nodes().getNow(List.of());
+    List<BookieId> nodes = new ArrayList<>(named.isEmpty() ? ledgers.register().all() : named);
+    int first = lastToAnswer.map(nodes::indexOf).orElse(-1);
+    Collections.rotate(nodes, first < 0 ? queue : -first);
+    return nodes;
   }
 
-  private static List<Frame> frames(LedgerEntries entries) {
-    try (entries) {
-      List<Frame> frames = new ArrayList<>();
-      for (LedgerEntry entry : entries) {
-        frames.add(Frame.decode(entry.getEntryBytes()));
-      }
-      return frames;
+  private void learn(Fetch.Answer answer, Throwable failure) {
+    if (failure == null) {
+      lastToAnswer = Optional.of(answer.node());
+    } else {
+      opened = Optional.empty(); // Its copies may have moved.
     }
   }
 
@@ -117,11 +111,5 @@ public final class QueueReader implements AutoCloseable {
         "It stands at frame %d, yet it had confirmed later ones: it has been restored from an old copy."
             .formatted(frame),
         "Nothing need be done: it is about to be built anew.");
-  }
-
-  @Override
-  public void close() {
-    ledger.ifPresent(Ledgers::release);
-    ledger = Optional.empty();
   }
 }

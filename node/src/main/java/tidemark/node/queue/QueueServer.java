@@ -31,12 +31,14 @@ public final class QueueServer {
 
   private final Config config;
   private final Member self;
+  private final Ledgers ledgers;
   private final Coordinator coordinator;
 
-  public QueueServer(Config config, Member self, Coordinator coordinator) {
+  public QueueServer(Config config, Member self, Ledgers ledgers) {
     this.config = config;
     this.self = self;
-    this.coordinator = coordinator;
+    this.ledgers = ledgers;
+    coordinator = ledgers.coordinator();
   }
 
   public void run() throws InterruptedException {
@@ -80,11 +82,7 @@ public final class QueueServer {
     components.setExceptionHandler((thread, cause) -> scope.fail(stopped(cause)));
     Cookies.sync(folder);
     if (config.queue().copies() > 1) {
-      Repair repair =
-          new Repair(
-              scope.own(new Ledgers(config, coordinator)),
-              bookie,
-              BookieId.parse(settings.getBookieId()));
+      Repair repair = new Repair(ledgers, bookie, BookieId.parse(settings.getBookieId()));
       components.start();
       scope.keep(new Retry("repairing the queues"), unused -> repair.run());
     } else {
@@ -138,11 +136,11 @@ public final class QueueServer {
 
   private ServerConfiguration settings(Path folder) throws IOException {
     ServerConfiguration settings = new ServerConfiguration();
-    settings.setMetadataServiceUri(Ledgers.metadataUri(config));
+    settings.setMetadataServiceUri(QueueClient.metadataUri(config));
     settings.setZkTimeout(Coordinator.PATIENT_MILLIS);
     // By default it waits a whole session's length, so a node that is back would stay unused.
     settings.setZkRetryBackoffStartMs(100).setZkRetryBackoffMaxMs(500);
-    settings.setBookieId(Ledgers.bookieId(config, self));
+    settings.setBookieId(QueueClient.bookieId(config, self));
     settings
         .setAdvertisedAddress(self.host())
         .setBookiePort(self.queuePort())

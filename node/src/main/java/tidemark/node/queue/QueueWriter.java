@@ -12,25 +12,26 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerHandle;
-import org.apache.bookkeeper.client.api.LedgerMetadata;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.node.cluster.DeposedException;
 import tidemark.node.task.Retry;
 
-/** Appends to one queue. It keeps each frame until it is durable, however long that takes. */
+/**
+ * Appends to one queue. It keeps each frame until it is durable, however long that takes.
+ *
+ * <p>While the next ledger is being added to the chain, frames go to both, and are durable once
+ * both have them. Either may then be the last in the chain, so no frame waits for coordination.
+ */
 public final class QueueWriter {
-  private static final long RETRY_MILLIS = 250;
+  private static final long RETRY_NANOS = Duration.ofMillis(250).toNanos();
   private static final long OVERDUE_NANOS = Duration.ofMillis(500).toNanos();
 
   /** A ledger that is no longer tiny is left after this time, so that it can be trimmed. */
   private static final long AGE_NANOS = Duration.ofMinutes(1).toNanos();
 
   private static final long TINY_BYTES = 64 << 10;
-
-  /** How many times its size a ledger may reach while the time is bad for leaving it. */
-  private static final int OVERSIZE = 4;
 
   /**
    * What all writers of one attempt share.
@@ -53,23 +54,19 @@ public final class QueueWriter {
   private final OwnedChain chain;
   private final long rolloverBytes;
   private final Deque<Frame> unacknowledged = new ArrayDeque<>();
-
-  /** The end of {@link #unacknowledged}, which the present ledger has not been sent yet. */
-  private final Deque<Frame> unsent = new ArrayDeque<>();
+  private final Pen.Owner owner;
 
   private Offset durable;
   private long waitingSinceNanos;
   private String failure = "";
 
-  private Optional<LedgerHandle> ledger = Optional.empty();
-  private long ledgerStartBytes;
-  private long ledgerStartNanos;
-  private long nodeChangesSeen;
-  private volatile long segment;
-  private boolean rolling;
+  /** The ledger that this writer last added to the chain, and the one that it is adding. */
+  private Optional<Pen> current = Optional.empty();
 
-  /** A ledger that was created, but could not be added to the chain yet. */
-  private Optional<LedgerHandle> spare = Optional.empty();
+  private Optional<Pen> next = Optional.empty();
+  private volatile QueueEnd.Segment segment;
+  private long nodeChangesSeen;
+  private boolean rolling;
 
   /** Takes the queue over. One that has never been written begins at {@code start}. */
   public QueueWriter(Shared shared, int queue, Moment start, long rolloverBytes) throws Exception {
@@ -77,7 +74,8 @@ public final class QueueWriter {
     this.rolloverBytes = rolloverBytes;
     chain = new OwnedChain(shared.ledgers(), queue, shared.attempt());
     durable = chain.fence(queue).orElse(Offset.start(start));
-    segment = chain.chain().lastNumber();
+    owner = new Pen.Owner(this, shared.windowBytes(), this::answered);
+    segment = chain.chain().last().map(Chain.Segment::brief).orElse(QueueEnd.Segment.NONE);
     synchronized (this) {
       rollOver(0);
     }
@@ -92,7 +90,7 @@ public final class QueueWriter {
     return durable;
   }
 
-  public long segment() {
+  public QueueEnd.Segment segment() {
     return segment;
   }
 
@@ -105,28 +103,22 @@ public final class QueueWriter {
       waitingSinceNanos = System.nanoTime();
     }
     unacknowledged.add(frame);
-    unsent.add(frame);
-    sendMore();
+    current.ifPresent(pen -> pen.write(List.of(frame)));
+    next.ifPresent(pen -> pen.write(List.of(frame)));
   }
 
   /** Deletes the ledgers whose end is {@code finished}, and leaves an old one so that it can go. */
   public void trim(Predicate<Offset> finished) throws Exception {
     synchronized (this) {
       boolean old =
-          System.nanoTime() - ledgerStartNanos > AGE_NANOS
-              && durable.bytes() - ledgerStartBytes > TINY_BYTES;
-      boolean misplaced = nodeChangesSeen != shared.nodes().changes();
-      boolean urgent = misplaced && ledger.filter(QueueWriter::needsAllItsNodes).isPresent();
-      if (urgent || (ledger.isPresent() && (old || misplaced) && shared.nodes().isCalm())) {
+          current
+              .filter(pen -> pen.ageNanos() > AGE_NANOS && pen.sizeBytes() > TINY_BYTES)
+              .isPresent();
+      if (old || nodeChangesSeen != shared.nodes().changes()) {
         rollOver(0);
       }
     }
     chain.trim(finished);
-  }
-
-  private static boolean needsAllItsNodes(LedgerHandle handle) {
-    LedgerMetadata metadata = handle.getLedgerMetadata();
-    return metadata.getEnsembleSize() == metadata.getAckQuorumSize();
   }
 
   /** Why the queue is not taking frames, if it has not for a while. */
@@ -142,103 +134,86 @@ public final class QueueWriter {
             .formatted(what, waited / 1e9, failure.isEmpty() ? "" : " (" + failure + ")"));
   }
 
-  private void sendMore() {
-    while (ledger.isPresent()
-        && !unsent.isEmpty()
-        && unsent.getFirst().start().bytes() - durable.bytes() < shared.windowBytes()) {
-      send(ledger.get(), unsent.removeFirst());
-    }
-  }
-
-  private void send(LedgerHandle handle, Frame frame) {
-    handle.asyncAddEntry(
-        frame.encode(), (code, same, entry, context) -> answered(handle, frame, code), null);
-  }
-
-  private synchronized void answered(LedgerHandle handle, Frame frame, int code) {
-    if (!ledger.equals(Optional.of(handle))) {
-      return; // The frame has been sent again, to the next ledger.
-    }
+  private void answered(int code) {
     if (code != BKException.Code.OK) {
       failure = BKException.getMessage(code);
-      leaveLedger();
-      long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ledgerStartNanos);
-      rollOver(durable.bytes() == ledgerStartBytes ? Math.max(0, RETRY_MILLIS - ageMillis) : 0);
-      return;
     }
-    durable = unacknowledged.removeFirst().end();
-    waitingSinceNanos = System.nanoTime();
-    failure = "";
-    shared.acknowledged().accept(frame);
-    sendMore();
-    long size = durable.bytes() - ledgerStartBytes;
-    if (size >= rolloverBytes && (shared.nodes().isCalm() || size >= OVERSIZE * rolloverBytes)) {
+    current.ifPresent(this::advance);
+  }
+
+  private void advance(Pen pen) {
+    long written =
+        Math.min(
+            pen.written().frames(),
+            next.map(other -> other.written().frames()).orElse(Long.MAX_VALUE));
+    while (durable.frames() < written) {
+      Frame frame = unacknowledged.removeFirst();
+      durable = frame.end();
+      waitingSinceNanos = System.nanoTime();
+      failure = "";
+      shared.acknowledged().accept(frame);
+    }
+    if (pen.isStopped()) {
+      rollOver(pen.sizeBytes() == 0 ? RETRY_NANOS - pen.ageNanos() : 0);
+    } else if (pen.sizeBytes() >= rolloverBytes) {
       rollOver(0);
     }
   }
 
-  private void leaveLedger() {
-    Optional<LedgerHandle> left = ledger;
-    ledger = Optional.empty();
-    left.ifPresent(handle -> inBackground(0, () -> Ledgers.release(handle)));
-  }
-
-  private void rollOver(long delayMillis) {
+  private void rollOver(long delayNanos) {
     if (!rolling) {
       rolling = true;
       nodeChangesSeen = shared.nodes().changes();
-      inBackground(delayMillis, this::openNextLedger);
+      inBackground(delayNanos, this::changeLedgers);
     }
   }
 
-  /**
-   * The old ledger takes frames until the new one exists, so only one ZooKeeper write is waited
-   * for.
-   */
-  private void openNextLedger() {
+  /** A failed try may have been stored all the same, so the next is made with the same ledger. */
+  private void changeLedgers() {
     try {
-      LedgerHandle next =
-          spare.isPresent() ? spare.get() : shared.ledgers().create(shared.attempt());
-      spare = Optional.of(next);
-      Offset start;
-      Optional<LedgerHandle> old;
-      synchronized (this) {
-        old = ledger;
-        ledger = Optional.empty();
-        start = durable;
-      }
-      try {
-        segment = chain.extend(next.getId(), start);
-        spare = Optional.empty();
-        use(next);
-      } finally {
-        old.ifPresent(Ledgers::release);
-      }
+      Pen pen = nextPen();
+      switchTo(pen, chain.extend(pen.ledger(), pen.start())).ifPresent(Pen::release);
     } catch (DeposedException e) {
       shared.deposed().accept(e);
     } catch (Exception e) {
       synchronized (this) {
         failure = Retry.reason(e);
-        rolling = false;
-        rollOver(RETRY_MILLIS);
       }
+      inBackground(RETRY_NANOS, this::changeLedgers);
     }
   }
 
-  private synchronized void use(LedgerHandle next) {
-    ledger = Optional.of(next);
-    ledgerStartBytes = durable.bytes();
-    ledgerStartNanos = System.nanoTime();
+  private Pen nextPen() throws Exception {
+    synchronized (this) {
+      if (next.isPresent()) {
+        return next.get();
+      }
+    }
+    LedgerHandle ledger = shared.ledgers().create(shared.attempt());
+    synchronized (this) {
+      Pen pen = new Pen(owner, ledger, durable);
+      next = Optional.of(pen);
+      pen.write(unacknowledged);
+      return pen;
+    }
+  }
+
+  /** Returns the pen that is not needed any more. */
+  private synchronized Optional<Pen> switchTo(Pen pen, Chain.Segment stored) {
+    Optional<Pen> old = current;
+    old.ifPresent(Pen::stop);
+    segment = stored.brief();
+    current = Optional.of(pen);
+    next = Optional.empty();
     rolling = false;
-    unsent.clear();
-    unsent.addAll(unacknowledged);
-    sendMore();
+    advance(pen);
+    return old;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The steps handle their own failures.
-  private void inBackground(long delayMillis, Runnable step) {
+  private void inBackground(long delayNanos, Runnable step) {
     try {
-      shared.background().schedule(step, delayMillis, TimeUnit.MILLISECONDS);
+      shared.background().schedule(step, delayNanos, TimeUnit.NANOSECONDS);
     } catch (RejectedExecutionException e) {
       // The attempt is over.
     }

@@ -1,5 +1,6 @@
 package tidemark.node.queue;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.bookkeeper.bookie.Bookie;
+import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.versioning.Versioned;
@@ -22,11 +24,15 @@ import tidemark.node.task.Retry;
  * <p>A disk that was rolled back to a snapshot looks just like one that lost power, so every start
  * is taken for the former. Each open ledger is put in limbo, where the node hands out the entries
  * that it has but never says that one does not exist, until it has caught up from the others.
+ *
+ * <p>That needs the ledger's end to stand still. Its writer soon closes it, having seen the node
+ * return. Only if there seems to be no writer is it fenced.
  */
 final class Repair {
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
   private static final long ROUND_MILLIS = 2000;
   private static final long HURRIED_ROUND_MILLIS = 300;
+  private static final long WRITER_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final Ledgers ledgers;
   private final Bookie bookie;
@@ -37,10 +43,12 @@ final class Repair {
   /** Closed ledgers of which this node has every entry. */
   private final Set<Long> whole = new HashSet<>();
 
+  private final long startNanos = System.nanoTime();
+  private boolean writerIsGone;
   private long fetched;
   private boolean announced;
 
-  /** Must run before the node answers. The client must be new, so that it sees every ledger. */
+  /** Must run before the node answers. */
   Repair(Ledgers ledgers, Bookie bookie, BookieId self) throws Exception {
     this.ledgers = ledgers;
     this.bookie = bookie;
@@ -74,6 +82,11 @@ final class Repair {
     ledgers.all().forEach(ledger -> all.put(ledger.getValue().getLedgerId(), ledger));
     inLimbo.retainAll(all.keySet());
     whole.retainAll(all.keySet());
+    writerIsGone |=
+        System.nanoTime() - startNanos > WRITER_PATIENCE_NANOS
+            || inLimbo.stream()
+                .anyMatch(
+                    id -> all.get(id).getValue().getState() == LedgerMetadata.State.IN_RECOVERY);
     List<Long> due = new ArrayList<>(inLimbo);
     all.keySet().stream().filter(id -> !inLimbo.contains(id)).sorted().forEach(due::add);
     Ensembles ensembles = ledgers.ensembles();
@@ -97,6 +110,10 @@ final class Repair {
   private boolean mend(Versioned<LedgerMetadata> found, Ensembles ensembles) throws Exception {
     LedgerMetadata ledger = found.getValue();
     long id = ledger.getLedgerId();
+    if (inLimbo.contains(id) && ledger.getState() == LedgerMetadata.State.OPEN) {
+      LedgerMetadata stopped = LedgerMetadataBuilder.from(ledger).withInRecoveryState().build();
+      return writerIsGone && mend(ledgers.replace(found, stopped), ensembles);
+    }
     boolean isHeir = ensembles.heir(ledger).equals(Optional.of(self));
     boolean inherits = isHeir && ledger.isClosed();
     boolean unchecked = ledger.isClosed() && Ensembles.name(ledger, self) && !whole.contains(id);

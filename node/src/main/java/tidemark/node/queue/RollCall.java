@@ -1,6 +1,5 @@
 package tidemark.node.queue;
 
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -17,16 +16,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class RollCall {
   private static final Logger LOG = LoggerFactory.getLogger(RollCall.class);
-  private static final long CALL_MILLIS = 50;
-  private static final long SILENT_NANOS = Duration.ofMillis(150).toNanos();
-
-  /** How long ZooKeeper and its clients may take to get over the loss of a member. */
-  private static final long UPHEAVAL_NANOS = Duration.ofSeconds(6).toNanos();
-
+  private static final long CALL_MILLIS = 200;
   private static final long NO_SUCH_LEDGER = Long.MAX_VALUE;
 
   private static final class Attendance {
-    long answeredNanos = System.nanoTime();
     boolean asked;
     boolean failed;
   }
@@ -34,13 +27,10 @@ public final class RollCall {
   private final Map<BookieId, Attendance> nodes = new HashMap<>();
   private long changes;
 
-  /** When the latest node to leave the register last answered. */
-  private long departedNanos = System.nanoTime() - UPHEAVAL_NANOS;
-
   public void run(Ledgers ledgers) throws Exception {
     BookieClient bookies = ledgers.bookies();
     while (true) {
-      call(bookies, ledgers.writable());
+      call(bookies, ledgers.register().writable());
       Thread.sleep(CALL_MILLIS);
     }
   }
@@ -53,29 +43,11 @@ public final class RollCall {
     return changes;
   }
 
-  /**
-   * False just after a node has fallen silent. It may have been a coordination node too, and a
-   * change of ledgers would then hold up the writer and its readers, so it is better put off.
-   */
-  synchronized boolean isCalm() {
-    long now = System.nanoTime();
-    return now - departedNanos > UPHEAVAL_NANOS
-        && nodes.values().stream()
-            .map(node -> now - node.answeredNanos)
-            .noneMatch(silence -> silence > SILENT_NANOS && silence < UPHEAVAL_NANOS);
-  }
-
   private synchronized void call(BookieClient bookies, Set<BookieId> writable) {
     if (!nodes.isEmpty() && !nodes.keySet().equals(writable)) {
       changes++;
       LOG.info("the queue nodes that take frames are now {}", writable);
     }
-    nodes.forEach(
-        (id, node) -> {
-          if (!writable.contains(id) && node.answeredNanos - departedNanos > 0) {
-            departedNanos = node.answeredNanos;
-          }
-        });
     nodes.keySet().retainAll(writable);
     for (BookieId id : writable) {
       Attendance node = nodes.computeIfAbsent(id, unused -> new Attendance());
@@ -95,10 +67,7 @@ public final class RollCall {
   private synchronized void answered(Attendance node, int code) {
     node.asked = false;
     boolean there = code == BKException.Code.NoSuchLedgerExistsException;
-    if (there) {
-      node.answeredNanos = System.nanoTime();
-      changes += node.failed ? 1 : 0;
-    }
+    changes += there && node.failed ? 1 : 0;
     node.failed = !there;
   }
 }

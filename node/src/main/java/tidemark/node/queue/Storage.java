@@ -78,6 +78,16 @@ public final class Storage extends DbLedgerStorage {
     }
   }
 
+  /** A ledger in limbo takes entries: {@link Repair} has fenced it again if it ever was fenced. */
+  @Override
+  public boolean isFenced(long ledger) throws IOException, BookieException {
+    try {
+      return super.isFenced(ledger);
+    } catch (BookieException.DataUnknownException e) {
+      return false;
+    }
+  }
+
   @Override
   public synchronized void shutdown() throws InterruptedException {
     if (!closing) {

@@ -24,7 +24,9 @@ class MessageFuzzTest {
   static List<Message> messages() {
     Moment moment = new Moment(Lsn.parse("16/B374D848"), 1_800_000_000_000_000L);
     List<QueueEnd> ends =
-        List.of(new QueueEnd(new Tail(300, 1L << 40, moment), 2), new QueueEnd(Tail.UNKNOWN, 0));
+        List.of(
+            new QueueEnd(new Tail(300, 1L << 40, moment), new QueueEnd.Segment(2, 9, 250)),
+            QueueEnd.UNKNOWN);
     List<Message.Trouble> troubles = List.of(new Message.Trouble(999, "its queue is slow"));
     return List.of(
         new Message.CaptureHello("zürich", -5, 7),

@@ -1,0 +1,118 @@
+package tidemark.node.queue;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.URI;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.zookeeper.BoundExponentialBackoffRetryPolicy;
+import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
+import org.apache.zookeeper.KeeperException;
+import tidemark.node.cluster.Coordinator;
+import tidemark.node.config.Config;
+import tidemark.node.config.Member;
+import tidemark.node.security.QueueTls;
+import tidemark.node.task.Scope;
+
+/** A connected BookKeeper client, and how it is set up. */
+final class QueueClient implements AutoCloseable {
+  private static final int TIMEOUT_SECONDS = 5;
+
+  /** It sets how soon the client leaves a coordination server that is paused or cut off. */
+  private static final int SESSION_MILLIS = 4000;
+
+  /** Above what capture has on its way, so only a node that is left behind reaches it. */
+  private static final int UNSENT_BYTES = 96 << 20;
+
+  private static final int THREADS =
+      Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+
+  private final Scope scope = new Scope();
+  private final URI metadata;
+  private final ZooKeeperClient zooKeeper;
+  private final BookKeeper bookKeeper;
+
+  QueueClient(Config config) throws Exception {
+    metadata = URI.create(metadataUri(config));
+    try {
+      // BookKeeper's own would rest for a whole session's length before it repeats a request.
+      zooKeeper =
+          scope.own(
+              ZooKeeperClient.newBuilder()
+                  .connectString(metadata.getAuthority().replace(';', ','))
+                  .sessionTimeoutMs(config.isAlone() ? Coordinator.PATIENT_MILLIS : SESSION_MILLIS)
+                  .operationRetryPolicy(
+                      new BoundExponentialBackoffRetryPolicy(50, 200, Integer.MAX_VALUE))
+                  .build());
+      // Java's own sockets: the native ones can receive into direct buffers only.
+      EventLoopGroup sockets =
+          new MultiThreadIoEventLoopGroup(
+              THREADS, new DefaultThreadFactory("queue-io", true), NioIoHandler.newFactory());
+      scope.own(sockets::shutdownGracefully);
+      bookKeeper =
+          scope.own(
+              BookKeeper.forConfig(settings(config))
+                  .zk(zooKeeper)
+                  .eventLoopGroup(sockets)
+                  .allocator(new HeapBuffers())
+                  .build());
+    } catch (Exception e) {
+      scope.close();
+      throw e;
+    }
+  }
+
+  static String metadataUri(Config config) {
+    return "zk+hierarchical://" + Coordinator.servers(config).replace(',', ';') + "/ledgers";
+  }
+
+  static String bookieId(Config config, Member node) {
+    return config.isAlone() ? node.name() : node.queueAddress();
+  }
+
+  BookKeeper bookKeeper() {
+    return bookKeeper;
+  }
+
+  /** What is read after this is not older than what anyone had written before it. */
+  void catchUp() throws Exception {
+    CompletableFuture<Integer> result = new CompletableFuture<>();
+    zooKeeper.sync(metadata.getPath(), (code, path, context) -> result.complete(code), null);
+    KeeperException.Code code = KeeperException.Code.get(result.get());
+    if (code != KeeperException.Code.OK) {
+      throw KeeperException.create(code);
+    }
+  }
+
+  @SuppressWarnings("deprecation") // With a ZooKeeper client of ours, it ignores the URI's path.
+  private ClientConfiguration settings(Config config) {
+    ClientConfiguration settings = new ClientConfiguration();
+    settings.setMetadataServiceUri(metadata.toString());
+    settings.setZkLedgersRootPath(metadata.getPath());
+    settings.setEnsemblePlacementPolicy(Register.class);
+    settings.setUseV2WireProtocol(true).setNumWorkerThreads(THREADS);
+    settings.setThrottleValue(0);
+    settings.setAddEntryTimeout(TIMEOUT_SECONDS).setReadEntryTimeout(TIMEOUT_SECONDS);
+    settings.setClientConnectTimeoutMillis(2000);
+    // With no spare node to change to, two acknowledgements of three must simply do.
+    settings.setDelayEnsembleChange(true);
+    // Only a lone node changes its port. For others, a look-up would be made for each failed entry.
+    settings.setBookieAddressResolverEnabled(config.isAlone());
+    settings.setFirstSpeculativeReadTimeout(50).setMaxSpeculativeReadTimeout(400);
+    // What is meant for a paused node would otherwise pile up in memory without end.
+    settings.setClientWriteBufferHighWaterMark(UNSENT_BYTES);
+    settings
+        .setClientWriteBufferLowWaterMark(UNSENT_BYTES / 2)
+        .setWaitTimeoutOnBackpressureMillis(0);
+    QueueTls.secure(settings);
+    return settings;
+  }
+
+  @Override
+  public void close() {
+    scope.close();
+  }
+}

@@ -1,0 +1,39 @@
+package tidemark.node.queue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tidemark.core.log.Moment;
+import tidemark.core.log.Offset;
+import tidemark.node.queue.QueueEnd.Segment;
+
+class RouteTest {
+  private final Route route = new Route();
+
+  @Test
+  void aReaderThatKeepsUpNeedsNoChain() {
+    route.announced(new Segment(4, 40, 100));
+    route.announced(new Segment(5, 50, 120));
+    route.announced(new Segment(4, 40, 100));
+
+    assertThat(route.moveTo(119).map(Segment::ledger)).contains(40L);
+    assertThat(route.end()).isEqualTo(120);
+    assertThat(route.moveTo(120).map(Segment::ledger)).contains(50L);
+  }
+
+  @Test
+  void aLedgerIsNotReadOnWhereAnUnknownOneMayHaveTakenOver() {
+    route.announced(new Segment(1, 10, 0));
+    route.announced(new Segment(3, 30, 9));
+    assertThat(route.moveTo(5)).isEmpty();
+
+    route.complete(Chain.EMPTY.plus(10, at(0)).plus(20, at(4)).plus(30, at(9)).plus(40, at(12)));
+
+    assertThat(route.moveTo(5).map(Segment::ledger)).contains(20L);
+    assertThat(route.moveTo(13).map(Segment::ledger)).as("40 was not announced").contains(30L);
+  }
+
+  private static Offset at(long frames) {
+    return new Offset(frames, 100 * frames, Moment.ZERO);
+  }
+}
