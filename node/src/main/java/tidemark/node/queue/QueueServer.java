@@ -3,14 +3,10 @@ package tidemark.node.queue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
-import org.apache.bookkeeper.common.component.LifecycleComponentStack;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.net.BookieId;
-import org.apache.bookkeeper.server.EmbeddedServer;
-import org.apache.bookkeeper.server.conf.BookieConfiguration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
@@ -62,9 +58,9 @@ public final class QueueServer {
       BookKeeperAdmin.initNewCluster(settings);
     }
     checkFolder(folder, "/ledgers/cookies/" + settings.getBookieId());
-    EmbeddedServer server;
+    EmbeddedBookie server;
     try {
-      server = EmbeddedServer.builder(new BookieConfiguration(settings)).build();
+      server = new EmbeddedBookie(scope, settings);
     } catch (IOException e) {
       // There are two indexes, and if the second fails to open, nothing can close the first.
       if (String.valueOf(e.getMessage()).contains("RocksDB")) {
@@ -73,30 +69,18 @@ public final class QueueServer {
       throw e;
     }
     UnpackedLibraries.remove();
-    Bookie bookie = server.getBookieService().getServer().getBookie();
-    Storage storage = (Storage) bookie.getLedgerStorage();
-    // A server that has failed to start closes neither.
-    scope.own(storage::shutdown);
-    scope.own(bookie::shutdown);
-    LifecycleComponentStack components = scope.own(server.getLifecycleComponentStack());
-    components.setExceptionHandler((thread, cause) -> scope.fail(stopped(cause)));
     Cookies.sync(folder);
     if (config.queue().copies() > 1) {
-      Repair repair = new Repair(ledgers, bookie, BookieId.parse(settings.getBookieId()));
-      components.start();
+      Repair repair = new Repair(ledgers, server.bookie(), BookieId.parse(settings.getBookieId()));
+      server.start();
       scope.keep(new Retry("repairing the queues"), unused -> repair.run());
     } else {
-      components.start();
+      server.start();
     }
-    while (bookie.isRunning()) {
-      storage.check();
+    while (true) {
+      server.check();
       Thread.sleep(WATCH_MILLIS);
     }
-    throw stopped(null);
-  }
-
-  private static IOException stopped(Throwable cause) {
-    return new IOException("the storage server has stopped, perhaps on a full disk", cause);
   }
 
   /** Also by writing, since a quota does not show in the free space. */
@@ -159,7 +143,7 @@ public final class QueueServer {
     settings.setMaxJournalSizeMB(FILE_MEGABYTES).setMaxBackupJournals(0);
 
     settings.setLedgerDirNames(new String[] {folder.resolve("ledgers").toString()});
-    settings.setLedgerStorageClass(Storage.class.getName()).setFlushInterval(1000);
+    settings.setFlushInterval(1000);
     settings.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 64);
     settings.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 16);
     settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);

@@ -18,13 +18,13 @@ import org.apache.bookkeeper.stats.StatsLogger;
 
 /**
  * BookKeeper's storage, mended where it would lose an acknowledged entry: see {@code
- * journal/full-disks.md}. Public because BookKeeper makes it by name.
+ * journal/full-disks.md}.
  *
  * <p>An entry is acknowledged from the journal, and waits in a cache until a checkpoint has moved
  * it to the entry log and released the journal. After one failed write the {@link Fuse} allows no
  * other, so the journal keeps all that may be missing, and the next start replays it.
  */
-public final class Storage extends DbLedgerStorage {
+final class Storage extends DbLedgerStorage {
   /** An entry is this header, a checksum of all the rest, and the payload. */
   private static final int HEADER_BYTES = 32;
 
