@@ -35,6 +35,7 @@ final class QueueClient implements AutoCloseable {
   private final ZooKeeperClient zooKeeper;
   private final BookKeeper bookKeeper;
 
+  @SuppressWarnings("deprecation") // There is no other way to give it a ZooKeeper client.
   QueueClient(Config config) throws Exception {
     metadata = URI.create(metadataUri(config));
     try {
