@@ -25,6 +25,7 @@ import tidemark.node.task.Scope;
 /** The coordination role: a ZooKeeper server in this process. */
 public final class CoordinationServer {
   private static final long WATCH_MILLIS = 2000;
+  private static final long PURGE_MILLIS = 30_000;
 
   private CoordinationServer() {}
 
@@ -42,8 +43,8 @@ public final class CoordinationServer {
             "maxSessionTimeout", "60000",
             "maxClientCnxns", "0",
             "admin.enableServer", "false",
-            "preAllocSize", "4096",
-            "autopurge.purgeInterval", "1"));
+            "preAllocSize", "4096"));
+    scope.keep(new Retry("purging coordination's files"), unused -> keepPurging(files));
     List<Member> quorum = config.membersWith(Member.Role.COORDINATION);
     if (quorum.size() > 1) {
       for (Member peer : quorum) {
@@ -73,6 +74,14 @@ public final class CoordinationServer {
             watch(new InetSocketAddress(self.host(), self.coordinationPort()));
           });
       started.await();
+    }
+  }
+
+  /** ZooKeeper's own purge prints each file's name to standard output. */
+  private static void keepPurging(Path files) throws IOException, InterruptedException {
+    while (true) {
+      Thread.sleep(PURGE_MILLIS);
+      OldFiles.purge(files);
     }
   }
 
