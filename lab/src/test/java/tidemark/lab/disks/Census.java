@@ -18,10 +18,13 @@ final class Census implements AutoCloseable {
   final BookKeeper client;
 
   Census(Config config) throws Exception {
+    this(config, "zk+hierarchical://" + Coordinator.servers(config).replace(',', ';') + "/ledgers");
+  }
+
+  Census(Config config, String metadataUri) throws Exception {
     this.config = config;
     ClientConfiguration settings = new ClientConfiguration();
-    settings.setMetadataServiceUri(
-        "zk+hierarchical://" + Coordinator.servers(config).replace(',', ';') + "/ledgers");
+    settings.setMetadataServiceUri(metadataUri);
     client = new BookKeeper(settings.setNumWorkerThreads(1).setNumIOThreads(1));
   }
 

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
@@ -38,18 +39,19 @@ final class LoadedCluster implements AutoCloseable {
   final Checker checker;
 
   LoadedCluster(String shape, String rollover) {
+    this(Shape.parse(shape), Map.of("queue.rollover", rollover));
+  }
+
+  LoadedCluster(Shape shape, Map<String, String> settings) {
     try {
       Workload workload = Workload.load("bank").withRate(300).withSize(0.002);
       Database replica = scope.own(Postgres.start()).createDatabase("replica");
       source = scope.own(GeneratorProcess.start(workload)).source();
+      LocalCluster.Builder wanted = LocalCluster.between(source.uri(), replica);
+      settings.forEach(wanted::set);
       cluster =
           scope.own(
-              LocalCluster.between(source.uri(), replica)
-                  .shape(Shape.parse(shape))
-                  .channels(CHANNELS)
-                  .set("queue.rollover", rollover)
-                  .jvmOption("-XX:TieredStopAtLevel=1")
-                  .start());
+              wanted.shape(shape).channels(CHANNELS).jvmOption("-XX:TieredStopAtLevel=1").start());
       checker = scope.own(Checker.start(replica.uri(), source.truth(), workload.readers()));
       cluster.awaitReadable(PATIENCE);
       source.startLoad();

@@ -13,18 +13,22 @@ import picocli.CommandLine.Option;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.node.Json;
+import tidemark.node.cluster.Coordinator;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Existing;
 import tidemark.node.config.Member;
 import tidemark.node.monitor.StatusClient;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
+import tidemark.node.queue.Ledgers;
 import tidemark.node.replica.Installation;
 import tidemark.node.source.Footprint;
 import tidemark.node.source.Removal;
 import tidemark.node.source.Source;
+import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
 @Command(
@@ -32,7 +36,11 @@ import tidemark.node.task.Scope;
     description = "Remove Tidemark from the source, and its queues. The replica is left as it is.")
 final class DestroyCommand implements Callable<Integer> {
   /** {@code others} are the slots of other replicators, which stay. */
-  private record Removed(List<String> fromSource, List<String> folders, List<String> others) {}
+  private record Removed(
+      List<String> fromSource,
+      List<String> folders,
+      List<String> fromExisting,
+      List<String> others) {}
 
   @Mixin private Locator locator;
   @Mixin private Consent consent;
@@ -66,6 +74,7 @@ final class DestroyCommand implements Callable<Integer> {
           new Removed(
               removal.map(Removal::objects).orElse(List.of()),
               paths.stream().map(Path::toString).toList(),
+              config.existing().map(DestroyCommand::describe).orElse(List.of()),
               removal.map(Removal::others).orElse(List.of()));
       boolean any = show(removed);
       if (any) {
@@ -74,6 +83,9 @@ final class DestroyCommand implements Callable<Integer> {
       }
       if (removal.isPresent()) {
         removal.get().carryOut();
+      }
+      if (config.existing().isPresent()) {
+        eraseExisting(scope, config);
       }
       // Last, so that this command can be repeated if the source fails it.
       for (DataDir folder : folders) {
@@ -87,6 +99,27 @@ final class DestroyCommand implements Callable<Integer> {
       String gone = " If the source is gone for good, just delete the data directories.";
       throw new ProblemException(
           cause.message(), cause.detail(), cause.hint() + (Database.isAway(e) ? gone : ""));
+    }
+  }
+
+  private static List<String> describe(Existing existing) {
+    return List.of(
+        "its ledgers in " + existing.bookKeeper(),
+        "its state in " + existing.servers() + Path.of("/", existing.folder(), "tidemark"));
+  }
+
+  private static void eraseExisting(Scope scope, Config config) throws InterruptedException {
+    Coordinator coordinator = scope.own(new Coordinator(config));
+    try {
+      scope.own(new Ledgers(config, coordinator)).erase();
+      coordinator.erase();
+    } catch (InterruptedException e) {
+      throw e;
+    } catch (Exception e) {
+      throw new ProblemException(
+          "cannot remove the queues from the existing servers",
+          Retry.reason(e),
+          "The source is done. Repeat this command when they answer.");
     }
   }
 
@@ -130,8 +163,11 @@ final class DestroyCommand implements Callable<Integer> {
     plan.fromSource().forEach(object -> System.err.println("On the source: " + object));
     plan.folders()
         .forEach(path -> System.err.println("On this machine: the queues and state in " + path));
+    plan.fromExisting().forEach(what -> System.err.println("On the existing servers: " + what));
     plan.others()
         .forEach(other -> System.err.println("Stays, unless it is named with --slot: " + other));
-    return !plan.fromSource().isEmpty() || !plan.folders().isEmpty();
+    return !plan.fromSource().isEmpty()
+        || !plan.folders().isEmpty()
+        || !plan.fromExisting().isEmpty();
   }
 }

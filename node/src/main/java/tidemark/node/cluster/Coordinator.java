@@ -13,7 +13,9 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.data.Stat;
 import tidemark.node.Json;
 import tidemark.node.config.Config;
+import tidemark.node.config.Existing;
 import tidemark.node.config.Member;
+import tidemark.node.security.ExistingTls;
 
 /** A node's ZooKeeper client. Values are compressed JSON under {@code /tidemark}. */
 public final class Coordinator implements AutoCloseable {
@@ -32,9 +34,16 @@ public final class Coordinator implements AutoCloseable {
   private final CuratorFramework client;
 
   public Coordinator(Config config) {
+    config.existing().ifPresent(ExistingTls::secureZooKeeper);
     client =
         CuratorFrameworkFactory.builder()
             .connectString(servers(config))
+            .namespace(
+                config
+                    .existing()
+                    .map(Existing::folder)
+                    .filter(name -> !name.isEmpty())
+                    .orElse(null))
             .ensembleTracker(false)
             .sessionTimeoutMs(config.isAlone() ? PATIENT_MILLIS : FAILOVER_MILLIS)
             .connectionTimeoutMs(FAILOVER_MILLIS)
@@ -44,6 +53,9 @@ public final class Coordinator implements AutoCloseable {
   }
 
   public static String servers(Config config) {
+    if (config.existing().isPresent()) {
+      return config.existing().get().servers();
+    }
     return config.membersWith(Member.Role.COORDINATION).stream()
         .map(member -> member.host() + ":" + member.coordinationPort())
         .collect(Collectors.joining(","));
@@ -127,6 +139,11 @@ public final class Coordinator implements AutoCloseable {
 
   public void deletePath(String absolute) throws Exception {
     client.delete().quietly().forPath(absolute);
+  }
+
+  /** Removes every value. */
+  public void erase() throws Exception {
+    client.delete().quietly().deletingChildrenIfNeeded().forPath(ROOT);
   }
 
   <T> Optional<Versioned<T>> versioned(String path, Class<T> type) throws Exception {

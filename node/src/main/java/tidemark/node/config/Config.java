@@ -15,6 +15,7 @@ import tidemark.core.gate.Skew;
  * @param plan the channels of some tables, by qualified name
  * @param tick the shortest time between two cuts
  * @param tls the folder of certificates, if the links between nodes use TLS
+ * @param existing the servers that stand in for the coordination and queue roles, if any
  */
 public record Config(
     SourceUri source,
@@ -26,6 +27,7 @@ public record Config(
     Queue queue,
     Apply apply,
     Optional<Path> tls,
+    Optional<Existing> existing,
     List<Member> members) {
   public static final int DEFAULT_CHANNELS = 40;
 
@@ -97,19 +99,22 @@ public record Config(
   }
 
   public Config withMembers(List<Member> others) {
-    return new Config(source, sites, channels, plan, selection, tick, queue, apply, tls, others);
+    return new Config(
+        source, sites, channels, plan, selection, tick, queue, apply, tls, existing, others);
   }
 
   public Config withSites(List<Site> others) {
-    return new Config(source, others, channels, plan, selection, tick, queue, apply, tls, members);
+    return new Config(
+        source, others, channels, plan, selection, tick, queue, apply, tls, existing, members);
   }
 
   public Config withSelection(Selection other) {
-    return new Config(source, sites, channels, plan, other, tick, queue, apply, tls, members);
+    return new Config(
+        source, sites, channels, plan, other, tick, queue, apply, tls, existing, members);
   }
 
   public Config withTls(Optional<Path> folder) {
     return new Config(
-        source, sites, channels, plan, selection, tick, queue, apply, folder, members);
+        source, sites, channels, plan, selection, tick, queue, apply, folder, existing, members);
   }
 }

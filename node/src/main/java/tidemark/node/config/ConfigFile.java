@@ -38,6 +38,8 @@ public final class ConfigFile {
     }
   }
 
+  private static final int MOST_EXISTING_COPIES = 9;
+
   private final List<Problem> problems = new ArrayList<>();
   private final Section root;
   private final Path folder;
@@ -93,6 +95,7 @@ public final class ConfigFile {
     List<Site> sites = SitesReader.read(root, replica);
     checkSites(members, sites);
     Config.Queue queue = queue(root.section("queue"), members);
+    Optional<Existing> existing = Existing.read(root, folder);
     Config.Apply apply = apply(root.section("apply"));
     Optional<Path> tls = tls(root.section("tls"));
     root.refuseUnknownKeys();
@@ -101,7 +104,17 @@ public final class ConfigFile {
     }
     OptionalInt chosen = channels.map(OptionalInt::of).orElse(OptionalInt.empty());
     return new Config(
-        source.orElseThrow(), sites, chosen, plan, selection, tick, queue, apply, tls, members);
+        source.orElseThrow(),
+        sites,
+        chosen,
+        plan,
+        selection,
+        tick,
+        queue,
+        apply,
+        tls,
+        existing,
+        members);
   }
 
   private List<String> patterns(String key, List<String> flag) {
@@ -162,8 +175,11 @@ public final class ConfigFile {
     return list;
   }
 
-  private static Config.Queue queue(Section section, List<Member> members) {
-    int nodes = (int) members.stream().filter(m -> m.roles().contains(Member.Role.QUEUE)).count();
+  private Config.Queue queue(Section section, List<Member> members) {
+    int nodes =
+        root.has("existing")
+            ? MOST_EXISTING_COPIES
+            : (int) members.stream().filter(m -> m.roles().contains(Member.Role.QUEUE)).count();
     Function<Object, Long> size = value -> Quantity.bytes(Section.text(value));
     Config.Queue queue =
         new Config.Queue(
@@ -206,12 +222,27 @@ public final class ConfigFile {
               folder.resolve(node.get("data-dir", Section::text).orElse(name))));
       node.refuseUnknownKeys();
     }
+    checkRoles(members);
+    return members;
+  }
+
+  private void checkRoles(List<Member> members) {
+    if (members.isEmpty()) {
+      if (root.has("existing")) {
+        root.complain("existing", "[existing] is for a cluster", "Add [nodes]; one will do.");
+      }
+      return;
+    }
     for (Member.Role role : Member.Role.values()) {
-      if (!members.isEmpty() && members.stream().noneMatch(m -> m.roles().contains(role))) {
+      boolean taken = members.stream().anyMatch(member -> member.roles().contains(role));
+      boolean replaced =
+          root.has("existing") && (role == Member.Role.COORDINATION || role == Member.Role.QUEUE);
+      if (taken && replaced) {
+        root.complain("nodes", "a node has the role " + role, "[existing] stands in for it.");
+      } else if (!taken && !replaced) {
         root.complain("nodes", "no node has the role " + role, "A cluster needs all five roles.");
       }
     }
-    return members;
   }
 
   private void checkSites(List<Member> members, List<Site> sites) {

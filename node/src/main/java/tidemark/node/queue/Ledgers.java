@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.apache.bookkeeper.versioning.Versioned;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.config.Config;
+import tidemark.node.config.Existing;
 import tidemark.node.config.Member;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -38,13 +40,18 @@ public final class Ledgers implements AutoCloseable {
   /** Marks a ledger as ours, with the number of the capture attempt that made it. */
   private static final String ATTEMPT = "tidemark.attempt";
 
+  /** Tells replicators apart that share a BookKeeper: the place of each in coordination. */
+  private static final String OWNER = "tidemark.owner";
+
   private final Config config;
+  private final byte[] owner;
   private final Coordinator coordinator;
   private final Scope scope = new Scope();
   private volatile Optional<QueueClient> connected = Optional.empty();
 
   public Ledgers(Config config, Coordinator coordinator) {
     this.config = config;
+    owner = config.existing().map(Existing::folder).orElse("").getBytes(UTF_8);
     this.coordinator = coordinator;
   }
 
@@ -58,7 +65,8 @@ public final class Ledgers implements AutoCloseable {
   LedgerHandle create(long attempt) throws Exception {
     int copies = config.queue().copies();
     int acknowledged = copies / 2 + 1;
-    Map<String, byte[]> label = Map.of(ATTEMPT, Long.toString(attempt).getBytes(UTF_8));
+    Map<String, byte[]> label =
+        Map.of(ATTEMPT, Long.toString(attempt).getBytes(UTF_8), OWNER, owner);
     for (int nodes = copies; nodes >= acknowledged; nodes--) {
       try {
         return client().createLedger(nodes, nodes, acknowledged, DIGEST, NO_PASSWORD, label);
@@ -145,12 +153,23 @@ public final class Ledgers implements AutoCloseable {
     for (var ranges = records.getLedgerRanges(Coordinator.PATIENT_MILLIS); ranges.hasNext(); ) {
       for (var read :
           ranges.next().getLedgers().stream().map(records::readLedgerMetadata).toList()) {
-        unlessDeleted(read)
-            .filter(ledger -> ledger.getValue().getCustomMetadata().containsKey(ATTEMPT))
-            .ifPresent(all::add);
+        unlessDeleted(read).filter(ledger -> isOurs(ledger.getValue())).ifPresent(all::add);
       }
     }
     return all;
+  }
+
+  private boolean isOurs(LedgerMetadata ledger) {
+    Map<String, byte[]> label = ledger.getCustomMetadata();
+    return label.containsKey(ATTEMPT)
+        && Arrays.equals(owner, label.getOrDefault(OWNER, new byte[0]));
+  }
+
+  /** Deletes every ledger of this replicator. */
+  public void erase() throws Exception {
+    for (Versioned<LedgerMetadata> ledger : all()) {
+      delete(ledger.getValue().getLedgerId());
+    }
   }
 
   Optional<Versioned<LedgerMetadata>> describe(long ledger) throws Exception {
@@ -216,7 +235,9 @@ public final class Ledgers implements AutoCloseable {
       synchronized (this) {
         if (connected.isEmpty()) {
           UnpackedLibraries.remove();
-          coordinator.awaitPath("/ledgers/INSTANCEID");
+          if (config.existing().isEmpty()) {
+            coordinator.awaitPath("/ledgers/INSTANCEID"); // The first queue node makes it.
+          }
           connected = Optional.of(scope.own(new QueueClient(config)));
         }
       }

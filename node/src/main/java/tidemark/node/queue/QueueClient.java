@@ -6,6 +6,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.zookeeper.BoundExponentialBackoffRetryPolicy;
@@ -14,6 +15,7 @@ import org.apache.zookeeper.KeeperException;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
+import tidemark.node.security.ExistingTls;
 import tidemark.node.security.QueueTls;
 import tidemark.node.task.Scope;
 
@@ -52,7 +54,7 @@ final class QueueClient implements AutoCloseable {
       EventLoopGroup sockets =
           new MultiThreadIoEventLoopGroup(
               THREADS, new DefaultThreadFactory("queue-io", true), NioIoHandler.newFactory());
-      scope.own(sockets::shutdownGracefully);
+      scope.own(() -> sockets.shutdownGracefully(0, 1, TimeUnit.SECONDS).get());
       bookKeeper =
           scope.own(
               BookKeeper.forConfig(settings(config))
@@ -67,7 +69,10 @@ final class QueueClient implements AutoCloseable {
   }
 
   static String metadataUri(Config config) {
-    return "zk+hierarchical://" + Coordinator.servers(config).replace(',', ';') + "/ledgers";
+    return config
+        .existing()
+        .map(existing -> existing.bookKeeper().toString())
+        .orElse("zk+hierarchical://" + Coordinator.servers(config).replace(',', ';') + "/ledgers");
   }
 
   static String bookieId(Config config, Member node) {
@@ -100,15 +105,18 @@ final class QueueClient implements AutoCloseable {
     settings.setClientConnectTimeoutMillis(2000);
     // With no spare node to change to, two acknowledgements of three must simply do.
     settings.setDelayEnsembleChange(true);
-    // Only a lone node changes its port. For others, a look-up would be made for each failed entry.
-    settings.setBookieAddressResolverEnabled(config.isAlone());
+    // Our own nodes are named by their address, except for a lone one, which changes its port.
+    settings.setBookieAddressResolverEnabled(config.isAlone() || config.existing().isPresent());
     settings.setFirstSpeculativeReadTimeout(50).setMaxSpeculativeReadTimeout(400);
     // What is meant for a paused node would otherwise pile up in memory without end.
     settings.setClientWriteBufferHighWaterMark(UNSENT_BYTES);
     settings
         .setClientWriteBufferLowWaterMark(UNSENT_BYTES / 2)
         .setWaitTimeoutOnBackpressureMillis(0);
-    QueueTls.secure(settings);
+    config
+        .existing()
+        .ifPresentOrElse(
+            existing -> ExistingTls.secure(settings, existing), () -> QueueTls.secure(settings));
     return settings;
   }
 
