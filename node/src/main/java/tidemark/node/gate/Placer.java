@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.node.cluster.Message;
@@ -130,7 +131,7 @@ final class Placer {
     return wanted;
   }
 
-  /** Neighbouring channels stay together, since they mostly carry the same table. */
+  /** Neighbouring channels mostly carry one table, so they are dealt round to share its bursts. */
   private void place(CopyState copy, Map<CopyState, List<Seat>> wanted, long epoch) {
     List<Seat> crew = wanted.get(copy);
     List<Seat> before = crews.getOrDefault(copy, List.of());
@@ -144,7 +145,9 @@ final class Placer {
     for (int i = 0; i < crew.size(); i++) {
       Seat seat = crew.get(i);
       List<Integer> channels =
-          copy.channels().subList(count * i / crew.size(), count * (i + 1) / crew.size());
+          IntStream.iterate(i, nth -> nth < count, nth -> nth + crew.size())
+              .mapToObj(copy.channels()::get)
+              .toList();
       // Shared both ways: the copy's connections among its nodes, a node's memory among its copies.
       long sharers =
           Math.max(crew.size(), wanted.values().stream().filter(c -> c.contains(seat)).count());
