@@ -1,6 +1,7 @@
 package tidemark.core.apply;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,13 @@ public final class Batch {
 
   public List<Writes> writes() {
     return tables.values().stream().map(TableBatch::writes).toList();
+  }
+
+  /** If not, the two batches' writes have the same outcome in either order, and at once. */
+  public boolean sharesRowsWith(Batch other) {
+    return tables.keySet().stream()
+        .filter(other.tables::containsKey)
+        .anyMatch(id -> !Collections.disjoint(tables.get(id).keys(), other.tables.get(id).keys()));
   }
 
   public List<Stage.Step> steps() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Change;
 import tidemark.core.log.Key;
@@ -64,6 +65,11 @@ final class KeyedBatch implements TableBatch {
     history.row = change.row().filledFrom(history.row);
     history.last = commit;
     return history.row.sizeBytes() - change.row().sizeBytes();
+  }
+
+  @Override
+  public Set<Key> keys() {
+    return histories.keySet();
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import tidemark.core.Invariant;
 import tidemark.core.log.Change;
 import tidemark.core.log.Key;
@@ -19,7 +20,7 @@ import tidemark.core.schema.Table;
 final class KeylessBatch implements TableBatch {
   private final Table table;
 
-  /** The rows that the batch has inserted and not deleted again, oldest first among their like. */
+  /** For each row that the batch names, those of its like that it inserted and has not deleted. */
   private final Map<Key, List<Writes.Version>> inserted = new LinkedHashMap<>();
 
   private final List<Writes.Version> passing = new ArrayList<>();
@@ -31,16 +32,14 @@ final class KeylessBatch implements TableBatch {
 
   @Override
   public int add(Change change, Lsn commit) {
-    Key key = new Key(table, change.row());
+    List<Writes.Version> alike =
+        inserted.computeIfAbsent(new Key(table, change.row()), first -> new ArrayList<>(1));
     if (change.kind() == Change.Kind.INSERT) {
-      inserted
-          .computeIfAbsent(key, first -> new ArrayList<>(1))
-          .add(new Writes.Version(change.row(), commit, Lsn.MAX));
+      alike.add(new Writes.Version(change.row(), commit, Lsn.MAX));
       return 0;
     }
     Invariant.check(change.kind() == Change.Kind.DELETE, "a keyless row is never updated");
-    List<Writes.Version> alike = inserted.get(key);
-    if (alike == null || alike.isEmpty()) {
+    if (alike.isEmpty()) {
       deleted.add(new Writes.Version(change.row(), commit, commit));
       return 0;
     }
@@ -50,6 +49,11 @@ final class KeylessBatch implements TableBatch {
       passing.add(new Writes.Version(change.row(), from, commit));
     }
     return 0;
+  }
+
+  @Override
+  public Set<Key> keys() {
+    return inserted.keySet();
   }
 
   @Override

@@ -1,6 +1,8 @@
 package tidemark.core.apply;
 
+import java.util.Set;
 import tidemark.core.log.Change;
+import tidemark.core.log.Key;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Table;
 
@@ -14,4 +16,7 @@ sealed interface TableBatch permits KeyedBatch, KeylessBatch {
   int add(Change change, Lsn commit);
 
   Writes writes();
+
+  /** Every row that its writes read or change. */
+  Set<Key> keys();
 }

@@ -1,5 +1,6 @@
 package tidemark.core.apply;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +19,9 @@ import tidemark.core.log.Tuple;
 
 /** Applies one channel: in order, once, and only what the gate has cleared. */
 public final class Worker {
+  /** A batch that rows overfill by this much is held in memory one at a time (rule 8). */
+  private static final long HUGE_BYTES = 1 << 20;
+
   private final int channel;
   private final Inbox inbox;
   private Moment applied;
@@ -25,6 +29,11 @@ public final class Worker {
   private Moment reach;
   private long passed;
   private long attempt;
+
+  /** By stream, the part's last chunk that a batch has taken. It is staged until that commits. */
+  private final Map<Long, Long> taken = new HashMap<>();
+
+  private boolean mayFillAhead;
 
   /**
    * The current batch changes this channel's stage, so reading the stage must wait for the next.
@@ -78,10 +87,11 @@ public final class Worker {
 
   /**
    * Adds up to about {@code maxBytes} of work to the batch, and returns the progress to commit with
-   * it. No further call may be made until that has committed.
+   * it. No further call may be made until that has committed, unless {@link #mayFillAhead}.
    */
   public Progress fill(Batch batch, Clearance clearance, Stage stage, long maxBytes) {
     stageChanged = false;
+    mayFillAhead = false;
     room = maxBytes;
     while (!inbox.isEmpty() && room > 0 && step(batch, clearance, stage)) {
       // Each step finishes one item or one frame.
@@ -89,6 +99,15 @@ public final class Worker {
     reach = reach.max(clear(clearance));
     Progress.Cursor cursor = new Progress.Cursor(inbox.frame(), inbox.item(), passed, attempt);
     return new Progress(applied, ordinal, reach, cursor);
+  }
+
+  /**
+   * Whether the last batch was filled up in the middle of a staged part, with nothing that the next
+   * must read back. That may then be filled at once, and written on another connection if the two
+   * {@linkplain Batch#sharesRowsWith share no row}. They still commit in order.
+   */
+  public boolean mayFillAhead() {
+    return mayFillAhead;
   }
 
   /** How far this channel is known to have nothing left to apply, within the gate. */
@@ -157,6 +176,7 @@ public final class Worker {
     applied = part.commit();
     ordinal = 0;
     passed = 0;
+    taken.clear();
     return true;
   }
 
@@ -186,8 +206,9 @@ public final class Worker {
       Item.Part part,
       Batch batch,
       Stage stage) {
-    for (long after = -1; room > 0 && !stageChanged; ) {
-      Optional<Stage.Staged> chunk = stage.nextChunk(channel, stream, after);
+    while (room > 0 && !stageChanged) {
+      Optional<Stage.Staged> chunk =
+          stage.nextChunk(channel, stream, taken.getOrDefault(stream, -1L));
       if (chunk.isEmpty()) {
         return true;
       }
@@ -195,11 +216,12 @@ public final class Worker {
       if (!applyChanges(changes, part.commit().lsn(), stream != part.stream(), batch, stage)) {
         return false;
       }
-      after = chunk.get().number();
+      taken.put(stream, chunk.get().number());
       passed += changes.size();
       room -= chunk.get().encoded().length;
-      batch.add(new Stage.Remove(channel, stream, after));
+      batch.add(new Stage.Remove(channel, stream, chunk.get().number()));
     }
+    mayFillAhead = !stageChanged && batch.fragments().isEmpty() && -room < HUGE_BYTES;
     return false;
   }
 

@@ -31,6 +31,14 @@ final class ApplyNode extends Node {
     }
   }
 
+  /**
+   * A batch, and the progress of each lane that shares it.
+   *
+   * @param found the rows as it found them, if it was written while earlier ones were uncommitted
+   */
+  private record Leg(
+      Batch batch, List<Progress> next, Optional<List<Optional<Rows.Version>>> found) {}
+
   private final int index;
   private final Replica replica;
   private final Map<Integer, Table> tables;
@@ -103,32 +111,63 @@ final class ApplyNode extends Node {
 
   private void apply(List<Lane> sharing) {
     world.reachIf(sharing.size() > 1, Rare.BATCH_SHARED);
-    Batch batch = new Batch(cluster.scenario().subject().catalog(), tables);
-    List<Replica.Step> steps = new ArrayList<>();
-    for (Lane lane : sharing) {
-      try {
-        read(lane);
-        int maxBytes = cluster.scenario().batchBytes();
-        Progress next = lane.worker.fill(batch, clearance(lane), replica.stage(), maxBytes);
-        steps.add(new Replica.Step(lane.claim, next));
-      } catch (ProblemException e) {
-        if (replica.holds(lane.claim)) {
-          throw e;
-        }
-        // A zombie reads a stage that is no longer its own, and can make no sense of it.
-        lanes.values().removeAll(sharing);
-        return;
+    List<Leg> legs = new ArrayList<>();
+    try {
+      do {
+        legs.add(fill(sharing, legs));
+      } while (sharing.size() == 1 && sharing.get(0).worker.mayFillAhead() && world.percent(70));
+    } catch (ProblemException e) {
+      if (sharing.stream().allMatch(lane -> replica.holds(lane.claim))) {
+        throw e;
       }
+      // A zombie reads a stage that is no longer its own, and can make no sense of it.
+      lanes.values().removeAll(sharing);
+      return;
+    }
+    send(sharing, legs);
+  }
+
+  private Leg fill(List<Lane> sharing, List<Leg> uncommitted) {
+    Batch batch = new Batch(cluster.scenario().subject().catalog(), tables);
+    List<Progress> next = new ArrayList<>();
+    for (Lane lane : sharing) {
+      read(lane);
+      int maxBytes = cluster.scenario().batchBytes();
+      next.add(lane.worker.fill(batch, clearance(lane), replica.stage(), maxBytes));
     }
     Throttles.checkBatch(cluster, batch, sharing.size());
-    sharing.forEach(lane -> lane.answerDue = Optional.of(world.now() + ANSWER_TIMEOUT_MILLIS));
+    boolean waits =
+        cluster.sabotage() != Sabotage.WRITE_AHEAD_BLINDLY
+            && uncommitted.stream().anyMatch(leg -> leg.batch().sharesRowsWith(batch));
+    world.reachIf(waits, Rare.BATCH_WAITED_FOR_ITS_ROWS);
+    boolean ahead = !waits && !uncommitted.isEmpty();
+    return new Leg(
+        batch,
+        next,
+        ahead ? Optional.of(replica.rows().foundBy(batch.writes())) : Optional.empty());
+  }
+
+  /** Commits the first leg, and each of the others once the one before has been answered. */
+  private void send(List<Lane> sharing, List<Leg> legs) {
+    Leg leg = legs.get(0);
+    List<Replica.Step> steps = new ArrayList<>();
+    for (int i = 0; i < sharing.size(); i++) {
+      steps.add(new Replica.Step(sharing.get(i).claim, leg.next().get(i)));
+      sharing.get(i).answerDue = Optional.of(world.now() + ANSWER_TIMEOUT_MILLIS);
+    }
     Network network = cluster.network();
     network.send(
         host,
         Network.REPLICA,
         () -> {
-          if (replica.commit(batch, steps)) {
-            network.send(Network.REPLICA, host, () -> run(() -> committed(sharing, steps)));
+          if (leg.found().isPresent() && replica.holds(steps.get(0).claim())) {
+            world.reach(Rare.BATCH_WRITTEN_AHEAD);
+            boolean same = leg.found().get().equals(replica.rows().foundBy(leg.batch().writes()));
+            DurableOnce.require(same, "a batch", "was written ahead of a change to its rows");
+          }
+          if (replica.commit(leg.batch(), steps)) {
+            List<Leg> rest = legs.subList(1, legs.size());
+            network.send(Network.REPLICA, host, () -> run(() -> committed(sharing, steps, rest)));
           }
         });
   }
@@ -152,13 +191,15 @@ final class ApplyNode extends Node {
     }
   }
 
-  private void committed(List<Lane> sharing, List<Replica.Step> steps) {
+  private void committed(List<Lane> sharing, List<Replica.Step> steps, List<Leg> rest) {
     for (int i = 0; i < sharing.size(); i++) {
       Lane lane = sharing.get(i);
       lane.claim = lane.claim.after(steps.get(i).next());
       lane.answerDue = Optional.empty();
     }
-    if (world.percent(50)) {
+    if (!rest.isEmpty()) {
+      send(sharing, rest);
+    } else if (world.percent(50)) {
       work();
     }
   }

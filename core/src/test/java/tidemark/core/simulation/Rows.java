@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import tidemark.core.apply.Writes;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
@@ -41,6 +43,18 @@ final class Rows {
       DurableOnce.require(!current.containsKey(next.row()), next.row(), "is inserted twice");
       disk.put(current, next.row(), next);
     }
+  }
+
+  /** What the writes would find under their keys, if they were made now. */
+  List<Optional<Version>> foundBy(List<Writes> all) {
+    List<Optional<Version>> found = new ArrayList<>();
+    for (Writes writes : all) {
+      Stream.of(writes.passing(), writes.deleted(), writes.updated(), writes.inserted())
+          .flatMap(List::stream)
+          .map(version -> RowId.of(writes.table().id(), version.row()))
+          .forEach(row -> found.add(Optional.ofNullable(current.get(row))));
+    }
+    return found;
   }
 
   Version stored(RowId row) {

@@ -254,6 +254,36 @@ class ValuesTest {
     }
   }
 
+  /** Each statement fills several batches, whose rows the next ones change again. */
+  @SideBySide
+  @Test
+  void oneChannelsLargePartComesOutRightFromSeveralConnections() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE t (k int PRIMARY KEY, n int, pad text DEFAULT repeat('p', 500), large text)",
+        "ALTER TABLE t ALTER large SET STORAGE EXTERNAL",
+        "CREATE TABLE bag (n int, pad text); ALTER TABLE bag REPLICA IDENTITY FULL");
+    try (Replication replication =
+        Replication.between(source, Servers.newDatabase(), cluster -> cluster.channels(1))) {
+      replication.assertSame();
+      replication.assertSameAfter(
+          """
+          BEGIN;
+          INSERT INTO t (k, n) SELECT generate_series(1, 3000), 0;
+          UPDATE t SET large = repeat(k::text, 3000) WHERE k % 500 = 0;
+          DO $$ BEGIN FOR i IN 1..8 LOOP UPDATE t SET n = n + 1 WHERE k > 1500; END LOOP; END $$;
+          INSERT INTO bag SELECT k % 1000, pad FROM t;
+          DELETE FROM bag WHERE n % 2 = 0;
+          UPDATE t SET k = -k;
+          SAVEPOINT a; DELETE FROM t; ROLLBACK TO a;
+          DELETE FROM t WHERE k % 2 <> 0;
+          INSERT INTO t (k, n) SELECT generate_series(-2999, 20000, 2), 1;
+          COMMIT
+          """);
+      assertThat(replication.run().log()).doesNotContain("cannot go on");
+    }
+  }
+
   private static String insert(int block) {
     return "INSERT INTO t SELECT %d + generate_series(1, 10000); ".formatted(block * 10_000);
   }

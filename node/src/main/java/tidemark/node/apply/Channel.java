@@ -27,7 +27,7 @@ final class Channel {
   /** A clearance, and the queue's end that goes with it. */
   record Grant(Clearance clearance, QueueEnd end) {}
 
-  private record Claim(Worker worker, Position position) {}
+  private record Claim(Worker worker, Position position, Relay relay) {}
 
   final int id;
   final QueueReader queue;
@@ -54,12 +54,12 @@ final class Channel {
   }
 
   void claimed(Position stored) {
-    claim = Optional.of(new Claim(new Worker(id, stored.progress()), stored));
+    claim = Optional.of(new Claim(new Worker(id, stored.progress()), stored, new Relay()));
     reach = stored.progress().reach();
   }
 
   void committed(Position stored) {
-    claim = Optional.of(new Claim(worker(), stored));
+    claim = Optional.of(new Claim(worker(), stored, relay()));
     reach = stored.progress().reach();
     strikes = 0;
     rests = 0;
@@ -90,12 +90,17 @@ final class Channel {
     return claim.orElseThrow().worker();
   }
 
+  Relay relay() {
+    return claim.orElseThrow().relay();
+  }
+
+  /** What the next batch follows. */
   Position position() {
-    return claim.orElseThrow().position();
+    return relay().lastPosition().orElse(claim.orElseThrow().position());
   }
 
   boolean hasWork() {
-    return claim.isEmpty() || worker().hasWork(grant.clearance());
+    return claim.isEmpty() || !relay().isEmpty() || worker().hasWork(grant.clearance());
   }
 
   /** Roughly what a turn would take on. A staged transaction is of any size. */
@@ -104,7 +109,7 @@ final class Channel {
       return 0;
     }
     Progress progress = position().progress();
-    return progress.ordinal() > 0
+    return progress.ordinal() > 0 || !relay().isEmpty()
         ? Integer.MAX_VALUE
         : grant.end().tail().bytes() - progress.cursor().frame().bytes();
   }

@@ -105,6 +105,17 @@ final class Dispatcher {
     }
   }
 
+  /** Finishes the turn of a lane that stays busy, so that another must be woken for the channel. */
+  void passOn(Turn turn) {
+    lock.lock();
+    try {
+      finish(turn);
+      work.signal();
+    } finally {
+      lock.unlock();
+    }
+  }
+
   Message.Reached reached(long epoch) {
     long sofar = turns.get(); // Read first: a later reach then comes with a later count, too.
     List<Moment> reaches = new ArrayList<>();

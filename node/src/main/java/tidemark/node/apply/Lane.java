@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.Progress;
 import tidemark.core.log.Frame;
@@ -39,25 +40,30 @@ final class Lane {
   void run(Dispatcher dispatcher) throws Exception {
     while (true) {
       Dispatcher.Turn turn = dispatcher.take();
+      Optional<Relay.Leg> leg = Optional.empty();
       try {
-        work(turn);
+        leg = work(turn);
       } catch (InterruptedException e) {
         throw e;
       } catch (Exception e) {
         failed(turn, e);
       }
-      synchronized (this) {
-        activity = Optional.empty();
+      if (leg.isPresent()) {
+        dispatcher.passOn(turn);
+        carry(leg.get());
+      } else {
+        rest();
+        dispatcher.finish(turn);
       }
-      dispatcher.finish(turn);
     }
   }
 
-  private void work(Dispatcher.Turn turn) throws Exception {
+  /** Returns the batch, uncommitted, if another lane may fill the next one meanwhile. */
+  private Optional<Relay.Leg> work(Dispatcher.Turn turn) throws Exception {
     List<Channel> channels = turn.channels();
     activity = Optional.of(new Activity(channels, System.nanoTime(), false));
     if (claim(channels) && channels.size() > 1) {
-      return; // Only now is it known how much each has to do.
+      return Optional.empty(); // Only now is it known how much each has to do.
     }
     // The gate may move meanwhile; what is read and what is applied must go by one clearance.
     List<Channel.Grant> grants = channels.stream().map(channel -> channel.grant).toList();
@@ -79,13 +85,45 @@ final class Lane {
         channel.awaitOthers();
       }
     }
-    if (!moved.isEmpty()) {
-      session.commit(batch, List.copyOf(moved.values()), turn.patient());
-      synchronized (this) {
-        activity = Optional.empty();
-        moved.forEach(Channel::committed);
-      }
+    return commit(turn, batch, moved);
+  }
+
+  /** A channel with a relay travels alone, so only a turn's first can have one. */
+  private Optional<Relay.Leg> commit(
+      Dispatcher.Turn turn, Batch batch, Map<Channel, Position> moved) throws Exception {
+    Channel first = turn.channels().get(0);
+    Relay relay = first.relay();
+    relay.awaitRowsOf(batch);
+    relay.takeCommitted().ifPresent(first::committed);
+    if (moved.isEmpty()) {
+      relay.last().get();
+    } else if (turn.channels().size() == 1 && first.strikes == 0 && first.worker().mayFillAhead()) {
+      return Optional.of(relay.add(batch, moved.get(first)));
+    } else {
+      session.commit(batch, List.copyOf(moved.values()), turn.patient(), relay.last());
     }
+    synchronized (this) {
+      activity = Optional.empty();
+      relay.takeCommitted().ifPresent(first::committed);
+      moved.forEach(Channel::committed);
+    }
+    return Optional.empty();
+  }
+
+  /** Writes a batch whose channel another lane may have by now. */
+  private void carry(Relay.Leg leg) throws InterruptedException {
+    try {
+      session.commit(leg.batch(), List.of(leg.position()), false, leg.previous());
+      rest();
+      leg.ended().complete(null);
+    } catch (SQLException | ExecutionException | RuntimeException e) {
+      rest();
+      leg.ended().completeExceptionally(e);
+    }
+  }
+
+  private synchronized void rest() {
+    activity = Optional.empty();
   }
 
   /** Returns whether any needed claiming. */

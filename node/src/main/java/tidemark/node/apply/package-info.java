@@ -5,5 +5,8 @@
  * {@code Dispatcher} gives a free lane the channels that have work: many together when each has
  * little, since a commit costs as much as ten rows, and one alone when it has much. A channel whose
  * batch fails travels alone from then on, so that it holds up no other.
+ *
+ * <p>A large part can use all lanes: each fills one batch and passes the channel on before it
+ * writes. The {@code Relay} keeps their commits in order.
  */
 package tidemark.node.apply;

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.Stage;
 import tidemark.core.log.Tuple;
@@ -72,12 +74,30 @@ public final class ApplySession implements Stage {
     return unchecked(() -> barriers.meeting(session, barrier));
   }
 
-  /** Commits the batch and the positions together, if each follows the one that is stored. */
-  public void commit(Batch batch, List<Position> positions, boolean patient) throws SQLException {
+  /**
+   * Commits the batch and the positions together, if each follows the one that is stored. The rows
+   * are written at once, but the rest waits for {@code previous}, and fails with it.
+   */
+  public void commit(Batch batch, List<Position> positions, boolean patient, Future<?> previous)
+      throws SQLException, ExecutionException, InterruptedException {
     RowArray rows = new RowArray(positions.size());
     positions.forEach(position -> position.addTo(rows, epoch));
+    String patience = patient ? LONG_WAIT : SHORT_WAIT;
     try {
-      new Script(rows, patient ? LONG_WAIT : SHORT_WAIT, batch, barriers).run(session);
+      Script script = new Script(session, barriers);
+      if (previous.isDone()) {
+        // The positions go first, so that a deposed worker fails before it has locked any row.
+        previous.get();
+        script.advance(rows, patience).write(batch);
+      } else {
+        script.write(batch).flush();
+        previous.get();
+        script.advance(rows, patience);
+      }
+      script.commit(batch.steps());
+    } catch (ExecutionException e) {
+      session.execute("ROLLBACK");
+      throw e;
     } catch (SQLException e) {
       if (!Database.isAway(e)) {
         session.execute("ROLLBACK");

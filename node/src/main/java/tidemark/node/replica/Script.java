@@ -23,13 +23,20 @@ final class Script {
   private final Barriers barriers;
   private final StringBuilder sql = new StringBuilder("BEGIN; ");
   private final List<Object> parameters = new ArrayList<>();
-  private final List<Stage.Step> steps;
-  private final List<BulkInsert> bulkInserts = new ArrayList<>();
+  private final Session session;
 
-  /** The positions go first, so that a deposed worker fails before it has locked any row. */
-  Script(RowArray positions, String patience, Batch batch, Barriers barriers) {
+  Script(Session session, Barriers barriers) {
     this.barriers = barriers;
+    this.session = session;
+  }
+
+  Script advance(RowArray positions, String patience) {
     add("SELECT tidemark_data.advance(?, ?)", positions, patience);
+    return this;
+  }
+
+  Script write(Batch batch) throws SQLException {
+    List<BulkInsert> bulkInserts = new ArrayList<>();
     for (Fragment fragment : batch.fragments()) {
       add(
           Fragments.INSERT,
@@ -61,29 +68,27 @@ final class Script {
           batch.newestCommit().bits(),
           insertedKeys.toArray());
     }
-    steps = batch.steps();
+    for (BulkInsert insert : bulkInserts) {
+      flush();
+      insert.run(session);
+    }
+    return this;
   }
 
-  void run(Session session) throws SQLException {
-    if (!bulkInserts.isEmpty()) {
-      flush(session);
-      for (BulkInsert insert : bulkInserts) {
-        insert.run(session);
-      }
-    }
+  void commit(List<Stage.Step> steps) throws SQLException {
     for (Stage.Step step : steps) {
       if (step instanceof Stage.Revise revise) {
-        flush(session);
+        flush();
         barriers.revise(session, revise);
       } else {
         addStep(step);
       }
     }
     add("COMMIT");
-    flush(session);
+    flush();
   }
 
-  private void flush(Session session) throws SQLException {
+  void flush() throws SQLException {
     if (!sql.isEmpty()) {
       session.call(sql.toString(), parameters.toArray());
     }
