@@ -71,7 +71,7 @@ final class Transaction {
   void spill() {
     takeByChannel(
         (channel, changes) -> {
-          senders.add(channel, Item.Chunk.of(stream, changes));
+          sendChunks(channel, changes);
           streamedOn.set(channel);
         });
   }
@@ -87,6 +87,15 @@ final class Transaction {
     takeByChannel((channel, changes) -> sendPart(channel, commit, changes));
     for (int channel = streamedOn.nextSetBit(0); channel >= 0; channel = streamedOn.nextSetBit(0)) {
       sendPart(channel, commit, List.of());
+    }
+  }
+
+  private void sendChunks(int channel, List<Change> changes) {
+    for (int from = 0, to = 0; from < changes.size(); from = to) {
+      for (long bytes = 0; to < changes.size() && bytes < Item.Chunk.FULL_BYTES; to++) {
+        bytes += changes.get(to).row().sizeBytes();
+      }
+      senders.add(channel, Item.Chunk.of(stream, changes.subList(from, to)));
     }
   }
 

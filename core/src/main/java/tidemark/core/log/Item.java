@@ -24,6 +24,9 @@ public sealed interface Item {
 
   /** Changes of a transaction that may never commit. They stay encoded until it does. */
   record Chunk(long stream, int newestSavepoint, byte[] encoded) implements Item {
+    /** A chunk is applied in one batch, so it ends with the row that brings it to this size. */
+    public static final int FULL_BYTES = 128 << 10;
+
     public static Chunk of(long stream, List<Change> changes) {
       ByteWriter out = new ByteWriter(4096);
       Change.writeAll(changes, out);

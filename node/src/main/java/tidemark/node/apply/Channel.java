@@ -2,7 +2,6 @@ package tidemark.node.apply;
 
 import java.time.Duration;
 import java.util.Optional;
-import tidemark.core.apply.Progress;
 import tidemark.core.apply.Worker;
 import tidemark.core.gate.Clearance;
 import tidemark.core.log.Moment;
@@ -108,9 +107,12 @@ final class Channel {
     if (claim.isEmpty()) {
       return 0;
     }
-    Progress progress = position().progress();
-    return progress.ordinal() > 0 || !relay().isEmpty()
+    return isAmidPart()
         ? Integer.MAX_VALUE
-        : grant.end().tail().bytes() - progress.cursor().frame().bytes();
+        : grant.end().tail().bytes() - position().progress().cursor().frame().bytes();
+  }
+
+  boolean isAmidPart() {
+    return claim.isPresent() && (position().progress().ordinal() > 0 || !relay().isEmpty());
   }
 }

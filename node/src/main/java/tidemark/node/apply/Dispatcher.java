@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import tidemark.core.gate.Clearance;
+import tidemark.core.log.Item;
 import tidemark.core.log.Moment;
 import tidemark.node.cluster.Message;
 import tidemark.node.queue.QueueEnd;
@@ -79,7 +80,9 @@ final class Dispatcher {
           if (channels.stream().anyMatch(channel -> isReady(channel, now))) {
             work.signal();
           }
-          return new Turn(group, patient, batchBytes);
+          // The shorter the transactions, the sooner a page's dead rows make room for updates.
+          boolean staged = group.get(0).isAmidPart();
+          return new Turn(group, patient, staged ? Item.Chunk.FULL_BYTES : batchBytes);
         }
         work.await(untilRested(now), TimeUnit.NANOSECONDS);
       }
