@@ -30,6 +30,7 @@ class DestroyTest {
       UNION SELECT 'trigger ' || tgname FROM pg_trigger
       UNION SELECT 'function ' || oid::regproc FROM pg_proc WHERE oid >= 16384
       UNION SELECT 'schema ' || nspname FROM pg_namespace WHERE oid >= 16384
+      UNION SELECT 'sequence ' || oid::regclass FROM pg_class WHERE relkind = 'S'
       UNION SELECT 'type ' || typname FROM pg_type WHERE oid >= 16384
       UNION SELECT concat_ws(' ', 'relation', relname, relreplident, relacl) FROM pg_class WHERE oid >= 16384
       ORDER BY 1

@@ -7,17 +7,19 @@ import static tidemark.lab.product.Replication.PATIENCE;
 import static tidemark.lab.product.Replication.eventually;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -52,6 +54,11 @@ class VerifyTest {
       INSERT INTO tally VALUES (9, 'busy'); DELETE FROM tally WHERE v = 9 AND %1$d %% 4 = 0;
       UPDATE events SET day = 249 - day WHERE name = 'é50'
       """;
+
+  /** It has the source's snapshot, and asks a copy how far it is. */
+  private static final String WAITING_FOR_THE_LSN =
+      "SELECT FROM pg_stat_activity WHERE application_name = 'tidemark verify'"
+          + " AND datname = current_database() AND query ~ '^SELECT collected'";
 
   @SideBySide
   @ParameterizedTest
@@ -135,14 +142,14 @@ class VerifyTest {
   @SideBySide
   @Test
   void aTableThatIsAllWrongIsNamedInPartThoughTheEncodingsDiffer() {
-    Database source = Servers.newDatabase();
+    Database replica = Servers.newDatabase();
+    new Database(replica.port(), "postgres")
+        .execute("CREATE DATABASE verify_latin TEMPLATE template0 ENCODING LATIN1");
+    Database source = new Database(replica.port(), "verify_latin");
     source.execute(
         "CREATE TABLE wide (k int PRIMARY KEY, v text); CREATE TABLE fine (k text PRIMARY KEY)",
         "INSERT INTO wide SELECT generate_series(1, 400000), 'é'; INSERT INTO fine VALUES ('é')");
-    new Database(source.port(), "postgres")
-        .execute("CREATE DATABASE latin TEMPLATE template0 ENCODING LATIN1");
-    Database replica = new Database(source.port(), "latin");
-    try (Replication replication = Replication.between(source, replica, UnaryOperator.identity())) {
+    try (Replication replication = Replication.between(source, replica)) {
       replication.catchUp();
       tamper(replica, "wide", "UPDATE %s SET v = 'e'");
       // So many buckets hold more rows than are fetched at once, and have to be split.
@@ -153,6 +160,72 @@ class VerifyTest {
       replication.run().kill();
       assertThat(outcome(replication.cluster().command("verify", "--patience=1"), 1))
           .contains("no copy can be read", "has to be running");
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
+  void aTableThatChangesUnderItIsComparedAgainAtALaterLsn(Pairing pairing) throws SQLException {
+    Map<String, String> changes =
+        Map.of(
+            "added", "ALTER TABLE added ADD w int DEFAULT 7",
+            "dropped", "DROP TABLE dropped",
+            "narrowed", "ALTER TABLE narrowed DROP v",
+            "relabelled", "ALTER TYPE mood RENAME VALUE 'good' TO 'fine'",
+            "renamed", "ALTER TABLE renamed RENAME v TO w; ALTER TABLE renamed RENAME TO moved",
+            "rewritten", "ALTER TABLE rewritten ALTER v TYPE int USING -v",
+            "truncated", "TRUNCATE truncated; INSERT INTO truncated VALUES (1, 1)",
+            "vacuumed", "VACUUM FULL vacuumed");
+    // Not the shared server: open transactions hold up every new slot.
+    try (Postgres server = Postgres.start(pairing.from, Map.of());
+        Pairing.Running running = pairing.start(server.createDatabase("source"))) {
+      Replication replication = running.replication();
+      Database source = replication.source();
+      replication.catchUp();
+      for (String table : Sets.union(changes.keySet(), Set.of("a", "resynced", "untouched"))) {
+        source.execute(
+            "CREATE TABLE %1$s (k int PRIMARY KEY, v int); INSERT INTO %1$s SELECT n, n FROM generate_series(1, 99) n"
+                .formatted(table));
+      }
+      source.execute(
+          "CREATE TYPE mood AS ENUM ('good'); ALTER TABLE relabelled ADD m mood DEFAULT 'good'");
+      Database copy =
+          running.site().map(s -> s.copies().get(0).database()).orElse(replication.replica());
+      replication.catchUp();
+      verify(replication, 0);
+
+      Child verify;
+      try (Connection locker = source.connect();
+          Statement statement = locker.createStatement()) {
+        // Its copies have their snapshots by the time that it reads the first table.
+        Child run = replication.run();
+        run.pause();
+        verify = replication.cluster().command("verify", "--json");
+        eventually(() -> assertThat(copy.rows(WAITING_FOR_THE_LSN)).isNotEmpty());
+        statement.execute("BEGIN; LOCK a");
+        run.resume();
+        eventually(
+            () -> assertThat(source.rows("SELECT FROM pg_locks WHERE NOT granted")).isNotEmpty());
+        source.execute(changes.values().toArray(String[]::new));
+        outcome(replication.cluster().command("resync", "--no-wait", "public.resynced"), 0);
+        replication.catchUp();
+      }
+      JsonNode report = Json.read(outcome(verify, 0), JsonNode.class);
+      Map<String, String> lsns = new HashMap<>();
+      report
+          .path("tables")
+          .forEach(t -> lsns.put(t.path("table").asText(), t.path("lsn").asText()));
+      assertThat(lsns).containsKey("public.moved").doesNotContainKey("public.dropped");
+      assertThat(lsns.get("public.untouched"))
+          .isEqualTo(lsns.get("public.a"))
+          .isNotIn(
+              lsns.get("public.truncated"), lsns.get("public.rewritten"), lsns.get("public.added"));
+
+      tamper(copy, "added", "UPDATE %s SET w = 8");
+      assertThat(differences(verify(replication, 1)))
+          .isNotEmpty()
+          .allMatch(row -> row.contains("[\"w\"]"));
     }
   }
 
@@ -171,7 +244,7 @@ class VerifyTest {
       String rounds = "SELECT pg_stat_get_vacuum_count('tidemark.consistent'::regclass)";
       long before = Long.parseLong(replica.value(rounds));
       eventually(() -> assertThat(Long.parseLong(replica.value(rounds))).isGreaterThan(before + 1));
-      assertThat(waiting.takeAt(lsn, PATIENCE)).contains("SNAPSHOT");
+      assertThat(waiting.takeAt(lsn, PATIENCE).begin()).contains("SNAPSHOT");
 
       String collected = "SELECT collected > %d FROM tidemark_data.shard".formatted(lsn.bits());
       eventually(() -> assertThat(replica.value(collected)).isEqualTo("t"));

@@ -3,7 +3,9 @@ package tidemark.node.replica;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
@@ -19,6 +21,15 @@ public final class PastSnapshot {
 
   private static final long POLL_MILLIS = 10;
 
+  /**
+   * The snapshot, once it is taken.
+   *
+   * @param begin starts a transaction in it
+   * @param catalog as it was at the LSN
+   * @param overtaken the tables whose storage is no longer as that describes it
+   */
+  public record Taken(String begin, Catalog catalog, Set<Integer> overtaken) {}
+
   private record Window(Lsn collected, Lsn consistent) {}
 
   private final Session holder;
@@ -33,12 +44,8 @@ public final class PastSnapshot {
     return collector.holds("SELECT NOT pg_try_advisory_xact_lock(?)", LOCK);
   }
 
-  /**
-   * Waits for the LSN for as long as the copy moves towards it, and takes the snapshot.
-   *
-   * @return what starts a transaction in that snapshot
-   */
-  public String takeAt(Lsn lsn, Duration patience) throws SQLException, InterruptedException {
+  /** Waits for the LSN for as long as the copy moves towards it. */
+  public Taken takeAt(Lsn lsn, Duration patience) throws SQLException, InterruptedException {
     long movedNanos = System.nanoTime();
     for (Lsn last = Lsn.ZERO; !last.covers(lsn); Thread.sleep(POLL_MILLIS)) {
       Lsn now = window().consistent();
@@ -56,14 +63,11 @@ public final class PastSnapshot {
     if (!lsn.covers(window.collected()) || !window.consistent().covers(lsn)) {
       throw new SQLException("it no longer has its rows as they were at " + lsn, "40001");
     }
-    return begin
-        + "; SET TRANSACTION SNAPSHOT "
-        + Sql.literal(holder.text("SELECT pg_export_snapshot()"));
-  }
-
-  /** What the snapshot holds. */
-  public Installation installation() {
-    return new Installation(holder);
+    String name = Sql.literal(holder.text("SELECT pg_export_snapshot()"));
+    Revisions revisions = new Revisions(holder);
+    Revisions.Entry then = revisions.at(lsn);
+    return new Taken(
+        begin + "; SET TRANSACTION SNAPSHOT " + name, then.catalog(), revisions.touchedSince(then));
   }
 
   /** The relations that hold the versions of a table's rows. */

@@ -2,10 +2,13 @@ package tidemark.node.replica;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
@@ -49,6 +52,24 @@ public final class Revisions {
             Revisions::read,
             lsn.bits())
         .orElseThrow();
+  }
+
+  /** The tables of this entry that a later revision has closed, emptied or described otherwise. */
+  Set<Integer> touchedSince(Entry entry) throws SQLException {
+    Set<Integer> touched = new HashSet<>();
+    for (Entry later : session.list(SELECT + "WHERE number > ?", Revisions::read, entry.number())) {
+      Map<Integer, Table> tables = later.catalog().tablesById();
+      touched.addAll(later.catalog().closed().keySet());
+      entry.catalog().tables().stream()
+          .filter(table -> !table.equals(tables.get(table.id())))
+          .forEach(table -> touched.add(table.id()));
+    }
+    touched.addAll(
+        session.list(
+            "SELECT unnest(renewed) FROM tidemark_data.catalog WHERE number > ?",
+            row -> row.getInt(1),
+            entry.number()));
+    return touched;
   }
 
   /** The statement that makes this the only catalog of a copy that is being built. */

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
+import tidemark.core.routing.Plan;
 import tidemark.node.Json;
 import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
@@ -26,7 +27,7 @@ import tidemark.node.task.Task;
 /** The source in a snapshot, and as many copies as can be read at that snapshot's LSN. */
 final class Freeze {
   /** A copy that can be read at the LSN. */
-  record Frozen(Copy copy, Side side, PastSnapshot snapshot, Setup setup) {}
+  record Frozen(Copy copy, Side side, PastSnapshot.Taken snapshot, Plan plan) {}
 
   private record Waiting(PastSnapshot snapshot, Setup setup) {}
 
@@ -66,10 +67,9 @@ final class Freeze {
     source = new Side(scope, "the source", database, export.begin(), request.jobs());
     forEachCopy(
         copy -> {
-          PastSnapshot snapshot = waiting.get(copy).snapshot();
-          String begin = snapshot.takeAt(lsn, request.patience());
-          Side side = new Side(scope, copy.name(), database(copy), begin, request.jobs());
-          frozen.put(copy, new Frozen(copy, side, snapshot, waiting.get(copy).setup()));
+          PastSnapshot.Taken taken = waiting.get(copy).snapshot().takeAt(lsn, request.patience());
+          Side side = new Side(scope, copy.name(), database(copy), taken.begin(), request.jobs());
+          frozen.put(copy, new Frozen(copy, side, taken, waiting.get(copy).setup().plan()));
         });
   }
 

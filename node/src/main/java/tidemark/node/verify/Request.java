@@ -2,9 +2,11 @@ package tidemark.node.verify;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Parent;
 import tidemark.core.schema.Table;
@@ -53,7 +55,7 @@ public record Request(
   Set<Integer> tablesIn(Catalog catalog) {
     Set<Integer> ids = new HashSet<>();
     if (tables.isEmpty()) {
-      catalog.tables().forEach(table -> ids.add(table.id()));
+      ids.addAll(all(catalog));
     }
     for (String name : tables) {
       List<Integer> named = new ArrayList<>();
@@ -72,6 +74,17 @@ public record Request(
       ids.addAll(named);
     }
     return ids;
+  }
+
+  /** In the order of their names. A table that cannot be replicated as it is has only its id. */
+  static List<Integer> all(Catalog catalog) {
+    return Stream.concat(
+            catalog.tables().stream()
+                .sorted(Comparator.comparing(Table::qualifiedName))
+                .map(Table::id),
+            catalog.closed().keySet().stream())
+        .distinct()
+        .toList();
   }
 
   private static boolean names(String given, String schema, String table) {

@@ -71,10 +71,21 @@ final class Round {
   }
 
   Catalog catalog() {
-    return teams.get(0).get(0).setup().catalog();
+    return teams.get(0).get(0).snapshot().catalog();
   }
 
-  Result compare(Table table) throws Exception {
+  Result compare(int id) throws Exception {
+    List<PastSnapshot.Taken> snapshots =
+        teams.stream().flatMap(List::stream).map(Frozen::snapshot).toList();
+    if (snapshots.stream().anyMatch(snapshot -> snapshot.catalog().isClosed(id))) {
+      return again(id, "it is closed to readers until it has been copied again");
+    } else if (snapshots.stream().anyMatch(snapshot -> snapshot.overtaken().contains(id))) {
+      return again(id, ALTERED);
+    }
+    return compare(catalog().table(id).orElseThrow());
+  }
+
+  private Result compare(Table table) throws Exception {
     Columns columns = Columns.of(table, hash);
     Scan.Place original = new Scan.Place(List.of(Sql.name(table)), columns.list(), "true");
     Scan source = new Scan(freeze.source(), original, columns);
@@ -90,22 +101,36 @@ final class Round {
     List<Scan> all = Stream.concat(Stream.of(source), copies.values().stream()).toList();
     Result result;
     try {
+      checkColumns(table, columns);
       Comparison.sideBySide(all, scan -> scan.sums(Buckets.ALL));
       result = new Result(outcome(table, columns, source, copies), !freeze.isUnlucky());
     } catch (SQLException e) {
-      result = again(table, e.getMessage());
+      result = again(table.id(), e.getMessage());
     }
     // Judged last, and after an error too: what was read may be from after the change.
     try {
       boolean unaltered = !Comparison.sideBySide(all, Scan::isUnaltered).containsValue(false);
-      return unaltered ? result : again(table, ALTERED);
+      return unaltered ? result : again(table.id(), ALTERED);
     } catch (SQLException e) {
-      return again(table, e.getMessage());
+      return again(table.id(), e.getMessage());
     }
   }
 
-  private static Result again(Table table, String reason) {
-    return new Result(Outcome.notCompared(table.qualifiedName(), reason), false);
+  private Result again(int id, String reason) {
+    return new Result(Outcome.notCompared(catalog().nameOf(id), reason), false);
+  }
+
+  /** A column that the replica has never heard of would otherwise go unnoticed. */
+  private void checkColumns(Table table, Columns columns) throws SQLException {
+    String query =
+        "SELECT attname FROM pg_attribute WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
+    List<String> names =
+        freeze.source().inSnapshot(each -> each.texts(query, Integer.toUnsignedString(table.id())));
+    if (!names.equals(columns.all())) {
+      throw new SQLException(
+          "its columns are %s on the source, but %s on the replica"
+              .formatted(names, columns.all()));
+    }
   }
 
   private Outcome outcome(Table table, Columns columns, Scan source, Map<Frozen, Scan> copies)
@@ -132,7 +157,7 @@ final class Round {
 
   /** The copy that capture would route this key to. */
   private static String home(Table table, List<String> key, List<Frozen> team) {
-    List<Integer> slices = team.get(0).setup().plan().slices().get(table.id());
+    List<Integer> slices = team.get(0).plan().slicesOf(table);
     if (slices.size() > 1 && key.stream().anyMatch(Columns::mayBeCutShort)) {
       return team.stream().map(each -> each.copy().name()).collect(Collectors.joining(" or "));
     }

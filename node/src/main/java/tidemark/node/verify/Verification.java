@@ -9,9 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import tidemark.core.ProblemException;
-import tidemark.core.schema.Table;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.Copy;
@@ -71,17 +69,16 @@ public final class Verification {
   private void compare(Round round) throws Exception {
     Set<Integer> ids = pending.orElseGet(() -> request.tablesIn(round.catalog()));
     pending = Optional.of(ids);
-    List<Table> tables =
-        round.catalog().tables().stream().filter(t -> ids.contains(t.id())).toList();
-    // What is left over has been dropped since the last round.
+    List<Integer> tables = Request.all(round.catalog()).stream().filter(ids::contains).toList();
+    // Any others have been dropped since the last round.
     ids.forEach(outcomes::remove);
-    ids.retainAll(tables.stream().map(Table::id).collect(Collectors.toSet()));
-    for (Table table : tables) {
-      progress.accept("comparing " + table.qualifiedName());
+    ids.retainAll(Set.copyOf(tables));
+    for (int table : tables) {
+      progress.accept("comparing " + round.catalog().nameOf(table));
       Round.Result result = round.compare(table);
-      outcomes.put(table.id(), result.outcome());
+      outcomes.put(table, result.outcome());
       if (result.isFinal()) {
-        ids.remove(table.id());
+        ids.remove(table);
       }
     }
   }
