@@ -17,7 +17,7 @@ import tidemark.node.task.Scope;
  */
 public final class Candidate {
   private static final Logger LOG = LoggerFactory.getLogger(Candidate.class);
-  private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
+  static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LOOK_MILLIS = 50;
 
   /** After a longer gap between looks it was this node, or ZooKeeper, that stood still. */

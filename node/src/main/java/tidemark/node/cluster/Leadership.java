@@ -69,6 +69,11 @@ public final class Leadership {
     return !over && byRivals - beatNanos > 0 ? byRivals : beatNanos;
   }
 
+  /** Whether a rival could have taken over by now. */
+  public boolean isInDoubt() {
+    return System.nanoTime() - assuredNanos() > Candidate.SILENCE_NANOS;
+  }
+
   /** No earlier leader's {@link #assuredNanos} can ever pass this time. */
   public long predecessorsAssuredNanos() {
     return predecessorsAssuredNanos;

@@ -116,7 +116,8 @@ final class CopyChooser {
   /** Another head may do better. A copy that has only just returned proves nothing. */
   private boolean isCutOff() {
     return site.copiesOf(shard).stream().allMatch(copy -> probes.get(copy).isSilentFor(LAST_HOPE))
-        && site.copiesOf(shard).stream().anyMatch(copy -> copy.hasBeenAnsweringFor(LAST_HOPE));
+        && site.copiesOf(shard).stream()
+            .anyMatch(copy -> copy.headway().hasBeenAnsweringFor(LAST_HOPE));
   }
 
   /**

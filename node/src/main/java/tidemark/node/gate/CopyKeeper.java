@@ -75,7 +75,7 @@ final class CopyKeeper {
         state.fenced(session.fence(site.epoch()));
       }
       if (now - checkpointNanos >= CHECKPOINT_NANOS && state.takeCursorsMoved()) {
-        state.checkpointed(session.checkpoint());
+        state.tookFrames(session.checkpoint(), hub.intake()::tail);
         hub.cursorsChanged();
         checkpointNanos = now;
         spokeNanos = now;
@@ -86,7 +86,7 @@ final class CopyKeeper {
         session.ping();
         spokeNanos = now;
       }
-      state.answered();
+      state.headway().answered();
       announce();
       if (closed && state.mayServe(proof)) {
         session.serve();

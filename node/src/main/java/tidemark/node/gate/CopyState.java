@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
+import tidemark.core.log.Tail;
 import tidemark.core.publish.Publisher;
 import tidemark.node.cluster.CopyProgress;
 import tidemark.node.cluster.Message;
@@ -26,11 +28,9 @@ final class CopyState {
     FOLLOWING
   }
 
-  /** Its keeper asks it something four times a second at least. */
-  private static final long BREAK_NANOS = Duration.ofMillis(750).toNanos();
-
   private final Copy copy;
   private final List<Integer> channels;
+  private final Headway headway;
   private final Signal due = new Signal();
   private final Map<Integer, String> troubles = new TreeMap<>();
 
@@ -49,19 +49,14 @@ final class CopyState {
   private String whyNotBuilt = "";
   private long awayNanos = System.nanoTime();
   private volatile Lsn floor = Lsn.ZERO;
-  private volatile boolean abandoned;
   private volatile Moment consistent = Moment.ZERO;
   private volatile long fence;
-  private volatile long contentNanos = System.nanoTime();
-  private long answeredNanos = contentNanos;
-
-  /** Since when it has answered the gate without a break. */
-  private long answeringNanos = contentNanos;
 
   CopyState(Copy copy, int allChannels) {
     this.copy = copy;
     channels = copy.shard().channels(allChannels);
     publisher = new Publisher(channels.size());
+    headway = new Headway(channels.size());
   }
 
   Copy copy() {
@@ -70,6 +65,10 @@ final class CopyState {
 
   List<Integer> channels() {
     return channels;
+  }
+
+  Headway headway() {
+    return headway;
   }
 
   /** Wakes its keeper. */
@@ -101,7 +100,6 @@ final class CopyState {
     fence = 0;
     empty = false;
     this.floor = floor;
-    answeringNanos = System.nanoTime();
     checkpointed(first);
   }
 
@@ -133,7 +131,7 @@ final class CopyState {
     builds++;
     phase = Phase.BUILDING;
     failure = "it is being built";
-    content();
+    headway.content();
   }
 
   /** While it is being built, it holds the queues here. */
@@ -158,7 +156,7 @@ final class CopyState {
     progress = Optional.empty();
     whyNotBuilt = "";
     troubles.clear();
-    content();
+    headway.content();
     if (!built) {
       failed("it could not be built");
     }
@@ -196,15 +194,6 @@ final class CopyState {
     return floor;
   }
 
-  /** It has filled the queues to their cap, and no longer holds them unless it moves again. */
-  void abandon() {
-    abandoned = true;
-  }
-
-  boolean isAbandoned() {
-    return abandoned;
-  }
-
   synchronized boolean isPublishDue() {
     return publisher.isDue();
   }
@@ -222,20 +211,28 @@ final class CopyState {
     }
     publisher.published(now);
     if (!consistent.covers(now)) {
-      content();
+      headway.content();
     }
     consistent = now;
   }
 
-  synchronized void checkpointed(PublishSession.Checkpoint latest) {
+  private void checkpointed(PublishSession.Checkpoint latest) {
     if (phase == Phase.BUILDING) {
       return;
     }
     published(latest.consistent());
-    if (latest.totalBytes() > finishedBytes()) {
-      content();
-    }
     checkpoint = Optional.of(latest);
+  }
+
+  synchronized void tookFrames(PublishSession.Checkpoint latest, IntFunction<Tail> tails) {
+    if (phase != Phase.BUILDING && latest.totalBytes() > finishedBytes()) {
+      List<Long> before = checkpoint.orElseThrow().bytes();
+      List<Long> after = latest.bytes();
+      headway.tookFrames(
+          i ->
+              after.get(i) > before.get(i) || after.get(i) >= tails.apply(channels.get(i)).bytes());
+    }
+    checkpointed(latest);
   }
 
   synchronized boolean mayServe(Proof proof) {
@@ -243,31 +240,10 @@ final class CopyState {
     return publisher.mayServe() && consistent.lsn().covers(floor);
   }
 
-  /** It has got further, or has no further to get. */
-  void content() {
-    abandoned = false;
-    contentNanos = System.nanoTime();
-  }
-
-  boolean isStuckFor(Duration time) {
-    return System.nanoTime() - contentNanos > time.toNanos();
-  }
-
-  synchronized void answered() {
-    answeringNanos = isAnswering() ? answeringNanos : System.nanoTime();
-    answeredNanos = System.nanoTime();
-  }
-
-  synchronized boolean isAnswering() {
-    return phase == Phase.FOLLOWING && System.nanoTime() - answeredNanos < BREAK_NANOS;
-  }
-
-  synchronized boolean hasBeenAnsweringFor(Duration time) {
-    return isAnswering() && answeredNanos - answeringNanos > time.toNanos();
-  }
-
+  /** Never true both ways, so two stuck copies are not given up for each other. */
   boolean isAheadOf(CopyState other) {
-    return !other.consistent.covers(consistent) || finishedBytes() > other.finishedBytes();
+    int order = consistent.lsn().compareTo(other.consistent.lsn());
+    return order > 0 || (order == 0 && finishedBytes() > other.finishedBytes());
   }
 
   void fenced(long epoch) {

@@ -189,7 +189,7 @@ final class Diagnosis {
         site.isGivenUp(copy) ? "given up" : copy.phase().name().toLowerCase(Locale.ROOT),
         copy.consistent().toString(),
         site.read(copy.copy().shard().number()).equals(copy),
-        copy.failure().isEmpty() ? null : copy.failure());
+        copy.failure().isEmpty() ? copy.trouble(copy.laggard()).orElse(null) : copy.failure());
   }
 
   private Optional<Intake.Heard> heard() {

@@ -23,6 +23,7 @@ import tidemark.node.task.Scope;
 /** Waits to lead the gate, and then serves its links. Until then it keeps them waiting. */
 public final class GateRole {
   private static final long NOTES_MILLIS = 200;
+  private static final long DOUBT_MILLIS = 500;
 
   /** A term from the time when it can serve links. They end with its scope. */
   private record Open(Scope scope, Term term, Diagnosis diagnosis) {}
@@ -101,7 +102,11 @@ public final class GateRole {
     }
   }
 
-  private void tellStatus(Link link) throws IOException {
+  /** A gate that may have been replaced lets the other answer first. */
+  private void tellStatus(Link link) throws IOException, InterruptedException {
+    if (open.filter(ready -> ready.term().leadership().isInDoubt()).isPresent()) {
+      Thread.sleep(DOUBT_MILLIS);
+    }
     if (leading) {
       Status status =
           open.map(ready -> ready.diagnosis().status(notes))

@@ -72,7 +72,7 @@ final class Hub {
       if (copy.phase() == CopyState.Phase.FOLLOWING
           && copy.consistent().covers(gate)
           && marks.throttle().isEmpty()) {
-        copy.content();
+        copy.headway().content();
       }
     }
     if (marks.throttle().equals(Message.Marks.QUEUES_FULL)) {

@@ -136,16 +136,17 @@ final class SiteState {
             && copiesOf(copy.copy().shard().number()).stream()
                 .anyMatch(
                     other -> other.phase() == CopyState.Phase.FOLLOWING && other.isAheadOf(copy));
-    return (overtaken || copy.isAbandoned()) && copy.isStuckFor(settings.giveUp());
+    return (overtaken || copy.headway().isAbandoned())
+        && copy.headway().isStuckFor(settings.giveUp());
   }
 
   /** Gives up the copies that have stood still for the limit, short of what another site shows. */
   void abandonBehind(SiteState other) {
     for (CopyState copy : copies) {
       if (copy.phase() != CopyState.Phase.BUILDING
-          && copy.isStuckFor(settings.giveUp())
+          && copy.headway().isStuckFor(settings.giveUp())
           && !copy.consistent().covers(other.consistent())) {
-        copy.abandon();
+        copy.headway().abandon();
       }
     }
   }
