@@ -149,6 +149,13 @@ public final class Child {
     Host.signal("CONT", family());
   }
 
+  /** For a server: limits the size of its files to nothing. */
+  void failWrites() {
+    for (ProcessHandle member : family()) {
+      Host.run(Host.unprivileged(List.of("prlimit", "--pid=" + member.pid(), "--fsize=0:")));
+    }
+  }
+
   /** Sends a signal, such as {@code INT}, to the process alone. */
   public void signal(String signal) {
     if (isAlive()) {

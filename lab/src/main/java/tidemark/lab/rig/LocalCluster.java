@@ -34,6 +34,7 @@ public final class LocalCluster implements AutoCloseable {
   private final List<Database> heads;
   private final Map<String, Child> nodes = new LinkedHashMap<>();
   private final Map<String, String> settings;
+  private final Map<String, Map<String, String>> views;
   private final AtomicInteger commands = new AtomicInteger();
 
   /** What a cluster is to be like. Unless told otherwise it is {@link Shape#SMALL}. */
@@ -41,6 +42,7 @@ public final class LocalCluster implements AutoCloseable {
     private final List<Database> heads;
     private final Map<String, String> settings = new LinkedHashMap<>();
     private final Map<String, String> mainClasses = new HashMap<>();
+    private final Map<String, Map<String, String>> views = new HashMap<>();
     private final List<String> jvmOptions = new ArrayList<>();
     private Shape shape = Shape.SMALL;
 
@@ -70,6 +72,12 @@ public final class LocalCluster implements AutoCloseable {
      */
     public Builder set(String name, String value) {
       settings.put(name, value);
+      return this;
+    }
+
+    /** Sets something in one node's own copy of the cluster file, such as a detour to another. */
+    public Builder setFor(String node, String name, String value) {
+      views.computeIfAbsent(node, unused -> new HashMap<>()).put(name, value);
       return this;
     }
 
@@ -116,6 +124,7 @@ public final class LocalCluster implements AutoCloseable {
     this.scratch = scratch;
     shape = wanted.shape;
     heads = wanted.heads;
+    views = wanted.views;
     settings = shape.equals(Shape.RUN) ? new LinkedHashMap<>() : members();
     settings.putAll(wanted.settings);
     writeConfigFile();
@@ -138,6 +147,11 @@ public final class LocalCluster implements AutoCloseable {
   private void writeConfigFile() {
     try {
       Files.writeString(configFile(), ClusterFile.text(settings));
+      for (String node : views.keySet()) {
+        Map<String, String> view = new LinkedHashMap<>(settings);
+        view.putAll(views.get(node));
+        Files.writeString(configFile(node), ClusterFile.text(view));
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -171,11 +185,15 @@ public final class LocalCluster implements AutoCloseable {
           "--data-dir=" + dataFolder(node.name()),
           "--listen=127.0.0.1:" + scratch.reservePorts());
     }
-    return List.of("node", "--config=" + configFile(), "--name=" + node.name());
+    return List.of("node", "--config=" + configFile(node.name()), "--name=" + node.name());
   }
 
   public Path configFile() {
     return scratch.folder().resolve("cluster.toml");
+  }
+
+  private Path configFile(String node) {
+    return views.containsKey(node) ? scratch.folder().resolve(node + ".toml") : configFile();
   }
 
   public Path dataFolder(String node) {

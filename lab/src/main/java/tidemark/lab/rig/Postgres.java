@@ -5,6 +5,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +37,7 @@ public final class Postgres implements AutoCloseable {
   private static final Child.Signals SIGNALS = new Child.Signals("INT", "QUIT");
 
   private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration FLUSH_DELAY = Duration.ofMillis(100);
   private static final int STATUS_LINE = 7;
 
   private final Scratch scratch;
@@ -191,6 +195,38 @@ public final class Postgres implements AutoCloseable {
     if (single.awaitExit(PATIENCE) != 0) {
       throw single.failure("failed");
     }
+  }
+
+  /** Has it sleep before each flush of its log, or no longer. */
+  public void delayFlushes(boolean delay) {
+    configure(
+        Map.of(
+            "commit_siblings",
+            "0",
+            "commit_delay",
+            Long.toString(delay ? FLUSH_DELAY.toMillis() * 1000 : 0)));
+    server.signal("HUP");
+  }
+
+  /** Whether a commit takes that long now. */
+  public boolean isSlowToCommit() {
+    try (Connection connection = database("postgres").connect();
+        Statement statement = connection.createStatement()) {
+      long began = System.nanoTime();
+      statement.execute("SELECT pg_logical_emit_message(true, 'lab', '')");
+      return System.nanoTime() - began >= FLUSH_DELAY.toNanos();
+    } catch (SQLException e) {
+      return false;
+    }
+  }
+
+  /** Until it is restarted, no write to a file succeeds. It needs {@link #canFailWrites}. */
+  public void failWrites() {
+    server.failWrites();
+  }
+
+  public static boolean canFailWrites() {
+    return Host.onPath("prlimit");
   }
 
   public boolean isAlive() {

@@ -26,52 +26,56 @@ public final class Wire implements AutoCloseable {
   private static final String HEAD_GREETING = "\0tidemark reader\0";
   private static final int GREETING_BYTES = 1024;
 
-  private enum Cut {
+  private static final long SLOW_MILLIS = 100;
+
+  /** What does not get through. */
+  public enum Cut {
     NONE,
+    /** In front of a PostgreSQL server: Tidemark's nodes, but not the heads. */
     NODES,
+    /** In front of a copy: the heads, but not Tidemark's nodes. */
     HEADS,
+    /** What the callers send. */
+    REQUESTS,
+    ANSWERS,
+    /** The answers do, but late. */
+    SLOW,
     EVERYONE
   }
 
   private final Scratch scratch = Scratch.create("wire");
   private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
-  private final ServerSocket listener;
-  private final IntSupplier target;
+  private final int port = scratch.reservePorts();
   private Cut cut = Cut.NONE;
   private long withheld;
 
   /** The target's port on loopback is asked for at each new connection. */
   public Wire(IntSupplier target) {
-    this.target = target;
+    this(target, 1);
+  }
+
+  /** Forwards some ports in a row, such as those of a node. */
+  public Wire(IntSupplier firstTarget, int ports) {
     try {
-      listener = new ServerSocket(scratch.reservePorts(), 200, InetAddress.getLoopbackAddress());
+      for (int i = 0; i < ports; i++) {
+        int offset = i;
+        ServerSocket listener = new ServerSocket(port + i, 200, InetAddress.getLoopbackAddress());
+        sockets.add(listener);
+        spawn(() -> accept(listener, () -> firstTarget.getAsInt() + offset));
+      }
     } catch (IOException e) {
-      scratch.close();
+      close();
       throw new UncheckedIOException(e);
     }
-    spawn(this::accept);
   }
 
   public int port() {
-    return listener.getLocalPort();
+    return port;
   }
 
-  public void cut() {
-    change(Cut.EVERYONE);
-  }
-
-  /** In front of a PostgreSQL server: cuts off Tidemark's nodes, and lets the heads through. */
-  public void cutFromNodes() {
-    change(Cut.NODES);
-  }
-
-  /** In front of a copy: cuts off the heads, and lets Tidemark's nodes through. */
-  public void cutFromHeads() {
-    change(Cut.HEADS);
-  }
-
-  public void heal() {
-    change(Cut.NONE);
+  public synchronized void set(Cut next) {
+    cut = next;
+    notifyAll();
   }
 
   /** How many times a cut has held something up. */
@@ -79,34 +83,41 @@ public final class Wire implements AutoCloseable {
     return withheld;
   }
 
-  private synchronized void change(Cut next) {
-    cut = next;
-    notifyAll();
+  private void pass(Connection connection, boolean request) throws InterruptedException {
+    if (awaitPassage(connection, request)) {
+      Thread.sleep(SLOW_MILLIS);
+    }
   }
 
-  private synchronized void pass(Connection connection) throws InterruptedException {
-    if (stops(connection)) {
+  /** Returns whether it is to be late. */
+  private synchronized boolean awaitPassage(Connection connection, boolean request)
+      throws InterruptedException {
+    boolean late = cut == Cut.SLOW && !request;
+    if (late || stops(connection, request)) {
       withheld++;
     }
-    while (stops(connection)) {
+    while (stops(connection, request)) {
       wait();
     }
+    return late;
   }
 
-  private boolean stops(Connection connection) {
+  private boolean stops(Connection connection, boolean request) {
     return switch (cut) {
-      case NONE -> false;
+      case NONE, SLOW -> false;
       case NODES -> connection.fromNode;
       case HEADS -> connection.fromHead;
+      case REQUESTS -> request;
+      case ANSWERS -> !request;
       case EVERYONE -> true;
     };
   }
 
-  private void accept() {
+  private void accept(ServerSocket listener, IntSupplier target) {
     try {
       while (true) {
         Connection connection = new Connection(listener.accept());
-        spawn(connection::serve);
+        spawn(() -> connection.serve(target));
       }
     } catch (IOException closed) {
       // The wire has been closed.
@@ -126,9 +137,9 @@ public final class Wire implements AutoCloseable {
       sockets.add(server);
     }
 
-    void serve() {
+    void serve(IntSupplier target) {
       try {
-        pass(this);
+        pass(this, true);
         server.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), target.getAsInt()));
       } catch (IOException | InterruptedException refused) {
         end();
@@ -162,7 +173,7 @@ public final class Wire implements AutoCloseable {
         }
         return length;
       } finally {
-        pass(this);
+        pass(this, from.equals(client));
       }
     }
 
@@ -189,9 +200,8 @@ public final class Wire implements AutoCloseable {
 
   @Override
   public void close() {
-    discard(listener);
     sockets.forEach(this::discard);
-    heal();
+    set(Cut.NONE);
     scratch.close();
   }
 }

@@ -8,7 +8,7 @@ import java.util.Random;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.LagReport;
 import tidemark.lab.checker.Witness;
-import tidemark.lab.rig.Wire;
+import tidemark.lab.rig.Postgres;
 
 /** One fault of one role, from a whole cluster to a whole cluster. */
 final class Episode {
@@ -37,7 +37,9 @@ final class Episode {
     if (fault == Fault.OLD_DISK) {
       ageImage(machine);
     }
-    if (crew instanceof SiteHeads heads) {
+    if (fault == Fault.SLOW_DISK) {
+      measure(run, name, lagGoalSeconds, () -> endure(machine));
+    } else if (crew instanceof SiteHeads heads) {
       if (fault == Fault.OLD_DISK) {
         putBackToWork(machine);
       }
@@ -110,13 +112,13 @@ final class Episode {
   }
 
   private void lose(Machine machine) {
-    long withheld = machine.wire().map(Wire::withheld).orElse(0L);
+    long withheld = machine.cables().withheld();
     double struck = run.event(fault + " " + machine.name());
     fault.strike(machine);
     goOnWithout(machine);
     run.hold(struck, outage());
     if (fault.isCut()) {
-      long times = machine.wire().orElseThrow().withheld() - withheld;
+      long times = machine.cables().withheld() - withheld;
       run.sheet().proof(name + ": the cut held up traffic", times > 0, times + " times");
     }
     if (fault == Fault.GIVEN_UP && crew instanceof Copies copies) {
@@ -129,6 +131,26 @@ final class Episode {
     fault.undo(machine);
     crew.awaitReady(machine);
     run.sheet().figure(name + ": ready again after", run.now() - returned, "s");
+  }
+
+  /** A slow machine may be replaced or not, as long as the consistent LSN goes on. */
+  private void endure(Machine machine) {
+    long withheld = machine.cables().withheld();
+    double struck = run.event(fault + " " + machine.name());
+    fault.strike(machine);
+    run.hold(struck, outage());
+    run.awaitLsn(run.source().end());
+    run.sheet().promise(name + ": the consistent LSN goes on", true, "");
+    run.await(
+        machine.name() + " to be seen slow",
+        () ->
+            machine
+                .server()
+                .map(Postgres::isSlowToCommit)
+                .orElse(machine.cables().withheld() > withheld));
+    run.sheet().proof(name + ": it was slow", true, "");
+    run.event(machine.name() + " is quick again");
+    fault.undo(machine);
   }
 
   private void goOnWithout(Machine machine) {

@@ -2,19 +2,23 @@ package tidemark.lab.scenario;
 
 import static tidemark.lab.scenario.Fault.CUT;
 import static tidemark.lab.scenario.Fault.EMPTY_DISK;
+import static tidemark.lab.scenario.Fault.FULL_DISK;
 import static tidemark.lab.scenario.Fault.GIVEN_UP;
 import static tidemark.lab.scenario.Fault.HALF_CUT;
 import static tidemark.lab.scenario.Fault.HEAD_CUT;
 import static tidemark.lab.scenario.Fault.KILL;
 import static tidemark.lab.scenario.Fault.OLD_DISK;
+import static tidemark.lab.scenario.Fault.ONE_WAY;
 import static tidemark.lab.scenario.Fault.PAUSE;
 import static tidemark.lab.scenario.Fault.ROLLING;
+import static tidemark.lab.scenario.Fault.SLOW_DISK;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
+import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 import tidemark.node.config.Member;
@@ -39,12 +43,40 @@ final class Failover {
     }
 
     List<Fault> faults() {
+      return all().stream()
+          .filter(fault -> fault != FULL_DISK || Postgres.canFailWrites())
+          .toList();
+    }
+
+    private List<Fault> all() {
       return switch (this) {
-        case QUEUE -> List.of(KILL, PAUSE, CUT, ROLLING, OLD_DISK, EMPTY_DISK);
-        case CAPTURE, GATE, APPLY -> List.of(KILL, PAUSE, ROLLING);
+        case QUEUE -> List.of(KILL, PAUSE, CUT, ONE_WAY, SLOW_DISK, ROLLING, OLD_DISK, EMPTY_DISK);
+        case CAPTURE, GATE, APPLY -> List.of(KILL, PAUSE, CUT, ONE_WAY, ROLLING);
         case COPY ->
-            List.of(KILL, PAUSE, CUT, HALF_CUT, ROLLING, OLD_DISK, EMPTY_DISK, GIVEN_UP, HEAD_CUT);
-        case HEAD -> List.of(KILL, PAUSE, HALF_CUT, ROLLING, OLD_DISK, EMPTY_DISK);
+            List.of(
+                KILL,
+                PAUSE,
+                CUT,
+                ONE_WAY,
+                HALF_CUT,
+                HEAD_CUT,
+                SLOW_DISK,
+                FULL_DISK,
+                ROLLING,
+                OLD_DISK,
+                EMPTY_DISK,
+                GIVEN_UP);
+        case HEAD ->
+            List.of(
+                KILL,
+                PAUSE,
+                HALF_CUT,
+                ONE_WAY,
+                SLOW_DISK,
+                FULL_DISK,
+                ROLLING,
+                OLD_DISK,
+                EMPTY_DISK);
         case SITE -> List.of(KILL, PAUSE, CUT);
       };
     }
@@ -55,7 +87,7 @@ final class Failover {
     }
   }
 
-  private static final int TOUR = 3;
+  private static final int TOUR = 5;
 
   private Failover() {}
 
@@ -63,19 +95,29 @@ final class Failover {
     Stream<Variant> single =
         Stream.of(Role.values())
             .flatMap(role -> role.faults().stream().map(fault -> variant(role, List.of(fault))));
-    return Stream.concat(single, Stream.of(lastWitness())).toList();
+    return Stream.concat(single, Stream.of(lastWitness(), blackout())).toList();
   }
 
-  /** The same faults on fewer clusters, three in a row, since starting one costs the most. */
+  /** The same faults on fewer clusters, several in a row, since starting one costs the most. */
   static List<Variant> tours() {
-    List<Variant> tours = new ArrayList<>(List.of(lastWitness()));
+    List<Variant> tours = new ArrayList<>(List.of(lastWitness(), blackout()));
     for (Role role : Role.values()) {
       List<Fault> all = role.faults();
-      for (int i = 0; i < all.size(); i += TOUR) {
-        tours.add(variant(role, all.subList(i, Math.min(all.size(), i + TOUR))));
+      int count = (all.size() + TOUR - 1) / TOUR;
+      for (int i = 0; i < count; i++) {
+        tours.add(variant(role, all.subList(all.size() * i / count, all.size() * (i + 1) / count)));
       }
     }
     return tours;
+  }
+
+  private static Variant blackout() {
+    Shape small = Shape.parse("3xcoordination,queue+capture+apply,2xgate");
+    Shape full = Shape.parse("3xcoordination,3xqueue,2xcapture,2xgate,2xapply");
+    return new Variant(
+        "blackout",
+        staging -> needs(staging, Role.GATE, List.of()).shape(staging.scale.pick(full, small)),
+        Blackout::play);
   }
 
   private static Variant lastWitness() {
@@ -112,7 +154,7 @@ final class Failover {
     Stream.concat(Stream.of(absent, forgetful), captures.stream()).forEach(KILL::undo);
     run.await("capture to start", () -> run.hasStarted(captures.get(0).name()));
     run.hold(run.now(), run.scale().outage().multipliedBy(4));
-    long withheld = witness.wire().orElseThrow().withheld();
+    long withheld = witness.cables().withheld();
     run.sheet().proof("the witness was asked in vain", withheld > 0, withheld + " times");
     double healed = run.event(witness.name() + " returns");
     CUT.undo(witness);
@@ -139,8 +181,8 @@ final class Failover {
       staging.set("queue.rollover", scale.pick("1MB", "32kB"));
     }
     return switch (role) {
-      case QUEUE -> cuts ? staging.queueWires() : staging;
-      case CAPTURE, GATE, APPLY -> staging;
+      case QUEUE -> cuts || faults.contains(SLOW_DISK) ? staging.queueWires() : staging;
+      case CAPTURE, GATE, APPLY -> cuts ? staging.wires(role.toString()) : staging;
       case COPY, HEAD -> cuts ? staging.site(layout.withWires()) : staging;
       case SITE ->
           staging

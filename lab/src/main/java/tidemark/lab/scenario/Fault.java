@@ -1,19 +1,27 @@
 package tidemark.lab.scenario;
 
 import java.util.Locale;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Wire;
 
 /** What befalls a machine in {@link Failover}, and how it returns. */
 enum Fault {
   KILL,
   PAUSE,
-  /** Nothing reaches it through its wire. */
+  /** Nothing passes its wires. */
   CUT,
+  /** It hears the others, but they do not hear it. */
+  ONE_WAY,
   /** Tidemark's nodes cannot reach it, but heads and readers can. */
   HALF_CUT,
   /** Heads cannot reach it, but Tidemark's nodes can. */
   HEAD_CUT,
   /** A copy stays dead until it has been given up. */
   GIVEN_UP,
+  /** A server sleeps before each flush of its log. A queue node's answers are held up instead. */
+  SLOW_DISK,
+  /** Every write of a server fails. It is started again once there is room. */
+  FULL_DISK,
   OLD_DISK,
   EMPTY_DISK,
   /** A clean stop and start, of each machine of the role in turn. */
@@ -23,15 +31,22 @@ enum Fault {
     switch (this) {
       case KILL, GIVEN_UP -> machine.victim().kill().run();
       case PAUSE -> machine.victim().freezer().pause().run();
-      case CUT -> machine.wire().orElseThrow().cut();
-      case HALF_CUT -> machine.wire().orElseThrow().cutFromNodes();
-      case HEAD_CUT -> machine.wire().orElseThrow().cutFromHeads();
+      case CUT -> machine.cables().set(Wire.Cut.EVERYONE);
+      case ONE_WAY -> machine.cables().mute();
+      case HALF_CUT -> machine.cables().set(Wire.Cut.NODES);
+      case HEAD_CUT -> machine.cables().set(Wire.Cut.HEADS);
+      case SLOW_DISK ->
+          machine
+              .server()
+              .ifPresentOrElse(
+                  server -> server.delayFlushes(true), () -> machine.cables().set(Wire.Cut.SLOW));
+      case FULL_DISK -> machine.server().orElseThrow().failWrites();
       case OLD_DISK -> {
-        machine.halt().run();
+        machine.halt();
         machine.disk().restoreImage();
       }
       case EMPTY_DISK -> {
-        machine.halt().run();
+        machine.halt();
         machine.wipe().run();
       }
       case ROLLING -> machine.victim().stop().run();
@@ -41,18 +56,23 @@ enum Fault {
   void undo(Machine machine) {
     switch (this) {
       case PAUSE -> machine.victim().freezer().resume().run();
-      case CUT, HALF_CUT, HEAD_CUT -> machine.wire().orElseThrow().heal();
+      case CUT, ONE_WAY, HALF_CUT, HEAD_CUT -> machine.cables().set(Wire.Cut.NONE);
+      case SLOW_DISK -> {
+        machine.server().ifPresent(server -> server.delayFlushes(false));
+        machine.cables().set(Wire.Cut.NONE);
+      }
+      case FULL_DISK -> machine.server().ifPresent(Postgres::restart);
       case KILL, GIVEN_UP, OLD_DISK, EMPTY_DISK, ROLLING -> machine.victim().start().run();
     }
   }
 
   boolean isCut() {
-    return this == CUT || this == HALF_CUT || this == HEAD_CUT;
+    return this == CUT || this == ONE_WAY || this == HALF_CUT || this == HEAD_CUT;
   }
 
   /** Whether what the machine holds after its return has yet to be shown right. */
   boolean losesData() {
-    return this == GIVEN_UP || this == OLD_DISK || this == EMPTY_DISK;
+    return this == GIVEN_UP || this == FULL_DISK || this == OLD_DISK || this == EMPTY_DISK;
   }
 
   @Override

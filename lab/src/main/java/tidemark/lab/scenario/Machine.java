@@ -3,16 +3,16 @@ package tidemark.lab.scenario;
 import java.util.Optional;
 import tidemark.lab.rig.Child;
 import tidemark.lab.rig.Disk;
+import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
-import tidemark.lab.rig.Wire;
 
 /**
  * A node or a server, with its disk and its link.
  *
- * @param halt ends it at once, before its disk is taken away
+ * @param server empty for a node
  * @param wipe gives it the disk of a new machine
  */
-record Machine(Victim victim, Disk disk, Optional<Wire> wire, Runnable halt, Runnable wipe) {
+record Machine(Victim victim, Disk disk, Cables cables, Optional<Postgres> server, Runnable wipe) {
   static Machine of(Run run, Child node) {
     Victim plain = Victim.of(node);
     Victim victim =
@@ -23,20 +23,25 @@ record Machine(Victim victim, Disk disk, Optional<Wire> wire, Runnable halt, Run
             () -> run.bringUp(node),
             plain.freezer());
     Disk disk = new Disk(run.stage().cluster().dataFolder(node.name()));
-    return new Machine(victim, disk, run.stage().queueWire(node), victim.kill(), disk::erase);
+    return new Machine(victim, disk, run.stage().cables(node), Optional.empty(), disk::erase);
   }
 
   static Machine of(Site.Server server) {
     return new Machine(
         Victim.of(server.name(), server.postgres()),
         new Disk(server.postgres().dataFolder()),
-        server.wire(),
-        server.postgres()::halt,
+        Cables.of(server.wire()),
+        Optional.of(server.postgres()),
         server::wipe);
   }
 
   String name() {
     return victim.name();
+  }
+
+  /** Ends it at once, before its disk is taken away. */
+  void halt() {
+    server.ifPresentOrElse(Postgres::halt, victim.kill());
   }
 
   void keepImage() {

@@ -15,7 +15,6 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.SmallDisk;
-import tidemark.lab.rig.Wire;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.Member;
@@ -30,7 +29,7 @@ final class Stage implements AutoCloseable {
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final Site site;
   private final Optional<Site> secondSite;
-  private final Map<String, Wire> queueWires = new HashMap<>();
+  private final Wiring wiring = new Wiring();
   private final CompletableFuture<Config> started = new CompletableFuture<>();
   private final Source source;
   private final QueueProxy proxy = new QueueProxy();
@@ -41,6 +40,7 @@ final class Stage implements AutoCloseable {
   private Stage(Staging staging, Source.Kind kind, long seed) {
     try {
       closers.push(proxy::close);
+      closers.push(wiring::close);
       site = Site.start(staging.site, servers(staging.scale, staging.site));
       closers.push(site::close);
       secondSite =
@@ -91,6 +91,11 @@ final class Stage implements AutoCloseable {
             .shape(staging.shape)
             .channels(staging.scale.channels())
             .jvmOption(Memory.JVM_OPTION);
+    if (staging.scale.size() == Scale.Size.SMALL) {
+      // In so short a life, the optimizing compiler would take half of a node's processor time.
+      builder.jvmOption("-XX:TieredStopAtLevel=1");
+    }
+    staging.wiredRole.ifPresent(role -> wiring.role(builder, staging.shape, role, this::member));
     secondSite.ifPresent(builder::site);
     staging.settings.forEach(builder::set);
     if (staging.hasStatements && source.database().isPresent()) {
@@ -104,10 +109,7 @@ final class Stage implements AutoCloseable {
           builder.set(prefix + "queue-address", proxy.listen(node.name()));
         }
         if (staging.queueWires) {
-          Wire wire = new Wire(() -> member(node.name()).queuePort());
-          closers.push(wire::close);
-          queueWires.put(node.name(), wire);
-          builder.set(prefix + "queue-address", "127.0.0.1:" + wire.port());
+          wiring.queue(builder, node.name(), this::member);
         }
         disk.map(small -> small.folder().resolve(node.name()).toString())
             .ifPresent(folder -> builder.set(prefix + "data-dir", folder));
@@ -140,8 +142,8 @@ final class Stage implements AutoCloseable {
         .orElseThrow();
   }
 
-  Optional<Wire> queueWire(Child node) {
-    return Optional.ofNullable(queueWires.get(node.name()));
+  Cables cables(Child node) {
+    return wiring.of(node.name());
   }
 
   Victim replicaAsVictim() {

@@ -23,6 +23,7 @@ final class Staging {
   Optional<Site.Layout> secondSite = Optional.empty();
   boolean proxied;
   boolean queueWires;
+  Optional<String> wiredRole = Optional.empty();
   long diskRoomBytes;
   boolean busyElsewhere;
 
@@ -62,6 +63,12 @@ final class Staging {
   /** Puts a wire in front of each node's queue. */
   Staging queueWires() {
     queueWires = true;
+    return this;
+  }
+
+  /** Puts wires between the nodes of this role and all others. */
+  Staging wires(String role) {
+    wiredRole = Optional.of(role);
     return this;
   }
 

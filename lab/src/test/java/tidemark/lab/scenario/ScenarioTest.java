@@ -87,7 +87,11 @@ class ScenarioTest {
   private static Played play(Scenario scenario, Variant variant, Source.Kind source) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     Scenario.Choices choices = new Scenario.Choices(source, Scale.of(Scale.Size.SMALL), SEED);
+    long began = System.nanoTime();
     Report report = scenario.play(variant, choices, new PrintStream(output, true, UTF_8));
+    // On a small machine, nothing else would be heard for a long time.
+    System.out.printf(
+        "%s, in %.0f s%n", report.verdict(), (double) (System.nanoTime() - began) / 1e9);
     return new Played(report, output.toString(UTF_8));
   }
 }

@@ -1,0 +1,75 @@
+package tidemark.lab.scenario;
+
+import java.util.ArrayList;
+import java.util.List;
+import tidemark.core.log.Lsn;
+import tidemark.node.config.Member;
+
+/** Faults of several machines at once. */
+final class Blackout {
+  private static final double LAG_GOAL_SECONDS = 0.5;
+
+  private Blackout() {}
+
+  static void play(Run run) {
+    List<Machine> servers = new Nodes(run, Member.Role.COORDINATION).machines();
+    Episode.measure(
+        run,
+        "coordination-pause",
+        LAG_GOAL_SECONDS,
+        () -> servers.forEach(each -> pause(run, List.of(each))));
+    Episode.measure(
+        run, "coordination-quorum", LAG_GOAL_SECONDS, () -> pause(run, servers.subList(0, 2)));
+    loseGateAndHead(run);
+    loseEverything(run);
+  }
+
+  /**
+   * Each server has its turn, so one of them is ZooKeeper's leader, and each client loses its own.
+   */
+  private static void pause(Run run, List<Machine> servers) {
+    double since = run.event("pause " + servers.stream().map(Machine::name).toList());
+    servers.forEach(Fault.PAUSE::strike);
+    run.hold(since, run.scale().outage().multipliedBy(servers.size()));
+    servers.forEach(Fault.PAUSE::undo);
+    run.awaitLsn(run.source().end());
+  }
+
+  private static void loseGateAndHead(Run run) {
+    List<Crew> crews = List.of(new Nodes(run, Member.Role.GATE), new SiteHeads(run));
+    List<Machine> lost = new ArrayList<>();
+    for (Crew crew : crews) {
+      run.await(
+          "one to be at work",
+          () -> lost.addAll(crew.machines().stream().filter(crew::isAtWork).limit(1).toList()));
+    }
+    // With a copy away too, the next head must wait for the old one's lease.
+    lost.add(new Copies(run, 0).machines().get(0));
+    Episode.measure(
+        run,
+        "gate-and-head",
+        5,
+        () -> {
+          run.event("pause " + lost.stream().map(Machine::name).toList());
+          lost.forEach(Fault.PAUSE::strike);
+          run.awaitLsn(run.source().end());
+          run.awaitLsn(run.source().end());
+          run.sheet().promise("gate-and-head: the consistent LSN goes on without them", true, "");
+          lost.forEach(Fault.PAUSE::undo);
+        });
+  }
+
+  private static void loseEverything(Run run) {
+    List<Machine> all = new ArrayList<>();
+    run.stage().cluster().nodes().forEach(node -> all.add(Machine.of(run, node)));
+    run.stage().site().servers().forEach(server -> all.add(Machine.of(server)));
+    run.event("kill every node, head and copy");
+    all.forEach(Fault.PAUSE::strike);
+    all.forEach(Fault.KILL::strike);
+    Lsn seen = run.consistent();
+    double back = run.event("everything returns");
+    all.forEach(Fault.KILL::undo);
+    run.sheet().figure("all-at-once: lag is under 1 s again after", run.recover(back), "s");
+    run.sheet().promise("all-at-once: the site goes on", !seen.covers(run.consistent()), "");
+  }
+}
