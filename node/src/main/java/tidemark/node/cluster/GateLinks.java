@@ -43,6 +43,7 @@ public final class GateLinks {
   private void call(Scope scope, Member gate) throws Exception {
     Link link = Link.connect(scope, gate.linkAddress());
     link.send(hello);
+    link.expectRegularly(false); // A new gate speaks up by itself.
     Message answer = link.receive(Message.class);
     while (!(answer instanceof Message.Welcome welcome)) {
       answer = link.receive(Message.class);

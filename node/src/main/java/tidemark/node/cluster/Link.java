@@ -21,7 +21,8 @@ import tidemark.node.task.Signal;
  */
 public final class Link {
   private static final int HANDSHAKE_MILLIS = 2000;
-  private static final int SILENCE_MILLIS = 1500;
+  private static final int SILENCE_MILLIS = 3000;
+  private static final int SILENCE_WITH_A_SPARE_MILLIS = 1500;
   public static final long REPEAT_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MAX_MESSAGE_BYTES = 4 << 20;
   private static final int MAX_HELLO_BYTES = 4 << 10;
@@ -50,6 +51,11 @@ public final class Link {
     return new Link(socket, false);
   }
 
+  /** Sets how soon silence ends the link: sooner if another node is waiting to do the work. */
+  public void expectRegularly(boolean hasSpare) throws IOException {
+    socket.setSoTimeout(hasSpare ? SILENCE_WITH_A_SPARE_MILLIS : SILENCE_MILLIS);
+  }
+
   public void send(Message message) throws IOException {
     byte[] bytes = message.encode();
     out.writeInt(bytes.length);
@@ -60,7 +66,6 @@ public final class Link {
   /** Sends the current state for ever: when {@code changed} is raised, and regularly besides. */
   public void keepSending(Signal changed, Supplier<Message> state)
       throws IOException, InterruptedException {
-    socket.setSoTimeout(SILENCE_MILLIS);
     while (true) {
       send(state.get());
       changed.await(REPEAT_NANOS);

@@ -16,11 +16,11 @@ import tidemark.node.replica.HeadSession;
 final class CopyChooser {
   private static final Logger LOG = LoggerFactory.getLogger(CopyChooser.class);
 
-  /** How long a copy may stand still behind another. Each move costs readers a reconnect. */
-  private static final long STANDSTILL_NANOS = Duration.ofMillis(200).toNanos();
+  /** At the start of a turn, copies become ready in any order. */
+  private static final long SETTLING_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** How far one that keeps moving may trail. On a busy machine, copies take turns to lead. */
-  private static final long TRAILING_NANOS = Duration.ofSeconds(1).toNanos();
+  /** How much longer a copy that keeps moving may trail. Copies take turns to lead. */
+  private static final long TRAILING_NANOS = Duration.ofMillis(800).toNanos();
 
   /** How long readers may wait for a silent copy when there is no other to try. */
   private static final Duration LAST_HOPE = Duration.ofSeconds(2);
@@ -41,6 +41,9 @@ final class CopyChooser {
 
   /** When each copy that was once read was left. */
   private final Map<CopyState, Long> leftNanos = new HashMap<>();
+
+  /** How long a copy may stand still behind another. Each move costs readers a reconnect. */
+  private final Patience patience = new Patience();
 
   private Seen goal = new Seen(Moment.ZERO, begunNanos);
   private Seen lastStep = goal;
@@ -86,10 +89,11 @@ final class CopyChooser {
       lastStep = new Seen(current.consistent(), now);
     }
     boolean onTime = current.consistent().covers(goal.lsn());
-    long patience = now - lastStep.nanos() > STANDSTILL_NANOS ? STANDSTILL_NANOS : TRAILING_NANOS;
-    boolean late = !onTime && now - goal.nanos() > patience;
-    // At the start of a turn, copies become ready in any order.
-    boolean unfit = !isReady(current) && now - begunNanos > STANDSTILL_NANOS;
+    long standstill = patience.nanos(goal.nanos());
+    long limit = standstill + (now - lastStep.nanos() > standstill ? 0 : TRAILING_NANOS);
+    boolean settled = now - begunNanos > SETTLING_NANOS;
+    boolean late = !onTime && settled && now - goal.nanos() > limit;
+    boolean unfit = !isReady(current) && (settled || !current.failure().isEmpty());
     boolean silent = probes.get(current).isSilent();
     if ((late || unfit || silent) && !best.equals(current)) {
       head.readFrom(best.copy());
@@ -105,6 +109,7 @@ final class CopyChooser {
       }
     }
     if (onTime || late) {
+      patience.took(now - goal.nanos(), now);
       goal = new Seen(best.consistent(), now);
     }
   }

@@ -125,6 +125,8 @@ public final class GateRole {
     Hub hub = ready.get().term().hub();
     long queues = hub.setup().queues();
     link.send(new Message.Welcome(ready.get().term().leadership().number(), queues));
+    link.expectRegularly(
+        hello instanceof Message.ApplyHello && config.membersWith(Member.Role.APPLY).size() > 1);
     // The other end may have left while it waited, and must not then oust the link that it has now.
     Message first = link.receive(Message.class);
     if (hello instanceof Message.CaptureHello capture

@@ -126,7 +126,10 @@ final class HeadKeeper {
       probes.put(copy, probe);
       scope.keep(
           new Retry("probing " + copy.copy().name()),
-          inner -> probe.run(new ProbeSession(inner, head, copy.copy(), number)));
+          inner ->
+              probe.run(
+                  new ProbeSession(inner, head, copy.copy(), number),
+                  () -> site.couldMoveFrom(copy)));
     }
     List<CopyChooser> choosers = new ArrayList<>();
     for (int shard = 0; shard < site.site().shards(); shard++) {

@@ -2,28 +2,26 @@ package tidemark.node.gate;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import tidemark.node.replica.ProbeSession;
 
 /** Whether the active head gets answers from one copy. */
 final class Probe {
   private static final long PAUSE_MILLIS = 50;
-  private static final long REFUSED_PAUSE_MILLIS = 500;
-  private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(200).toNanos();
-  private static final long MOST_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long IDLE_PAUSE_MILLIS = 250;
 
-  /** Patience is this many times the slowest recent answer, so a busy copy is not called silent. */
-  private static final int SLACK = 3;
+  /** The first question also has to connect. */
+  private static final long FIRST_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** Each quick answer takes this share off the patience, which so halves in about a second. */
-  private static final int DECAY = 30;
-
-  private long patienceNanos = MOST_PATIENCE_NANOS;
+  private final Patience patience = new Patience();
   private long answeredNanos = System.nanoTime();
   private long askedNanos = answeredNanos;
+  private boolean connected;
   private boolean asking;
   private boolean refused;
 
-  void run(ProbeSession session) throws SQLException, InterruptedException {
+  /** It asks more often while it is {@code urgent}. */
+  void run(ProbeSession session, BooleanSupplier urgent) throws SQLException, InterruptedException {
     while (true) {
       asked();
       boolean answered = false;
@@ -32,13 +30,14 @@ final class Probe {
       } finally {
         ended(answered);
       }
-      Thread.sleep(answered ? PAUSE_MILLIS : REFUSED_PAUSE_MILLIS);
+      Thread.sleep(answered && urgent.getAsBoolean() ? PAUSE_MILLIS : IDLE_PAUSE_MILLIS);
     }
   }
 
   /** Whether readers of this copy would now hang or fail. */
   synchronized boolean isSilent() {
-    return refused || (asking && System.nanoTime() - askedNanos > patienceNanos);
+    long limit = connected ? patience.nanos(askedNanos) : FIRST_PATIENCE_NANOS;
+    return refused || (asking && System.nanoTime() - askedNanos > limit);
   }
 
   synchronized boolean isSilentFor(Duration time) {
@@ -51,13 +50,14 @@ final class Probe {
   }
 
   private synchronized void ended(boolean answered) {
-    asking = false;
-    refused = !answered;
     if (answered) {
       answeredNanos = System.nanoTime();
-      long wanted =
-          Math.max(SLACK * (answeredNanos - askedNanos), patienceNanos - patienceNanos / DECAY);
-      patienceNanos = Math.max(LEAST_PATIENCE_NANOS, Math.min(MOST_PATIENCE_NANOS, wanted));
+      if (connected) {
+        patience.took(answeredNanos - askedNanos, answeredNanos);
+      }
     }
+    asking = false;
+    refused = !answered;
+    connected = answered;
   }
 }

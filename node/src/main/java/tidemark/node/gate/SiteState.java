@@ -65,6 +65,12 @@ final class SiteState {
     return read.get(shard);
   }
 
+  /** Whether the head reads this copy, and has another to turn to. */
+  boolean couldMoveFrom(CopyState copy) {
+    int shard = copy.copy().shard().number();
+    return read(shard).equals(copy) && copiesOf(shard).size() > 1;
+  }
+
   void readFrom(CopyState copy) {
     read.put(copy.copy().shard().number(), copy);
   }

@@ -3,22 +3,22 @@ package tidemark.node.replica;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 import tidemark.node.config.Copy;
 import tidemark.node.postgres.Session;
 
 /** One of a head's ways to a copy. */
 record ForeignServer(Session session, String name) {
   boolean leadsTo(Copy copy) throws SQLException {
-    Map<String, String> options = options();
-    return Stream.of("host", "port", "dbname")
-        .allMatch(key -> Objects.equals(options.get(key), copy.uri().keywords().get(key)));
+    return HeadLayout.pointsAt(copy, options());
   }
 
   /** Call it in a transaction: the address and the login must change together. */
   void pointAt(Copy copy) throws SQLException {
-    session.execute(HeadLayout.pointAt(name, copy, options().keySet()));
+    Map<String, String> options = options();
+    // Any change, even to the same, makes every reader connect and plan again.
+    if (!HeadLayout.pointsAt(copy, options)) {
+      session.execute(HeadLayout.pointAt(name, copy, options.keySet()));
+    }
   }
 
   private Map<String, String> options() throws SQLException {

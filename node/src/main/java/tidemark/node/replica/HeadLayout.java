@@ -7,9 +7,11 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.PartitionHash;
 import tidemark.core.routing.Plan;
@@ -133,6 +135,11 @@ public record HeadLayout(
             name,
             SERVER_OPTIONS,
             hasSpare ? UNACKNOWLEDGED_MILLIS_WITH_A_SPARE : UNACKNOWLEDGED_MILLIS);
+  }
+
+  static boolean pointsAt(Copy copy, Map<String, String> options) {
+    return Stream.concat(SERVER_KEYWORDS.stream(), LOGIN_KEYWORDS.stream())
+        .allMatch(key -> Objects.equals(options.get(key), copy.uri().keywords().get(key)));
   }
 
   /** Points a foreign server at a copy. {@code current} has the options that it has now. */
