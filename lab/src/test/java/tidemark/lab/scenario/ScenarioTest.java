@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.DynamicTest;
@@ -23,8 +24,11 @@ class ScenarioTest {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final long SEED = Long.getLong("scenario.seed", 1);
 
-  /** A small run mostly waits, so even two cores have room for two. */
-  private static final ExecutorService RUNS = Executors.newFixedThreadPool(Math.max(2, CORES / 3));
+  /** A small run mostly waits, so even two cores have room for two, or for one with shards. */
+  private static final int AT_ONCE = Math.max(2, CORES / 3);
+
+  private static final ExecutorService RUNS = Executors.newFixedThreadPool(AT_ONCE);
+  private static final Semaphore ROOM = new Semaphore(AT_ONCE, true);
 
   private record Played(Report report, String output) {}
 
@@ -47,7 +51,8 @@ class ScenarioTest {
             CORES >= 16 && scenario != Scenario.FAILOVER
                 ? sources
                 : List.of(sources.get(turn++ % sources.size()))) {
-          var run = CompletableFuture.supplyAsync(() -> play(scenario, variant, source), RUNS);
+          var run =
+              CompletableFuture.supplyAsync(() -> playInTurn(scenario, variant, source), RUNS);
           tests.add(
               dynamicTest(
                   "%s/%s from %s".formatted(scenario, variant.name(), source),
@@ -84,14 +89,25 @@ class ScenarioTest {
             "P1-P3, every read is whole, exact and never goes back");
   }
 
+  private static Played playInTurn(Scenario scenario, Variant variant, Source.Kind source) {
+    int share = scenario == Scenario.FAILOVER && CORES < 4 ? 2 : 1;
+    ROOM.acquireUninterruptibly(share);
+    try {
+      long began = System.nanoTime();
+      Played played = play(scenario, variant, source);
+      // On a small machine, nothing else would be heard for a long time.
+      System.out.printf(
+          "%s, in %.0f s%n", played.report().verdict(), (double) (System.nanoTime() - began) / 1e9);
+      return played;
+    } finally {
+      ROOM.release(share);
+    }
+  }
+
   private static Played play(Scenario scenario, Variant variant, Source.Kind source) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     Scenario.Choices choices = new Scenario.Choices(source, Scale.of(Scale.Size.SMALL), SEED);
-    long began = System.nanoTime();
     Report report = scenario.play(variant, choices, new PrintStream(output, true, UTF_8));
-    // On a small machine, nothing else would be heard for a long time.
-    System.out.printf(
-        "%s, in %.0f s%n", report.verdict(), (double) (System.nanoTime() - began) / 1e9);
     return new Played(report, output.toString(UTF_8));
   }
 }
