@@ -24,7 +24,7 @@ public final class Capture {
    *
    * @param heldBytes what open transactions may hold before the largest is sent ahead in chunks
    * @param cutBytes what the senders may hold before a cut is made without waiting to be asked
-   * @param unacknowledgedBytes what may wait for the queues' answer before reading stops
+   * @param unacknowledgedBytes what may wait in memory for the queues' answer before reading stops
    * @param queueCapBytes what the queues may hold unapplied before reading stops
    * @param manifests whether manifests vouch for idle channels; otherwise each needs heartbeats
    */
@@ -76,6 +76,7 @@ public final class Capture {
   private Moment readBefore = Moment.ZERO;
 
   private long unacknowledgedBytes;
+  private long parkedBytes;
   private long queuedBytes;
   private long appliedBytes;
   private Optional<Problem> obstacle = Optional.empty();
@@ -174,8 +175,13 @@ public final class Capture {
     appliedBytes = bytes;
   }
 
+  /** So much of what is unacknowledged is now kept outside memory. It still counts for the cap. */
+  public void parked(long bytes) {
+    parkedBytes = bytes;
+  }
+
   public Optional<Throttle> throttle() {
-    if (unacknowledgedBytes > settings.unacknowledgedBytes()) {
+    if (unacknowledgedBytes - parkedBytes > settings.unacknowledgedBytes()) {
       return Optional.of(Throttle.QUEUES_NOT_ANSWERING);
     }
     // What an earlier attempt queued above the gate drains only once the other channels have their

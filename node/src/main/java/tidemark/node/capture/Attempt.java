@@ -1,6 +1,7 @@
 package tidemark.node.capture;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.postgres.Database;
 import tidemark.node.queue.Ledgers;
+import tidemark.node.queue.Parking;
 import tidemark.node.queue.QueueEnd;
 import tidemark.node.queue.QueueReader;
 import tidemark.node.queue.QueueWriter;
@@ -44,8 +46,8 @@ final class Attempt {
   private static final long HELD_BYTES = 8 << 20;
   private static final long CUT_BYTES = 1 << 20;
 
-  /** Enough for one channel of the forty to be cut off for minutes before the others must wait. */
-  private static final long UNACKNOWLEDGED_BYTES = 160 << 20;
+  /** In memory. A channel that is cut off parks its frames on disk, so the others read on. */
+  private static final long UNACKNOWLEDGED_BYTES = 64 << 20;
 
   /** How much of that is on its way at a time, in equal shares for the channels. */
   private static final long WINDOW_BYTES = 40 << 20;
@@ -62,12 +64,17 @@ final class Attempt {
   private final Pacer pacer;
   private final Moment highestMark;
 
-  Attempt(Scope scope, Config config, Archive archive, Ledgers ledgers, long number)
-      throws Exception {
+  /** What all attempts of a node use; {@code folder} is its data directory. */
+  record Means(Config config, Ledgers ledgers, Path folder) {}
+
+  Attempt(Scope scope, Means means, Archive archive, long number) throws Exception {
+    Config config = means.config();
+    Ledgers ledgers = means.ledgers();
     setup = archive.setup();
     this.number = number;
     ScheduledExecutorService background = Executors.newScheduledThreadPool(PARALLELISM);
     scope.own(background::shutdownNow);
+    Parking parking = new Parking(means.folder());
     RollCall nodes = new RollCall();
     if (config.queue().copies() > 1) {
       scope.keep(new Retry("watching the queue nodes"), unused -> nodes.run(ledgers));
@@ -83,7 +90,8 @@ final class Attempt {
                 background,
                 inflow::add,
                 scope::fail,
-                WINDOW_BYTES / setup.channels()));
+                WINDOW_BYTES / setup.channels(),
+                parking));
     List<Offset> ends = writers.stream().map(QueueWriter::end).toList();
     highestMark = ends.stream().map(Offset::mark).reduce(Moment.ZERO, Moment::max);
     if (config.queue().copies() == 1 && config.copies().size() == 1) {
@@ -108,7 +116,7 @@ final class Attempt {
             frame -> writers.get(frame.queue()).append(frame));
     // Until the gate says more: what has been trimmed was applied.
     capture.applied(channels().mapToLong(channel -> writers.get(channel).start().bytes()).sum());
-    pacer = new Pacer(capture, inflow, config.tick());
+    pacer = new Pacer(capture, inflow, parking, config.tick());
     scope.spawn("pacer", pacer::run);
     scope.keep(new Retry("trimming the queues"), unused -> keepTrimming());
     scope.keep(new Retry("sweeping the queues"), unused -> ledgers.sweep(number, writers));
@@ -174,7 +182,7 @@ final class Attempt {
     for (int i = 0; i < taken.length; i++) {
       int index = i;
       long size = index < setup.channels() ? rollover : MANIFEST_ROLLOVER_BYTES;
-      tasks.add(() -> taken[index] = new QueueWriter(shared, index, start, size));
+      tasks.add(() -> taken[index] = scope.own(new QueueWriter(shared, index, start, size)));
     }
     scope.runAll("recover", PARALLELISM, tasks);
     return List.of(taken);

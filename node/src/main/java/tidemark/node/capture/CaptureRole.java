@@ -60,7 +60,10 @@ public final class CaptureRole {
           SequenceWatch.start(scope, config, setup.queues());
           Attempt attempt =
               new Attempt(
-                  scope, config, new Archive(coordinator, setup), ledgers, leadership.nextEpoch());
+                  scope,
+                  new Attempt.Means(config, ledgers, self.dataDir()),
+                  new Archive(coordinator, setup),
+                  leadership.nextEpoch());
           attempt.report(scope, config, self);
           Lineage lineage =
               new Lineage(config, setup, coordinator, leadership, attempt.highestMark());

@@ -14,6 +14,7 @@ import tidemark.core.revision.Notice;
 import tidemark.core.schema.Catalog;
 import tidemark.core.source.Event;
 import tidemark.node.cluster.Message;
+import tidemark.node.queue.Parking;
 import tidemark.node.task.Signal;
 
 /**
@@ -36,6 +37,7 @@ final class Pacer {
 
   private final Capture capture;
   private final Inflow inflow;
+  private final Parking parking;
   private final long tickNanos;
   private final Signal marksChanged = new Signal();
   private volatile Moment lowestMark;
@@ -47,9 +49,10 @@ final class Pacer {
   private long lastReportNanos = lastCutNanos;
   private long idleNanos = IDLE_NANOS;
 
-  Pacer(Capture capture, Inflow inflow, Duration tick) {
+  Pacer(Capture capture, Inflow inflow, Parking parking, Duration tick) {
     this.capture = capture;
     this.inflow = inflow;
+    this.parking = parking;
     tickNanos = Math.max(1, tick.toNanos());
     lowestMark = capture.lowestMark();
   }
@@ -72,6 +75,7 @@ final class Pacer {
 
   /** Returns how long there will be nothing to do, unless something happens. */
   private synchronized long step(long now) {
+    capture.parked(parking.bytes());
     if (inflow.drain(capture::acknowledged)) {
       Moment lowest = capture.lowestMark();
       // Chunks move no mark, yet the workers should stage them while the transaction is open.

@@ -1,29 +1,28 @@
 package tidemark.node.queue;
 
-import java.util.ArrayDeque;
-import java.util.Collection;
-import java.util.Deque;
-import java.util.function.IntConsumer;
-import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerHandle;
+import org.apache.bookkeeper.client.api.BKException;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Offset;
 
-/** Writes a queue's frames to one ledger, a window at a time. Guarded by its writer's lock. */
+/** Writes a queue's frames to one ledger. Guarded by its writer's lock. */
 final class Pen {
-  /** {@code answered} hears BookKeeper's code for each frame, under {@code lock}. */
-  record Owner(Object lock, long windowBytes, IntConsumer answered) {}
+  /** Hears BookKeeper's code for each frame, and when that frame was sent. */
+  interface Listener {
+    void answered(int code, long sentNanos);
+  }
 
-  private final Owner owner;
+  private final Object lock;
+  private final Listener listener;
   private final LedgerHandle ledger;
   private final Offset start;
   private final long startNanos = System.nanoTime();
-  private final Deque<Frame> unsent = new ArrayDeque<>();
   private Offset written;
   private boolean stopped;
 
-  Pen(Owner owner, LedgerHandle ledger, Offset start) {
-    this.owner = owner;
+  Pen(Object lock, Listener listener, LedgerHandle ledger, Offset start) {
+    this.lock = lock;
+    this.listener = listener;
     this.ledger = ledger;
     this.start = start;
     written = start;
@@ -54,45 +53,31 @@ final class Pen {
     return stopped;
   }
 
-  void write(Collection<Frame> frames) {
+  void write(Frame frame) {
     if (!stopped) {
-      unsent.addAll(frames);
-      sendMore();
+      Offset end = frame.end();
+      long now = System.nanoTime();
+      ledger.asyncAddEntry(
+          frame.encode(), (code, same, entry, context) -> answered(end, code, now), null);
     }
   }
 
   /** The ledger is closed apart, by {@link #release}, which must not be called under the lock. */
   void stop() {
     stopped = true;
-    unsent.clear();
   }
 
   void release() {
     Ledgers.release(ledger);
   }
 
-  private void sendMore() {
-    while (!unsent.isEmpty()
-        && unsent.getFirst().start().bytes() - written.bytes() < owner.windowBytes()) {
-      Frame frame = unsent.removeFirst();
-      Offset end = frame.end();
-      ledger.asyncAddEntry(
-          frame.encode(), (code, same, entry, context) -> answered(end, code), null);
-    }
-  }
-
-  private void answered(Offset end, int code) {
-    synchronized (owner.lock()) {
-      if (stopped) {
-        return;
+  private void answered(Offset end, int code, long sentNanos) {
+    synchronized (lock) {
+      if (!stopped) {
+        stopped = code != BKException.Code.OK;
+        written = stopped ? written : end;
+        listener.answered(code, sentNanos);
       }
-      if (code == BKException.Code.OK) {
-        written = end;
-        sendMore();
-      } else {
-        stop();
-      }
-      owner.answered().accept(code);
     }
   }
 }

@@ -1,5 +1,6 @@
 package tidemark.node.queue;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerHandle;
+import tidemark.core.log.CorruptException;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
@@ -24,7 +26,7 @@ import tidemark.node.task.Retry;
  * <p>While the next ledger is being added to the chain, frames go to both, and are durable once
  * both have them. Either may then be the last in the chain, so no frame waits for coordination.
  */
-public final class QueueWriter {
+public final class QueueWriter implements AutoCloseable {
   private static final long RETRY_NANOS = Duration.ofMillis(250).toNanos();
   private static final long OVERDUE_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -38,7 +40,7 @@ public final class QueueWriter {
    *
    * @param background runs the slow steps
    * @param acknowledged hears each durable frame, in its queue's order; it must not block
-   * @param deposed hears that another attempt has taken the queues
+   * @param ended hears why a writer cannot go on, as when another attempt has taken the queues
    * @param windowBytes what each writer may have on its way. BookKeeper makes two copies of that
    */
   public record Shared(
@@ -47,14 +49,17 @@ public final class QueueWriter {
       long attempt,
       ScheduledExecutorService background,
       Consumer<Frame> acknowledged,
-      Consumer<Exception> deposed,
-      long windowBytes) {}
+      Consumer<Exception> ended,
+      long windowBytes,
+      Parking parking) {}
 
   private final Shared shared;
   private final OwnedChain chain;
   private final long rolloverBytes;
   private final Deque<Frame> unacknowledged = new ArrayDeque<>();
-  private final Pen.Owner owner;
+
+  /** The frames that follow, and do not fit in the window yet. */
+  private final Backlog backlog;
 
   private Offset durable;
   private long waitingSinceNanos;
@@ -67,6 +72,7 @@ public final class QueueWriter {
   private volatile QueueEnd.Segment segment;
   private long nodeChangesSeen;
   private boolean rolling;
+  private boolean closed;
 
   /** Takes the queue over. One that has never been written begins at {@code start}. */
   public QueueWriter(Shared shared, int queue, Moment start, long rolloverBytes) throws Exception {
@@ -74,7 +80,7 @@ public final class QueueWriter {
     this.rolloverBytes = rolloverBytes;
     chain = new OwnedChain(shared.ledgers(), queue, shared.attempt());
     durable = chain.fence(queue).orElse(Offset.start(start));
-    owner = new Pen.Owner(this, shared.windowBytes(), this::answered);
+    backlog = new Backlog(shared.parking());
     segment = chain.chain().last().map(Chain.Segment::brief).orElse(QueueEnd.Segment.NONE);
     synchronized (this) {
       rollOver(0);
@@ -102,31 +108,49 @@ public final class QueueWriter {
     if (unacknowledged.isEmpty()) {
       waitingSinceNanos = System.nanoTime();
     }
-    unacknowledged.add(frame);
-    current.ifPresent(pen -> pen.write(List.of(frame)));
-    next.ifPresent(pen -> pen.write(List.of(frame)));
+    backlog.add(frame);
+    if (isOvertakenWithin(Long.MAX_VALUE)) {
+      backlog.park(); // If all queues stall, there is nothing to read on for.
+    }
+    sendMore();
   }
 
-  /** Deletes the ledgers whose end is {@code finished}, and leaves an old one so that it can go. */
+  /**
+   * Deletes the ledgers whose end is {@code finished}, and leaves one that is old or does badly.
+   */
   public void trim(Predicate<Offset> finished) throws Exception {
     synchronized (this) {
-      boolean old =
-          current
-              .filter(pen -> pen.ageNanos() > AGE_NANOS && pen.sizeBytes() > TINY_BYTES)
-              .isPresent();
-      if (old || nodeChangesSeen != shared.nodes().changes()) {
+      if (current.filter(pen -> isOld(pen) || isOvertakenWithin(pen.ageNanos())).isPresent()
+          || nodeChangesSeen != shared.nodes().changes()) {
         rollOver(0);
       }
     }
     chain.trim(finished);
   }
 
+  private static boolean isOld(Pen pen) {
+    return pen.ageNanos() > AGE_NANOS && pen.sizeBytes() > TINY_BYTES;
+  }
+
+  /**
+   * Other queues have had answers to much later frames. Sending again is then no added load on
+   * nodes that are merely slow, and sooner than BookKeeper's timeout.
+   */
+  private boolean isOvertakenWithin(long nanos) {
+    long waited = Math.min(nanos, System.nanoTime() - waitingSinceNanos);
+    return isOverdue() && waited - shared.nodes().latestAcknowledgedAgeNanos() > OVERDUE_NANOS;
+  }
+
+  private boolean isOverdue() {
+    return !unacknowledged.isEmpty() && System.nanoTime() - waitingSinceNanos >= OVERDUE_NANOS;
+  }
+
   /** Why the queue is not taking frames, if it has not for a while. */
   public synchronized Optional<String> trouble() {
-    long waited = System.nanoTime() - waitingSinceNanos;
-    if (unacknowledged.isEmpty() || waited < OVERDUE_NANOS) {
+    if (!isOverdue()) {
       return Optional.empty();
     }
+    long waited = System.nanoTime() - waitingSinceNanos;
     String what =
         unacknowledged.stream().allMatch(f -> f.body().length == 0) ? "heartbeat" : "frame";
     return Optional.of(
@@ -134,8 +158,29 @@ public final class QueueWriter {
             .formatted(what, waited / 1e9, failure.isEmpty() ? "" : " (" + failure + ")"));
   }
 
-  private void answered(int code) {
-    if (code != BKException.Code.OK) {
+  private void sendMore() {
+    try {
+      while (!closed && !backlog.isEmpty() && hasRoom()) {
+        Frame frame = backlog.take();
+        unacknowledged.add(frame);
+        current.ifPresent(pen -> pen.write(frame));
+        next.ifPresent(pen -> pen.write(frame));
+      }
+    } catch (IOException | CorruptException e) {
+      closed = true;
+      shared.ended().accept(e);
+    }
+  }
+
+  private boolean hasRoom() {
+    return unacknowledged.isEmpty()
+        || unacknowledged.getLast().end().bytes() - durable.bytes() < shared.windowBytes();
+  }
+
+  private void answered(int code, long sentNanos) {
+    if (code == BKException.Code.OK) {
+      shared.nodes().acknowledged(sentNanos);
+    } else {
       failure = BKException.getMessage(code);
     }
     current.ifPresent(this::advance);
@@ -153,6 +198,7 @@ public final class QueueWriter {
       failure = "";
       shared.acknowledged().accept(frame);
     }
+    sendMore();
     if (pen.isStopped()) {
       rollOver(pen.sizeBytes() == 0 ? RETRY_NANOS - pen.ageNanos() : 0);
     } else if (pen.sizeBytes() >= rolloverBytes) {
@@ -174,7 +220,7 @@ public final class QueueWriter {
       Pen pen = nextPen();
       switchTo(pen, chain.extend(pen.ledger(), pen.start())).ifPresent(Pen::release);
     } catch (DeposedException e) {
-      shared.deposed().accept(e);
+      shared.ended().accept(e);
     } catch (Exception e) {
       synchronized (this) {
         failure = Retry.reason(e);
@@ -191,9 +237,9 @@ public final class QueueWriter {
     }
     LedgerHandle ledger = shared.ledgers().create(shared.attempt());
     synchronized (this) {
-      Pen pen = new Pen(owner, ledger, durable);
+      Pen pen = new Pen(this, this::answered, ledger, durable);
       next = Optional.of(pen);
-      pen.write(unacknowledged);
+      unacknowledged.forEach(pen::write);
       return pen;
     }
   }
@@ -208,6 +254,13 @@ public final class QueueWriter {
     rolling = false;
     advance(pen);
     return old;
+  }
+
+  /** Sends no further frame. */
+  @Override
+  public synchronized void close() throws IOException {
+    closed = true;
+    backlog.close();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The steps handle their own failures.

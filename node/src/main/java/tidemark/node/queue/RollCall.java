@@ -3,6 +3,7 @@ package tidemark.node.queue;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieClient;
@@ -26,6 +27,7 @@ public final class RollCall {
 
   private final Map<BookieId, Attendance> nodes = new HashMap<>();
   private long changes;
+  private final AtomicLong latestAcknowledgedNanos = new AtomicLong(System.nanoTime());
 
   public void run(Ledgers ledgers) throws Exception {
     BookieClient bookies = ledgers.bookies();
@@ -41,6 +43,16 @@ public final class RollCall {
    */
   synchronized long changes() {
     return changes;
+  }
+
+  /** Some queue's frame that was sent at this time has been acknowledged. */
+  void acknowledged(long sentNanos) {
+    latestAcknowledgedNanos.accumulateAndGet(sentNanos, (a, b) -> b - a > 0 ? b : a);
+  }
+
+  /** How long ago the latest of the acknowledged frames was sent. */
+  long latestAcknowledgedAgeNanos() {
+    return System.nanoTime() - latestAcknowledgedNanos.get();
   }
 
   private synchronized void call(BookieClient bookies, Set<BookieId> writable) {
