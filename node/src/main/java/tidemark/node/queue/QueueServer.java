@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.config.Config;
+import tidemark.node.config.ConfigException;
 import tidemark.node.config.Member;
 import tidemark.node.security.QueueTls;
 import tidemark.node.task.Retry;
@@ -49,6 +50,12 @@ public final class QueueServer {
   private void serve(Scope scope) throws Exception {
     // BookKeeper remembers the folder as text, so it must always be spelled alike.
     Path folder = Files.createDirectories(self.dataDir().resolve("queue")).toRealPath();
+    if (folder.toString().contains(",")) {
+      throw new ConfigException(
+          "the queue cannot live in " + folder,
+          "BookKeeper would take the comma for the start of a second folder.",
+          "Choose a data directory without one.");
+    }
     checkRoom(folder);
     ServerConfiguration settings = settings(folder);
     // The registration of our last run would linger until its session expires.
