@@ -49,6 +49,10 @@ final class Conversion {
 
   void plan() throws SQLException {
     add(Stage.FOUNDATION);
+    for (String parent : outline.undescribed()) {
+      steps.require(Phase.CONVERT, "view " + parent, "DROP VIEW IF EXISTS " + parent + " CASCADE");
+      steps.leaveOut("table " + parent, "only its partitions are known");
+    }
     List<List<Relation>> families = outline.families();
     for (List<Relation> family : families) {
       tables.convert(family);

@@ -24,6 +24,7 @@ import tidemark.node.promote.Definitions.Relation;
  * unlogged ones, which a crash of the source would have emptied as well.
  */
 final class Outline {
+  private final Catalog catalog;
   private final Definitions definitions;
   private final Map<Integer, Table> tables = new HashMap<>();
   private final Map<Integer, Relation> kept = new LinkedHashMap<>();
@@ -31,6 +32,7 @@ final class Outline {
   private final Map<Integer, List<Relation>> children = new HashMap<>();
 
   Outline(Catalog catalog, Definitions definitions) {
+    this.catalog = catalog;
     this.definitions = definitions;
     catalog.tables().forEach(table -> tables.put(table.id(), table));
     Set<Integer> parents = catalog.parents().stream().map(Parent::id).collect(Collectors.toSet());
@@ -64,6 +66,14 @@ final class Outline {
 
   List<Relation> leftOut() {
     return List.copyOf(leftOut.values());
+  }
+
+  /** The parents that have a view on the replica, but that the source failed to describe. */
+  List<String> undescribed() {
+    return catalog.parents().stream()
+        .filter(parent -> !kept.containsKey(parent.id()))
+        .map(parent -> Sql.name(parent.schema()) + "." + Sql.name(parent.name()))
+        .toList();
   }
 
   Optional<Relation> relation(int id) {

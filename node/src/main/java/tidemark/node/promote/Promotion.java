@@ -120,14 +120,7 @@ public final class Promotion {
     Decision decision = earlier.isEmpty() ? survivors.decide(basis) : earlier.get(0);
     for (Server server : survivors.servers()) {
       if (server.stored("decision", Decision.class).isEmpty()) {
-        server.begin("the decision", true);
-        server
-            .session()
-            .call(
-                "UPDATE tidemark.promotion SET final_lsn = ?::pg_lsn, decision = ?",
-                decision.finalLsn().toString(),
-                Json.write(decision));
-        server.rest();
+        server.record(decision);
       }
     }
     return decision;

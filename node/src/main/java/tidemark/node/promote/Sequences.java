@@ -35,6 +35,11 @@ final class Sequences {
   }
 
   void addTo(Steps steps) throws SQLException {
+    if (exact.values().isEmpty() && !finalLsn.covers(recorded.lsn())) {
+      steps.note(
+          "The source's log was last seen at %s, %,d bytes beyond the final LSN."
+              .formatted(recorded.lsn(), recorded.lsn().bits() - finalLsn.bits()));
+    }
     for (Sequence sequence : outline.all(Sequence.class)) {
       Optional<SequenceReading.Value> known = exact.of(sequence.owner());
       steps.add(

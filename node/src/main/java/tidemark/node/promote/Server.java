@@ -191,6 +191,20 @@ final class Server {
     rest();
   }
 
+  /**
+   * A copy refuses all heads from now on. One that was not reached, or a reader's old snapshot on
+   * one that was, would find the copy's views empty once its tables have been taken from under them.
+   */
+  void record(Decision decision) throws SQLException {
+    begin("the decision", true);
+    session.call(
+        "UPDATE tidemark.promotion SET final_lsn = ?::pg_lsn, decision = ?"
+            + (isHead() ? "" : "; UPDATE tidemark_data.shard SET fence = " + Long.MAX_VALUE),
+        decision.finalLsn().toString(),
+        Json.write(decision));
+    rest();
+  }
+
   private void endTidemarksSessions() throws SQLException {
     String theirs =
         """

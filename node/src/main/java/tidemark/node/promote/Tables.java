@@ -15,6 +15,7 @@ import tidemark.node.promote.Definitions.Relation;
 record Tables(Outline outline, Home home, Steps steps) {
   /** A family changes in one transaction, so that no reader finds a parent without a partition. */
   void convert(List<Relation> family) throws SQLException {
+    boolean hasRows = family.stream().anyMatch(each -> !outline.rowsOf(each.owner()).isEmpty());
     List<String> sql = new ArrayList<>();
     for (Relation relation : family) {
       sql.add(call("step_aside", relation.name(), former(relation)));
@@ -25,15 +26,17 @@ record Tables(Outline outline, Home home, Steps steps) {
       for (Relation parent : outline.parents(relation)) {
         join(relation, parent).ifPresent(sql::add);
       }
+      if (hasRows) {
       sql.add(
           "CREATE TRIGGER _tm_closed BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s EXECUTE FUNCTION tidemark.refuse_write()"
               .formatted(relation.name()));
+      }
     }
     for (Relation relation : family) {
       sql.add(call("succeed", relation.name(), former(relation)));
     }
     String script = String.join(";\n", sql);
-    if (family.stream().allMatch(relation -> outline.rowsOf(relation.owner()).isEmpty())) {
+    if (!hasRows) {
       steps.add(Phase.CONVERT, "table " + family.get(0).name(), script);
     } else {
       steps.require(Phase.CONVERT, "table " + family.get(0).name(), script);
