@@ -38,7 +38,7 @@ import tidemark.node.task.Scope;
 
 /** A promoted replica is the source as of the final LSN, and can take its place. */
 class PromotionTest {
-  private static final String SCHEMA = Sql.template(PromotionTest.class, "schema-of.sql", Map.of());
+  private static final String SCHEMA = script("schema-of.sql");
   private static final String SEQUENCES =
       "SELECT sequencename, last_value FROM pg_sequences ORDER BY 1";
   private static final String BIG =
@@ -261,6 +261,101 @@ class PromotionTest {
             .isEmpty();
       }
     }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
+  void theSchemaIsThatOfTheFinalLsn(Pairing pairing) throws SQLException {
+    List<String> story = List.of(script("revisions.sql").split("(?=-- then )"));
+    Database source = Servers.newDatabase(pairing.from);
+    Database expected = Servers.newDatabase(pairing.from);
+    source.execute(story.get(0));
+    expected.execute(story.subList(0, 4).toArray(String[]::new));
+    try (Pairing.Running running =
+        pairing.start(source, cluster -> cluster.plan(Map.of("public.counter", "0")))) {
+      Replication replication = running.replication();
+      Database front = replication.replica();
+      Database first = running.site().map(site -> site.copies().get(0).database()).orElse(front);
+      replication.assertSameAfter(story.get(1));
+      try (Connection overlapping = source.connect();
+          Statement statement = overlapping.createStatement()) {
+        statement.execute("BEGIN;\n" + story.get(2));
+        source.execute(story.get(3));
+        statement.execute("COMMIT");
+      }
+      replication.catchUp();
+      try (Connection blocker = holdCounter(first)) {
+        source.execute(story.get(4));
+        eventually(
+            () -> assertThat(storedTables(first)).anyMatch(name -> name.contains("newcomer")));
+        awaitStored(first, "renamed", "extra = 'last'");
+
+        Report report = promote(replication.cluster(), "--source-lost", "--replica=" + front.uri());
+
+        assertThat(report.leftOut()).isEmpty();
+        assertThat(report.notes()).anyMatch(note -> note.contains("widened_low.v keeps the type"));
+      }
+      assertThat(contents(front, expected)).isEqualTo(contents(expected, expected));
+      assertThat(front.rows("TABLE late")).isEqualTo(expected.rows("TABLE late"));
+      assertThat(refusal(front, "TABLE newcomer")).isEqualTo("42P01");
+      front.execute(
+          "INSERT INTO plain (id, v) VALUES (-1, NULL); INSERT INTO widened VALUES (-1, 1)");
+      assertThat(refusal(front, "INSERT INTO plain (id, v) VALUES (-2, 'forbidden')"))
+          .isEqualTo("23514");
+      if (running.site().isEmpty()) {
+        expected.execute("ALTER TABLE widened ALTER v TYPE int8");
+        assertSameSchema(front, expected);
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aTableThatIsBeingCopiedAgainIsWaitedForOrLeftOutAndOtherSitesGoOn() throws SQLException {
+    try (Postgres server = Postgres.start(Map.of("shared_buffers", "32MB"))) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          "CREATE TABLE a (id int PRIMARY KEY, v int); CREATE TABLE b (id int PRIMARY KEY)",
+          "INSERT INTO a VALUES (1, 1)");
+      Database spare = Servers.newDatabase();
+      try (Replication replication =
+              Replication.between(
+                  source,
+                  Servers.newDatabase(),
+                  cluster -> cluster.set("sites.spare.replica", spare.uri()));
+          Connection open = source.connect();
+          Statement statement = open.createStatement()) {
+        LocalCluster cluster = replication.cluster();
+        replication.assertSame();
+        eventually(() -> assertThat(refusal(spare, "TABLE a")).isEmpty());
+        // The snapshot for the new copy has to wait for this transaction.
+        statement.execute("BEGIN; INSERT INTO b VALUES (1)");
+        source.execute("ALTER TABLE a ALTER v TYPE int USING v + 1");
+        eventually(() -> assertThat(refusal(spare, "TABLE a")).isEqualTo("40001"));
+        assertThat(cluster.command("promote", "--yes").awaitExit(PATIENCE)).isEqualTo(2);
+
+        Report report = promote(cluster, "--source-lost", "--site=spare");
+
+        assertThat(report.leftOut().toString()).contains("public.a", "copied again");
+        assertThat(refusal(spare, "TABLE a")).isEqualTo("42P01");
+        spare.execute("INSERT INTO b VALUES (2)");
+        Child planned = cluster.command("promote", "--yes", "--site=replica");
+        eventually(() -> assertThat(planned.log()).contains("waiting for [public.a]"));
+        statement.execute("COMMIT");
+        assertThat(planned.awaitExit(PATIENCE)).as(planned::log).isZero();
+        assertThat(replication.replica().rows("SELECT v, b.id FROM a, b")).containsExactly("2|1");
+        assertThat(spare.rows("TABLE b")).containsExactly("2");
+      }
+    }
+  }
+
+  private static String script(String name) {
+    return Sql.template(PromotionTest.class, name, Map.of());
+  }
+
+  private static List<String> storedTables(Database copy) {
+    return copy.rows("SELECT relname FROM pg_class WHERE relname ~ '^current_'");
   }
 
   private static Trading trade(Replication replication) {

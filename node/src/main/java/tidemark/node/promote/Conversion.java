@@ -49,10 +49,7 @@ final class Conversion {
 
   void plan() throws SQLException {
     add(Stage.FOUNDATION);
-    for (String parent : outline.undescribed()) {
-      steps.require(Phase.CONVERT, "view " + parent, "DROP VIEW IF EXISTS " + parent + " CASCADE");
-      steps.leaveOut("table " + parent, "only its partitions are known");
-    }
+    tables.setAsideIncomplete();
     List<List<Relation>> families = outline.families();
     for (List<Relation> family : families) {
       tables.convert(family);
@@ -167,7 +164,7 @@ final class Conversion {
 
   private void reportWhatCannotBe() {
     outline
-        .leftOut()
+        .notReplicated()
         .forEach(table -> steps.leaveOut("table " + table.name(), "it was not replicated"));
     outline.all(Statement.class).stream()
         .filter(statement -> statement.stage() == Stage.UNSUPPORTED)

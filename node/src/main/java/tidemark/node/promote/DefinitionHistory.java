@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -81,11 +80,10 @@ final class DefinitionHistory {
     return new Definitions(List.copyOf(sum(changes)));
   }
 
-  /** Why the source could not report its latest change, if it could not. */
-  Optional<String> failure() throws SQLException {
-    return session.first(
-        "SELECT body::json ->> 'failure' FROM tidemark.definitions WHERE lsn <= ?::pg_lsn ORDER BY lsn DESC LIMIT 1",
-        row -> row.getString(1),
+  /** False if the last schema change came without a report, which was to follow shortly. */
+  boolean isUpToDate() throws SQLException {
+    return !session.holds(
+        "SELECT body = '' FROM tidemark.definitions WHERE lsn <= ?::pg_lsn ORDER BY lsn DESC LIMIT 1",
         lsn.toString());
   }
 
@@ -94,9 +92,9 @@ final class DefinitionHistory {
         session.list(
             """
             SELECT lsn::text, transaction, snapshot, json_array_length(busy) = 0
-            FROM (SELECT * FROM tidemark.definitions WHERE lsn <= ?::pg_lsn ORDER BY lsn DESC LIMIT ?) newest,
+            FROM (SELECT * FROM tidemark.definitions WHERE lsn <= ?::pg_lsn AND body <> '' ORDER BY lsn DESC LIMIT ?) newest,
                  json_to_record(body::json) header(transaction int8, snapshot text, busy json)
-            WHERE snapshot IS NOT NULL ORDER BY newest.lsn DESC
+            ORDER BY newest.lsn DESC
             """,
             row ->
                 new Header(row.getString(1), row.getLong(2), row.getString(3), row.getBoolean(4)),

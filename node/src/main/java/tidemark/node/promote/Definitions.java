@@ -34,10 +34,6 @@ record Definitions(List<Item> items) {
       return name + " " + type;
     }
 
-    Column stored() {
-      return new Column(name, type, notNull, generated, false);
-    }
-
     String declaration() {
       return generated.isEmpty()
           ? plain()

@@ -40,14 +40,14 @@ public final class Drain {
     OldSource source = new OldSource(scope, uri);
     source.checkCanStop();
     progress.say("catching up with the source, which is still taking writes");
-    to(source.endOfLog());
+    wholly(source.endOfLog());
     progress.say("making the source read-only, and ending its sessions");
     try {
       source.stopWrites();
       Lsn end;
       do {
         end = source.endOfLog();
-        to(end);
+        wholly(end);
       } while (source.endEarlierSessions());
       List<String> notes =
           List.of(
@@ -98,6 +98,22 @@ public final class Drain {
         return status.get();
       } else if (System.nanoTime() - since > STANDSTILL.toNanos()) {
         throw new ProblemException("cannot learn where the queues end", reason(), WITHOUT_QUEUES);
+      }
+    }
+  }
+
+  /** Also waits for the tables that are being copied again, for as long as the operator does. */
+  private void wholly(Lsn target) throws SQLException, InterruptedException {
+    to(target);
+    for (long toldNanos = System.nanoTime() - TELL_NANOS; ; Thread.sleep(POLL_MILLIS)) {
+      Survivors.Best best = survivors.best();
+      List<String> closed = best.shards().get(0).closed(best.reach().lsn());
+      if (closed.isEmpty()) {
+        return;
+      } else if (System.nanoTime() - toldNanos >= TELL_NANOS) {
+        toldNanos = System.nanoTime();
+        progress.say(
+            "  waiting for %s to be copied again; see \"tidemark status\"".formatted(closed));
       }
     }
   }

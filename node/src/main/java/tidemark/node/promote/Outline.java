@@ -34,14 +34,29 @@ final class Outline {
   Outline(Catalog catalog, Definitions definitions) {
     this.catalog = catalog;
     this.definitions = definitions;
-    catalog.tables().forEach(table -> tables.put(table.id(), table));
-    Set<Integer> parents = catalog.parents().stream().map(Parent::id).collect(Collectors.toSet());
-    for (Relation relation : definitions.all(Relation.class)) {
-      int id = relation.owner();
-      boolean wanted = tables.containsKey(id) || parents.contains(id) || relation.unlogged();
-      (wanted ? kept : leftOut).put(id, relation);
+    definitions.all(Relation.class).forEach(relation -> leftOut.put(relation.owner(), relation));
+    for (Parent parent : catalog.parents()) {
+      if (leftOut.containsKey(parent.id()) && catalog.table(parent.id()).isEmpty()) {
+        keep(parent.id(), qualified(parent), declared(parent.columns()));
+      }
     }
-    catalog.tables().forEach(table -> kept.putIfAbsent(table.id(), bare(table)));
+    for (Table table : catalog.tables()) {
+      List<Column> columns = declared(table.columns());
+      for (Table.Computed each : table.computed()) {
+        columns.add(
+            each.place(),
+            new Column(
+                Sql.name(each.name()), each.type(), false, each.expression(), !each.stored()));
+      }
+      if (keep(table.id(), Sql.name(table), columns)) {
+        tables.put(table.id(), table);
+      }
+    }
+    for (Relation relation : List.copyOf(leftOut.values())) {
+      if (relation.unlogged() && !catalog.isClosed(relation.owner())) {
+        kept.put(relation.owner(), leftOut.remove(relation.owner()));
+      }
+    }
     for (Relation relation : kept.values()) {
       parents(relation)
           .forEach(
@@ -50,13 +65,57 @@ final class Outline {
     }
   }
 
-  /** For a source that has reported no definitions. */
-  private static Relation bare(Table table) {
-    List<Column> columns =
-        table.columns().stream()
-            .map(column -> new Column(Sql.name(column.name()), column.type(), false, "", false))
-            .toList();
-    return new Relation(table.id(), Sql.name(table), false, columns, "", List.of(), "");
+  /**
+   * The catalog has the last word on names and columns: the definitions may be older, or absent.
+   */
+  private boolean keep(int id, String name, List<Column> columns) {
+    if (catalog.isClosed(id)) {
+      return false;
+    }
+    Relation defined =
+        Optional.ofNullable(leftOut.remove(id))
+            .orElse(new Relation(id, name, false, List.of(), "", List.of(), ""));
+    List<Column> merged = new ArrayList<>();
+    for (Column column : columns) {
+      merged.add(
+          defined.columns().stream()
+              .filter(each -> bare(each.name()).equals(bare(column.name())))
+              .findAny()
+              .map(
+                  each ->
+                      new Column(
+                          each.name(),
+                          column.type(),
+                          each.notNull(),
+                          each.generated(),
+                          each.virtual()))
+              .orElse(column));
+    }
+    kept.put(
+        id,
+        new Relation(
+            id,
+            bare(defined.name()).equals(bare(name)) ? defined.name() : name,
+            false,
+            merged,
+            defined.partitionKey(),
+            defined.parents(),
+            defined.bound()));
+    return true;
+  }
+
+  private static String bare(String quoted) {
+    return quoted.replace("\"", "");
+  }
+
+  private static List<Column> declared(List<Table.Column> columns) {
+    return columns.stream()
+        .map(column -> new Column(Sql.name(column.name()), column.type(), false, "", false))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private static String qualified(Parent parent) {
+    return Sql.name(parent.schema()) + "." + Sql.name(parent.name());
   }
 
   /** The definitions of one kind, but for those of tables that are left out. */
@@ -64,15 +123,20 @@ final class Outline {
     return definitions.all(kind).stream().filter(i -> !leftOut.containsKey(i.owner())).toList();
   }
 
-  List<Relation> leftOut() {
-    return List.copyOf(leftOut.values());
+  List<Relation> notReplicated() {
+    return leftOut.values().stream().filter(each -> !catalog.isClosed(each.owner())).toList();
   }
 
-  /** The parents that have a view on the replica, but that the source failed to describe. */
-  List<String> undescribed() {
+  /** The tables that were being copied again, so that their rows are not those of the final LSN. */
+  List<Table> incomplete() {
+    return catalog.tables().stream().filter(table -> catalog.isClosed(table.id())).toList();
+  }
+
+  /** The parents that have a view on the replica, but lack a member or a description. */
+  List<String> incompleteParents() {
     return catalog.parents().stream()
         .filter(parent -> !kept.containsKey(parent.id()))
-        .map(parent -> Sql.name(parent.schema()) + "." + Sql.name(parent.name()))
+        .map(Outline::qualified)
         .toList();
   }
 

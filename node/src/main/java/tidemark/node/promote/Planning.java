@@ -1,15 +1,20 @@
 package tidemark.node.promote;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Plan;
 import tidemark.core.schema.Catalog;
 import tidemark.node.Json;
+import tidemark.node.config.Copy;
+import tidemark.node.config.Site;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.replica.HeadLayout;
 import tidemark.node.replica.Installation;
+import tidemark.node.replica.Revisions;
 import tidemark.node.replica.Rewind;
 import tidemark.node.setup.Setup;
 
@@ -28,9 +33,6 @@ final class Planning {
     lsn = chosen.decision().finalLsn();
   }
 
-  /** What the copies replicate at the final LSN, and which of them holds what. */
-  private record Subject(Catalog catalog, Plan plan) {}
-
   void run() throws SQLException {
     if (chosen.front().stored("notes", String[].class).isPresent()) {
       return;
@@ -41,28 +43,31 @@ final class Planning {
       }
     }
     Session first = chosen.copies().get(0).session();
-    Subject subject = subject(first);
+    Setup setup =
+        Json.read(
+            new Installation(first).stored().orElseThrow().setup().orElseThrow(), Setup.class);
+    Catalog catalog = new Revisions(first).latest().catalog();
     DefinitionHistory history = new DefinitionHistory(first, lsn);
+    boolean upToDate = basis.planned() || history.isUpToDate();
     Outline outline =
         new Outline(
-            subject.catalog(),
+            catalog,
             basis.planned() ? DefinitionHistory.parse(basis.definitions()) : history.definitions());
     for (Server server : chosen.all()) {
       if (server.stored("notes", String[].class).isEmpty()) {
-        Steps steps = plan(server, outline, subject.plan());
-        if (!basis.planned()) {
-          history
-              .failure()
-              .ifPresent(
-                  why ->
-                      steps.note(
-                          "The source could not report its last change of definitions: " + why));
+        server.begin("planning the steps", true);
+        Steps steps = plan(server, outline, setup.plan());
+        if (!upToDate) {
+          steps.distrust();
         }
         server.session().execute("BEGIN; " + Sql.template(getClass(), "tools.sql", Map.of()));
+        if (server.isHead()) {
+          headLayout(setup).revertTo(server.session(), catalog, lsn);
+        }
         steps.store(server.session());
         server.session().execute("COMMIT");
+        server.rest();
       }
-      server.rest();
     }
   }
 
@@ -70,20 +75,22 @@ final class Planning {
     Session session = copy.session();
     copy.begin("taking back what lies above " + lsn, true);
     session.execute("BEGIN");
-    List<Rewind.Undone> undone = new Rewind(session, subject(session).catalog(), lsn).run();
+    List<Rewind.Undone> undone = new Rewind(session, lsn).run(copy.isBehindHead());
     session.call("UPDATE tidemark.promotion SET undone = ?", Json.write(undone));
     session.execute("COMMIT");
     copy.rest();
   }
 
-  private static Subject subject(Session copy) throws SQLException {
-    Setup setup =
-        Json.read(new Installation(copy).stored().orElseThrow().setup().orElseThrow(), Setup.class);
-    return new Subject(setup.catalog(), setup.plan());
+  private HeadLayout headLayout(Setup setup) {
+    List<Copy> copies =
+        chosen.copies().stream()
+            .map(each -> new Copy("", each.shard(), 0, each.uri(), true))
+            .toList();
+    Site site = new Site("", List.of(chosen.front().uri()), copies);
+    return new HeadLayout(site, setup.plan(), setup.id(), setup.queues(), Duration.ZERO);
   }
 
   private Steps plan(Server server, Outline outline, Plan plan) throws SQLException {
-    server.begin("planning the steps", false);
     Decision.Role role = chosen.decision().roles().get(server.token());
     Steps steps = new Steps();
     if (role == Decision.Role.HEAD) {

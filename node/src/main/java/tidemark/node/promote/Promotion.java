@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
-import tidemark.node.Json;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;

@@ -12,12 +12,14 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.routing.Shard;
+import tidemark.core.schema.Catalog;
 import tidemark.node.Json;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.replica.Promoted;
+import tidemark.node.replica.Revisions;
 import tidemark.node.task.Scope;
 
 /** One database of the site, copy or head, as it describes itself. */
@@ -139,6 +141,12 @@ final class Server {
         .filter(standing -> standing.reach().lsn().covers(standing.collected()));
   }
 
+  /** The tables that it is copying again. */
+  List<String> closed(Lsn lsn) throws SQLException {
+    Catalog catalog = new Revisions(session).at(lsn).catalog();
+    return catalog.closed().keySet().stream().map(catalog::nameOf).sorted().toList();
+  }
+
   Published published() throws SQLException {
     return session
         .first(
@@ -193,7 +201,8 @@ final class Server {
 
   /**
    * A copy refuses all heads from now on. One that was not reached, or a reader's old snapshot on
-   * one that was, would find the copy's views empty once its tables have been taken from under them.
+   * one that was, would find the copy's views empty once its tables have been taken from under
+   * them.
    */
   void record(Decision decision) throws SQLException {
     begin("the decision", true);

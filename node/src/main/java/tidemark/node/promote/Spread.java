@@ -16,7 +16,7 @@ import tidemark.node.replica.Layout;
 record Spread(Plan plan, Shard shard) {
   /** Empty if the rows are spread over all shards by the hash of their key. */
   Optional<Integer> onlyShard(Table table) {
-    List<Integer> slices = plan.slices().get(table.id());
+    List<Integer> slices = plan.slicesOf(table);
     return slices.size() == 1 || shard.count() == 1
         ? Optional.of(slices.get(0) % shard.count())
         : Optional.empty();
@@ -46,14 +46,15 @@ record Spread(Plan plan, Shard shard) {
             """
             CREATE TABLE tidemark.%1$s (%2$s) PARTITION BY HASH (%3$s);
             ALTER TABLE %4$s ADD CONSTRAINT row_belongs_on_this_shard
-            CHECK (satisfies_hash_partition('tidemark.%1$s'::regclass, %5$d, %6$d, %3$s)) NO INHERIT NOT VALID"""
+            CHECK (satisfies_hash_partition('tidemark.%1$s'::regclass, %5$d, %6$d, %7$s)) NO INHERIT NOT VALID"""
                 .formatted(
                     new Layout(table).name("hash"),
                     hashed(table, column -> Sql.name(column.name()) + " " + column.type()),
                     hashed(table),
                     Sql.name(table),
                     shard.count(),
-                    shard.number()));
+                    shard.number(),
+                    hashed(table, column -> Sql.name(column.name()) + "::" + column.type())));
   }
 
   private static String hashed(Table table, Function<Table.Column, String> text) {

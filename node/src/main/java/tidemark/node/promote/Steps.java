@@ -25,6 +25,7 @@ final class Steps {
 
   private final List<Step> steps = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
+  private boolean trusted = true;
 
   void add(Phase phase, String subject, String sql) {
     steps.add(new Step(steps.size(), phase, subject, sql, "", false, null));
@@ -46,6 +47,14 @@ final class Steps {
     notes.add(sentence);
   }
 
+  /** The definitions may be older than the rows, so what they say of those has to be checked. */
+  void distrust() {
+    trusted = false;
+    note(
+        "The source was lost before it had reported the definitions after its last schema change."
+            + " Tables and columns are right; check the constraints, views and functions that it touched.");
+  }
+
   void store(Session session) throws SQLException {
     session.call(
         """
@@ -53,6 +62,7 @@ final class Steps {
         SELECT number, phase, subject, sql, clear, essential, failure FROM json_populate_recordset(NULL::tidemark.promotion_step, ?::json)
         """,
         Json.write(steps));
-    session.call("UPDATE tidemark.promotion SET notes = ?", Json.write(notes));
+    session.call(
+        "UPDATE tidemark.promotion SET notes = ?, trusted = ?", Json.write(notes), trusted);
   }
 }

@@ -14,6 +14,8 @@ import tidemark.node.replica.Layout;
 
 /** On a copy, the table of current rows becomes the table. */
 record Storage(Session session, Spread spread) implements Home {
+  private record Stored(String type, boolean generated) {}
+
   @Override
   public String make(Relation relation, Table table, Steps steps) throws SQLException {
     List<String> sql = new ArrayList<>();
@@ -26,10 +28,16 @@ record Storage(Session session, Spread spread) implements Home {
                 Sql.literal(table.name())));
     List<Column> imitated = new ArrayList<>();
     for (Column column : relation.columns()) {
+      Optional<Stored> stored = stored(column, table);
+      if (stored.filter(each -> !column.type().startsWith(each.type())).isPresent()) {
+        steps.note(
+            "Column %s.%s keeps the type %s, which it was given above the final LSN."
+                .formatted(relation.name(), column.name(), stored.get().type()));
+      }
       if (column.generated().isEmpty()) {
         continue;
       }
-      Optional<Boolean> generated = isGenerated(column, table);
+      Optional<Boolean> generated = stored.map(Stored::generated);
       if (generated.isEmpty() && Conversion.hasVirtualColumns(session)) {
         sql.add("ALTER TABLE %s ADD %s".formatted(relation.name(), column.declaration()));
       } else if (generated.isEmpty()) {
@@ -52,11 +60,14 @@ record Storage(Session session, Spread spread) implements Home {
 
   @Override
   public List<String> declare(Column column, Table member) throws SQLException {
-    Optional<Boolean> generated = isGenerated(column, member);
-    if (generated.isEmpty()) {
+    Optional<Stored> stored = stored(column, member);
+    if (stored.isEmpty()) {
       return Conversion.hasVirtualColumns(session) ? List.of(column.declaration()) : List.of();
     }
-    return List.of(generated.get() ? column.stored().declaration() : column.plain());
+    String type =
+        column.type().startsWith(stored.get().type()) ? column.type() : stored.get().type();
+    String generated = stored.get().generated() ? column.generated() : "";
+    return List.of(new Column(column.name(), type, false, generated, false).declaration());
   }
 
   @Override
@@ -67,10 +78,11 @@ record Storage(Session session, Spread spread) implements Home {
   }
 
   /** Empty if the storage does not have the column. */
-  private Optional<Boolean> isGenerated(Column column, Table table) throws SQLException {
+  private Optional<Stored> stored(Column column, Table table) throws SQLException {
     return session.first(
-        "SELECT attgenerated <> '' FROM pg_attribute WHERE attrelid = ?::regclass AND attname = (parse_ident(?))[1]",
-        row -> row.getBoolean(1),
+        "SELECT format_type(atttypid, atttypmod), attgenerated <> '' FROM pg_attribute"
+            + " WHERE attrelid = ?::regclass AND attname = (parse_ident(?))[1]",
+        row -> new Stored(row.getString(1), row.getBoolean(2)),
         new Layout(table).current(),
         column.name());
   }

@@ -10,6 +10,7 @@ import tidemark.core.schema.Table;
 import tidemark.node.postgres.Sql;
 import tidemark.node.promote.Definitions.Column;
 import tidemark.node.promote.Definitions.Relation;
+import tidemark.node.replica.Layout;
 
 /** The steps that put tables in the place of Tidemark's views, and later let writers in. */
 record Tables(Outline outline, Home home, Steps steps) {
@@ -27,9 +28,9 @@ record Tables(Outline outline, Home home, Steps steps) {
         join(relation, parent).ifPresent(sql::add);
       }
       if (hasRows) {
-      sql.add(
-          "CREATE TRIGGER _tm_closed BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s EXECUTE FUNCTION tidemark.refuse_write()"
-              .formatted(relation.name()));
+        sql.add(
+            "CREATE TRIGGER _tm_closed BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s EXECUTE FUNCTION tidemark.refuse_write()"
+                .formatted(relation.name()));
       }
     }
     for (Relation relation : family) {
@@ -50,6 +51,26 @@ record Tables(Outline outline, Home home, Steps steps) {
               table ->
                   steps.add(
                       Phase.TIDY, "the old versions of " + relation.name(), home.clear(table)));
+    }
+  }
+
+  /** No table is better than one that lacks rows, under a name that its users trust. */
+  void setAsideIncomplete() {
+    for (String parent : outline.incompleteParents()) {
+      steps.require(Phase.CONVERT, "view " + parent, "DROP VIEW IF EXISTS " + parent + " CASCADE");
+      steps.leaveOut("table " + parent, "its partitions are not all there, or not all known");
+    }
+    for (Table table : outline.incomplete()) {
+      String aside = new Layout(table).name("incomplete");
+      String keep = call("unveil", new Layout(table).current(), "tidemark", aside);
+      steps.require(
+          Phase.CONVERT,
+          "setting aside " + table.qualifiedName(),
+          "DROP VIEW IF EXISTS %s CASCADE; %s"
+              .formatted(Sql.name(table), home instanceof Storage ? keep : ""));
+      steps.leaveOut(
+          "table " + table.qualifiedName(),
+          "it was being copied again; the rows that are there are in tidemark." + aside);
     }
   }
 
@@ -79,9 +100,7 @@ record Tables(Outline outline, Home home, Steps steps) {
     List<String> columns = new ArrayList<>();
     for (Column column : relation.columns()) {
       columns.addAll(
-          member.isPresent() && !column.generated().isEmpty()
-              ? home.declare(column, member.get())
-              : List.of(column.declaration()));
+          member.isPresent() ? home.declare(column, member.get()) : List.of(column.declaration()));
     }
     return "CREATE %sTABLE %s (%s)%s"
         .formatted(

@@ -107,7 +107,7 @@ public final class Barriers {
         session.impatient(Duration.ofMillis(silence));
       }
     }
-    if (revision instanceof Revision.Ddl ddl && !ddl.definitions().isEmpty()) {
+    if (revision instanceof Revision.Ddl ddl) {
       define(session, step.commit(), ddl.definitions());
     }
     session.call(Script.ARRIVE, Script.EVERYONE, step.barrier());
@@ -142,12 +142,20 @@ public final class Barriers {
     return new SQLException(problem.toString(), failure.getSQLState(), failure);
   }
 
-  /** Promotion merges the last few, since DDL transactions that overlap do not see each other. */
+  /**
+   * Promotion merges the last few, since DDL transactions that overlap do not see each other. Empty
+   * ones tell it that the definitions before them are out of date.
+   */
   private static void define(Session session, Lsn commit, String definitions) throws SQLException {
     session.call(
-        "INSERT INTO tidemark.definitions VALUES (?::pg_lsn, ?) ON CONFLICT (lsn) DO UPDATE SET body = excluded.body;"
-            + " DELETE FROM tidemark.definitions WHERE lsn IN (SELECT lsn FROM tidemark.definitions"
-            + " WHERE lsn <= (SELECT '0/0'::pg_lsn + collected FROM tidemark_data.shard) ORDER BY lsn DESC OFFSET ?)",
+        """
+        INSERT INTO tidemark.definitions VALUES (?::pg_lsn, ?) ON CONFLICT (lsn) DO UPDATE SET body = excluded.body;
+        WITH past AS (SELECT lsn, body = '' AS empty FROM tidemark.definitions
+                      WHERE lsn <= (SELECT '0/0'::pg_lsn + collected FROM tidemark_data.shard))
+        DELETE FROM tidemark.definitions WHERE lsn IN (
+          (SELECT lsn FROM past WHERE NOT empty ORDER BY lsn DESC OFFSET ?)
+          UNION ALL (SELECT lsn FROM past WHERE empty ORDER BY lsn DESC OFFSET 1))
+        """,
         commit.toString(),
         definitions,
         DEFINITIONS_KEPT);

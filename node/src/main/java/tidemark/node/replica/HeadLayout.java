@@ -90,6 +90,13 @@ public record HeadLayout(
     return String.join(";\n", script);
   }
 
+  /** For a promotion: the head may have got further than the LSN, or not yet as far. */
+  public void revertTo(Session session, Catalog catalog, Lsn lsn) throws SQLException {
+    Catalog present =
+        Json.read(session.text("SELECT catalog FROM tidemark_data.head"), Catalog.class);
+    follow(session, new Difference(present, catalog, Set.of()), lsn);
+  }
+
   /**
    * Takes the head's tables from one catalog to another. They hold no rows, so they are made anew.
    */

@@ -3,6 +3,7 @@ package tidemark.node.replica;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -70,6 +71,10 @@ public final class Revisions {
             row -> row.getInt(1),
             entry.number()));
     return touched;
+  }
+
+  List<Entry> above(Lsn lsn) throws SQLException {
+    return session.list(SELECT + "WHERE lsn > ?", Revisions::read, lsn.bits());
   }
 
   /** The statement that makes this the only catalog of a copy that is being built. */

@@ -4,7 +4,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +21,8 @@ import tidemark.node.postgres.Sql;
 
 /**
  * Makes a copy's tables of current rows hold the state at an LSN, in the caller's transaction. It
- * scans none of them: each row above the LSN is named by an undo table or by the inserted keys.
+ * does not scan them: each row above the LSN is named by an undo table or by the inserted keys. The
+ * exception is a table whose key was redefined above the LSN, so that those keys no longer fit.
  */
 public final class Rewind {
   private static final int BATCHES_PER_FETCH = 16;
@@ -37,21 +37,33 @@ public final class Rewind {
 
   private final Session session;
   private final Lsn lsn;
-  private final Map<Integer, Table> tables = new LinkedHashMap<>();
+
+  /** Those whose rows can be found by their keys. */
+  private final Map<Integer, Table> tables = new HashMap<>();
+
   private final Map<Integer, Map<Key, Writes.Version>> inserted = new HashMap<>();
   private final Map<String, Undone> undone = new TreeMap<>();
 
-  public Rewind(Session session, Catalog catalog, Lsn lsn) {
+  public Rewind(Session session, Lsn lsn) {
     this.session = session;
     this.lsn = lsn;
-    catalog.tables().forEach(table -> tables.put(table.id(), table));
   }
 
-  /** The views show the state at the LSN from the commit on. */
-  public List<Undone> run() throws SQLException {
+  /** Takes back schema changes too. The views show the state at the LSN from the commit on. */
+  public List<Undone> run(boolean behindHead) throws SQLException {
+    Revisions revisions = new Revisions(session);
+    List<Revisions.Entry> later = revisions.above(lsn);
+    Catalog catalog = revisions.revertTo(lsn, behindHead);
+    for (Table table : catalog.tables()) {
+      if (later.stream().allMatch(entry -> keepsKey(table, catalog, entry.catalog()))) {
+        tables.put(table.id(), table);
+      } else {
+        removeByScan(table);
+      }
+    }
     session.execute("SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off");
     removeInserted();
-    for (Table table : tables.values()) {
+    for (Table table : catalog.tables()) {
       // Rolled back, so that only the tables that change stay locked.
       session.execute("SAVEPOINT looking");
       boolean changed =
@@ -65,6 +77,27 @@ public final class Rewind {
     }
     session.call("UPDATE tidemark.consistent SET lsn = ?", lsn.bits());
     return List.copyOf(undone.values());
+  }
+
+  private static boolean keepsKey(Table table, Catalog then, Catalog later) {
+    return later.table(table.id()).map(Rewind::key).orElse(key(table)).equals(key(table))
+        && !table.uses(then.typesBrokenIn(later));
+  }
+
+  private static List<String> key(Table table) {
+    return table.identity().stream()
+        .map(table.columns()::get)
+        .map(column -> column.number() + " " + column.type())
+        .toList();
+  }
+
+  private void removeByScan(Table table) throws SQLException {
+    String removed =
+        session.text(
+            "WITH gone AS (DELETE FROM %s WHERE _tm_from > ? RETURNING 1) SELECT count(*) FROM gone"
+                .formatted(new Layout(table).current()),
+            lsn.bits());
+    count(table, Long.parseLong(removed), 0);
   }
 
   private void removeInserted() throws SQLException {

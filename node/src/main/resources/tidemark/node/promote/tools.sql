@@ -8,12 +8,14 @@ BEGIN
 END $$;
 
 -- Makes a NOT VALID check valid. The source has checked these very rows, so a superuser can say so
--- in the catalog. Anyone else has to scan them, and so does everyone once writers have been let in.
+-- in the catalog. Anyone else has to scan them, and so does everyone if the definitions may be out
+-- of date, or once writers have been let in.
 CREATE FUNCTION tidemark.vouch(kind text, target text, called text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   tables oid[];
 BEGIN
-  IF NOT current_setting('is_superuser')::bool OR EXISTS (SELECT FROM tidemark.promotion_step WHERE phase = 'OPEN' AND done) THEN
+  IF NOT current_setting('is_superuser')::bool OR NOT (SELECT trusted FROM tidemark.promotion)
+     OR EXISTS (SELECT FROM tidemark.promotion_step WHERE phase = 'OPEN' AND done) THEN
     EXECUTE format('ALTER %s %s VALIDATE CONSTRAINT %I', kind, target, called);
   ELSIF kind = 'DOMAIN' THEN
     UPDATE pg_constraint SET convalidated = true WHERE contypid = target::regtype AND conname = called AND contype = 'c';
