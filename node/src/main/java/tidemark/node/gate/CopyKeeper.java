@@ -7,6 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.node.replica.Collector;
 import tidemark.node.replica.IndexBuilder;
+import tidemark.node.replica.PromotedException;
 import tidemark.node.replica.PublishSession;
 import tidemark.node.replica.Replica;
 import tidemark.node.replica.UnbuiltException;
@@ -51,6 +52,12 @@ final class CopyKeeper {
     } catch (UnbuiltException e) {
       state.foundEmpty(builds);
       throw e;
+    } catch (PromotedException e) {
+      LOG.warn("{}", e.getMessage());
+      site.promoted();
+      failed("it has been promoted");
+      hub.cursorsChanged();
+      return;
     }
     state.connected(builds, session.checkpoint(), session.floor());
     hub.placer().reconsider();

@@ -33,6 +33,7 @@ final class SiteState {
   private volatile Moment consistent = Moment.ZERO;
   private volatile Moment unshown = Moment.ZERO;
   private volatile long epoch;
+  private volatile boolean promoted;
   private volatile Optional<DatabaseUri> head = Optional.empty();
   private volatile String headFailure = "";
 
@@ -142,8 +143,14 @@ final class SiteState {
             && copiesOf(copy.copy().shard().number()).stream()
                 .anyMatch(
                     other -> other.phase() == CopyState.Phase.FOLLOWING && other.isAheadOf(copy));
-    return (overtaken || copy.headway().isAbandoned())
-        && copy.headway().isStuckFor(settings.giveUp());
+    return promoted
+        || ((overtaken || copy.headway().isAbandoned())
+            && copy.headway().isStuckFor(settings.giveUp()));
+  }
+
+  /** It will never want another frame. */
+  void promoted() {
+    promoted = true;
   }
 
   /** Gives up the copies that have stood still for the limit, short of what another site shows. */

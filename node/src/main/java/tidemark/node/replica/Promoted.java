@@ -3,7 +3,6 @@ package tidemark.node.replica;
 import java.sql.SQLException;
 import java.util.Optional;
 import tidemark.core.Problem;
-import tidemark.core.ProblemException;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Session;
@@ -34,7 +33,7 @@ public final class Promoted {
     if (problem.isPresent()) {
       throw onlySite
           ? new ConfigException(problem.stream().toList())
-          : new ProblemException(problem.stream().toList());
+          : new PromotedException(problem.get());
     }
   }
 }
