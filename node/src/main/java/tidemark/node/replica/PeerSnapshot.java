@@ -106,7 +106,8 @@ public final class PeerSnapshot {
 
   /**
    * Makes the target whole. It fails if the peer has been emptied meanwhile, since that ends the
-   * connection which holds the snapshot.
+   * connection which holds the snapshot. What the peer's last revision set aside is not copied, so
+   * the target has no state from before that.
    */
   public void attach(Installation target, Installation.Stored attempt) throws SQLException {
     target.attach(
@@ -115,7 +116,8 @@ public final class PeerSnapshot {
         peer.queues(),
         holder.text(
             "SELECT format('INSERT INTO tidemark.consistent VALUES (%s, %s); UPDATE tidemark_data.shard"
-                + " SET collected = %s; UPDATE tidemark_data.channel SET epoch = 0', lsn, micros, collected)"
-                + " FROM tidemark.consistent, tidemark_data.shard"));
+                + " SET collected = %s; UPDATE tidemark_data.channel SET epoch = 0', lsn, micros, greatest(collected, ?))"
+                + " FROM tidemark.consistent, tidemark_data.shard",
+            revision.since().bits()));
   }
 }
