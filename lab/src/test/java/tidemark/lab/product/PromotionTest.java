@@ -40,7 +40,7 @@ import tidemark.node.task.Scope;
 class PromotionTest {
   private static final String SCHEMA = script("schema-of.sql");
   private static final String SEQUENCES =
-      "SELECT sequencename, last_value FROM pg_sequences ORDER BY 1";
+      "SELECT sequencename, last_value FROM pg_sequences WHERE schemaname = 'public' ORDER BY 1";
   private static final String BIG =
       """
       CREATE TABLE big (id serial PRIMARY KEY, ticket serial, v int NOT NULL CHECK (v > 0), w positive, pad text) PARTITION BY HASH (id);
