@@ -39,8 +39,9 @@ public final class Fixtures {
 
         @Override
         public String write(Notice notice) {
-          return ((Revision.Truncate) notice)
-              .tables().stream().map(String::valueOf).collect(Collectors.joining(" "));
+          return !(notice instanceof Revision.Truncate truncate)
+              ? ""
+              : truncate.tables().stream().map(String::valueOf).collect(Collectors.joining(" "));
         }
       };
 

@@ -17,6 +17,7 @@ public final class Notices implements Notice.Codec {
               Revision.Truncate.class,
               Revision.Close.class,
               Revision.Open.class,
+              Revision.End.class,
               Notice.Piece.class,
               Notice.Obstacle.class)
           .collect(Collectors.toMap(Class::getSimpleName, kind -> kind));

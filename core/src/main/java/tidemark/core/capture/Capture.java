@@ -67,6 +67,7 @@ public final class Capture {
   private final Marks marks;
   private final Senders senders;
   private final Schema schema;
+  private final NoticeReader notices;
   private final OpenTransactions open;
 
   /** The log has been read, and split, up to here. Always a place where reading can resume. */
@@ -93,8 +94,8 @@ public final class Capture {
     read = marks.lowest();
     senders = new Senders(recovered.attempt(), recovered.ends(), read);
     schema = new Schema(subject);
-    Splitter splitter = new Splitter(schema, new NoticeReader(subject, schema));
-    open = new OpenTransactions(splitter, senders, settings.heldBytes());
+    notices = new NoticeReader(subject, schema);
+    open = new OpenTransactions(new Splitter(schema, notices), senders, settings.heldBytes());
     for (int channel = 0; channel < senders.channels(); channel++) {
       Sender sender = senders.of(channel);
       queuedBytes += sender.durable().bytes();
@@ -133,6 +134,7 @@ public final class Capture {
     }
     obstacle = transaction.flatMap(Transaction::obstacle);
     if (obstacle.isEmpty()) {
+      transaction.ifPresent(committed -> notices.complete(committed, event.commit().lsn()));
       transaction.ifPresent(committed -> schema.commit(committed, event.commit().lsn()));
       // Commit times can step back; a skew in time needs them in the log's order.
       read = new Moment(event.commit().lsn(), Math.max(read.micros(), event.commit().micros()));

@@ -25,8 +25,17 @@ final class NoticeReader {
     this.subject = subject;
   }
 
+  /** Adds what only a committed transaction gets. Its last barrier has a name that no LSN has. */
+  void complete(Transaction committed, Lsn commit) {
+    committed.prepare();
+    if (!committed.draft().isEmpty()) {
+      raise(new Revision.End(), 0, -commit.bits(), committed);
+    }
+  }
+
   void truncate(Event.Truncate event, Transaction into) {
-    raise(new Revision.Truncate(event.tables()), event.scope().savepoint(), event.at(), into);
+    raise(
+        new Revision.Truncate(event.tables()), event.scope().savepoint(), event.at().bits(), into);
   }
 
   /**
@@ -50,7 +59,7 @@ final class NoticeReader {
     } else if (notice instanceof Revision.Open open) {
       into.atCommit(() -> open(open, event.at(), into));
     } else {
-      raise((Revision) notice, savepoint, event.at(), into);
+      raise((Revision) notice, savepoint, event.at().bits(), into);
     }
   }
 
@@ -73,15 +82,15 @@ final class NoticeReader {
     Tuple token = Tuple.of(List.of(Optional.of(Long.toString(open.token()))));
     Change replay = new Change(Change.Kind.REPLAY, open.table(), 0, open.snapshot().bits(), token);
     IntStream.range(0, subject.plan().channels()).forEach(channel -> into.add(channel, replay));
-    raise(open, 0, at, into);
+    raise(open, 0, at.bits(), into);
   }
 
   /** The first channel of each shard carries the revision. The others only have to wait. */
-  private void raise(Revision revision, int savepoint, Lsn at, Transaction into) {
+  private void raise(Revision revision, int savepoint, long name, Transaction into) {
     Tuple text = Tuple.of(List.of(Optional.of(subject.notices().write(revision))));
     for (int channel = 0; channel < subject.plan().channels(); channel++) {
       Tuple carried = channel < subject.plan().shards() ? text : NOTHING;
-      into.add(channel, new Change(Change.Kind.BARRIER, 0, savepoint, at.bits(), carried));
+      into.add(channel, new Change(Change.Kind.BARRIER, 0, savepoint, name, carried));
     }
     into.draft().add(savepoint, revision);
   }

@@ -30,7 +30,7 @@ final class Schema {
 
   /** Takes over a committed transaction's revisions. */
   void commit(Transaction transaction, Lsn commit) {
-    transaction.prepare();
+
     Draft draft = transaction.draft();
     Router revised = draft.over(committed);
     if (!draft.isEmpty() && !revised.catalog().equals(committed.catalog())) {

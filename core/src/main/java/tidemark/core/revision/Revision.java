@@ -79,6 +79,17 @@ public sealed interface Revision extends Notice {
   /** All rows of the table, as they were at {@code snapshot}, have gone before in pieces. */
   record Open(int table, long token, Lsn snapshot) implements Revision {}
 
+  /**
+   * Ends every transaction that has made revisions. Only now do readers get the new names and
+   * columns, so that they never meet those from the middle of it.
+   */
+  record End() implements Revision {
+    @Override
+    public String command() {
+      return "a schema change";
+    }
+  }
+
   default Outcome applyTo(Catalog catalog) {
     return new Reviser(catalog).apply(this);
   }

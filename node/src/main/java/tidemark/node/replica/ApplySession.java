@@ -29,6 +29,7 @@ public final class ApplySession implements Stage {
   private final Handovers handovers;
   private final long epoch;
   private final Barriers barriers;
+  private long plannedFor;
 
   /** {@code epoch} numbers the placement under which this node has its channels. */
   public ApplySession(
@@ -80,6 +81,11 @@ public final class ApplySession implements Stage {
    */
   public void commit(Batch batch, List<Position> positions, boolean patient, Future<?> previous)
       throws SQLException, ExecutionException, InterruptedException {
+    if (plannedFor != barriers.current().number()) {
+      // PostgreSQL does not notice that a type in a prepared statement has been made anew.
+      plannedFor = barriers.current().number();
+      session.execute("DISCARD PLANS");
+    }
     RowArray rows = new RowArray(positions.size());
     positions.forEach(position -> position.addTo(rows, epoch));
     String patience = patient ? LONG_WAIT : SHORT_WAIT;

@@ -85,23 +85,14 @@ public final class Barriers {
       return; // One server that holds several shards' channels gets the revision on each first one.
     }
     Revision revision = (Revision) Notices.CODEC.read(step.revision());
-    Revisions revisions = new Revisions(session);
-    Revisions.Entry before = revisions.latest();
-    Retirement retirement = new Retirement(step.commit(), before.number() + 1);
-    Migration migration = new Migration(session, behindHead, retirement);
-    Difference difference = migration.plan(before.catalog(), revision.applyTo(before.catalog()));
     int silence = session.connection().getNetworkTimeout();
+    session.impatient(Duration.ZERO); // Rewriting a table takes as long as it takes.
     try {
-      session.impatient(Duration.ZERO); // Rewriting a table takes as long as it takes.
-      String revert = migration.run(difference, revision.fills());
-      if (!revert.isEmpty() || !difference.after().equals(before.catalog())) {
-        revisions.add(
-            new Revisions.Entry(retirement.number(), step.commit(), difference.after()),
-            revert,
-            difference.renewed());
+      if (revision instanceof Revision.End) {
+        show(session, revision, step.commit());
+      } else {
+        migrate(session, revision, step.commit());
       }
-    } catch (SQLException e) {
-      throw explain(session, e, revision, difference);
     } finally {
       if (!session.connection().isClosed()) {
         session.impatient(Duration.ofMillis(silence));
@@ -113,6 +104,35 @@ public final class Barriers {
     session.call(Script.ARRIVE, Script.EVERYONE, step.barrier());
     eviction.succeeded();
     LOG.debug("followed {} at {}", revision.command(), step.commit());
+  }
+
+  private void migrate(Session session, Revision revision, Lsn commit) throws SQLException {
+    Revisions revisions = new Revisions(session);
+    Revisions.Entry before = revisions.latest();
+    long number = before.number() + 1;
+    Migration migration = new Migration(session, behindHead, new Retirement(commit, number));
+    Difference difference = migration.plan(before.catalog(), revision.applyTo(before.catalog()));
+    try {
+      String revert = migration.run(difference, revisions.shown().catalog(), revision.fills());
+      if (!revert.isEmpty() || !difference.after().equals(before.catalog())) {
+        revisions.add(new Revisions.Entry(number, commit, difference.after()), revert, difference);
+      }
+    } catch (SQLException e) {
+      throw explain(session, e, revision, difference);
+    }
+  }
+
+  private void show(Session session, Revision end, Lsn commit) throws SQLException {
+    Revisions revisions = new Revisions(session);
+    Optional<Difference> difference = revisions.unshown();
+    if (difference.isPresent()) {
+      try {
+        new Migration(session, behindHead, new Retirement(commit, 0)).show(difference.get());
+        revisions.markShown();
+      } catch (SQLException e) {
+        throw explain(session, e, end, difference.get());
+      }
+    }
   }
 
   private SQLException explain(

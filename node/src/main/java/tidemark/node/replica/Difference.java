@@ -14,7 +14,7 @@ import tidemark.node.postgres.Sql;
 /**
  * What a server has to do again to get from one catalog to another.
  *
- * @param renewed the tables that get new storage, even if they look the same
+ * @param renewed the relations that are to be made anew, even if they look the same
  */
 record Difference(Catalog before, Catalog after, Set<Integer> renewed) {
 
@@ -44,7 +44,8 @@ record Difference(Catalog before, Catalog after, Set<Integer> renewed) {
     Set<Integer> changed = new TreeSet<>(tables);
     for (Catalog either : List.of(before, after)) {
       for (Parent parent : either.parents()) {
-        if (!before.parents().contains(parent)
+        if (renewed.contains(parent.id())
+            || !before.parents().contains(parent)
             || !after.parents().contains(parent)
             || before.isClosed(parent.id()) != after.isClosed(parent.id())
             || parent.members().stream().anyMatch(tables::contains)) {

@@ -235,13 +235,6 @@ public record Layout(Table table) {
             .collect(Collectors.joining());
   }
 
-  /**
-   * The columns that another copy needs of a version, however its own storage came to be laid out.
-   */
-  String versionColumns() {
-    return Sql.columns(table) + ", _tm_from, _tm_to";
-  }
-
   String copyInWithLsn() {
     return "COPY %s (%s, _tm_from) FROM STDIN".formatted(current(), Sql.columns(table));
   }

@@ -50,7 +50,8 @@ final class Migration {
   }
 
   /** Returns the script that takes the storage back. */
-  String run(Difference difference, Map<Integer, Map<Integer, String>> fills) throws SQLException {
+  String run(Difference difference, Catalog shown, Map<Integer, Map<Integer, String>> fills)
+      throws SQLException {
     difference.changeTypes(retirement, steps);
     Map<Integer, Table> before = difference.before().tablesById();
     Map<Integer, Table> after = difference.after().tablesById();
@@ -67,7 +68,7 @@ final class Migration {
         steps.add(layout.create() + layout.indexKey(), layout.drop());
       }
     }
-    between(difference, steps.forward(), retirement.since());
+    withoutViews(difference, shown, steps.forward());
     for (Table table : difference.after().tables()) {
       boolean sameIndexes =
           !difference.renewed().contains(table.id())
@@ -80,12 +81,21 @@ final class Migration {
     return steps.backward();
   }
 
-  /** Runs a script that changes the storage, with the views out of its way. */
-  void between(Difference difference, String script, Lsn since) throws SQLException {
+  /** Gives a lone server's readers the new names and columns. On shards, the head does that. */
+  void show(Difference difference) throws SQLException {
     if (!behindHead) {
       Views views = new Views(difference);
       views.vacate(session);
-      session.execute(script + ";\n" + String.join(";\n", views.create(since, "")));
+      session.execute(String.join(";\n", views.create(retirement.since(), "")));
+    }
+  }
+
+  /** Runs a script that changes the storage. The views that rested on it refuse from now on. */
+  void withoutViews(Difference difference, Catalog shown, String script) throws SQLException {
+    Lsn since = retirement.since();
+    if (!behindHead) {
+      new Views(new Difference(shown, difference.after(), difference.views())).suspend(session);
+      session.execute(script);
       return;
     }
     Set<Integer> changed = difference.tables();

@@ -116,7 +116,8 @@ public final class PeerSnapshot {
         peer.queues(),
         holder.text(
             "SELECT format('INSERT INTO tidemark.consistent VALUES (%s, %s); UPDATE tidemark_data.shard"
-                + " SET collected = %s; UPDATE tidemark_data.channel SET epoch = 0', lsn, micros, greatest(collected, ?))"
+                + " SET collected = %s; UPDATE tidemark_data.catalog SET shown = true;"
+                + " UPDATE tidemark_data.channel SET epoch = 0', lsn, micros, greatest(collected, ?))"
                 + " FROM tidemark.consistent, tidemark_data.shard",
             revision.since().bits()));
   }

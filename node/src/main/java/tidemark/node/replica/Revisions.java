@@ -27,8 +27,6 @@ public final class Revisions {
   /** A catalog, and the commit that made it. */
   public record Entry(long number, Lsn since, Catalog catalog) {}
 
-  private record Reversal(String script, Set<Integer> renewed) {}
-
   private final Session session;
 
   public Revisions(Session session) {
@@ -79,18 +77,38 @@ public final class Revisions {
 
   /** The statement that makes this the only catalog of a copy that is being built. */
   static String begin(Catalog catalog, Lsn since) {
-    return "DELETE FROM tidemark_data.catalog; INSERT INTO tidemark_data.catalog VALUES (1, %d, %s, '', '{}')"
+    return "DELETE FROM tidemark_data.catalog; INSERT INTO tidemark_data.catalog VALUES (1, %d, %s)"
         .formatted(since.bits(), Sql.literal(Json.write(catalog)));
   }
 
-  void add(Entry entry, String revert, Set<Integer> renewed) throws SQLException {
+  void add(Entry entry, String revert, Difference difference) throws SQLException {
     session.call(
-        "INSERT INTO tidemark_data.catalog VALUES (?, ?, ?, ?, ?)",
+        "INSERT INTO tidemark_data.catalog VALUES (?, ?, ?, ?, ?, ?, false)",
         entry.number(),
         entry.since().bits(),
         Json.write(entry.catalog()),
         revert,
-        renewed.stream().mapToInt(Integer::intValue).toArray());
+        array(difference.renewed()),
+        array(difference.views()));
+  }
+
+  /** The catalog whose names and columns the views have. */
+  Entry shown() throws SQLException {
+    return session
+        .first(SELECT + "WHERE shown ORDER BY number DESC LIMIT 1", Revisions::read)
+        .orElseThrow();
+  }
+
+  /** What lies between the views and the storage. Nothing, if they agree. */
+  Optional<Difference> unshown() throws SQLException {
+    if (!session.holds("SELECT NOT bool_and(shown) FROM tidemark_data.catalog")) {
+      return Optional.empty();
+    }
+    return Optional.of(new Difference(shown().catalog(), latest().catalog(), touched("NOT shown")));
+  }
+
+  void markShown() throws SQLException {
+    session.execute("UPDATE tidemark_data.catalog SET shown = true WHERE NOT shown");
   }
 
   /**
@@ -100,25 +118,30 @@ public final class Revisions {
   public Catalog revertTo(Lsn lsn, boolean behindHead) throws SQLException {
     session.execute(EXCLUSIVELY);
     Entry target = at(lsn);
-    for (Entry last = latest(); last.number() > target.number(); ) {
-      Reversal reversal =
-          session
-              .first(
-                  "DELETE FROM tidemark_data.catalog WHERE number = ? RETURNING revert, renewed",
-                  row ->
-                      new Reversal(
-                          row.getString(1), Set.of((Integer[]) row.getArray(2).getArray())),
-                  last.number())
-              .orElseThrow();
-      Entry earlier = latest();
-      new Migration(session, behindHead, new Retirement(last.since(), last.number()))
-          .between(
-              new Difference(last.catalog(), earlier.catalog(), reversal.renewed()),
-              reversal.script(),
-              lsn);
-      last = earlier;
+    String above = "number > " + target.number();
+    Catalog present = behindHead ? latest().catalog() : shown().catalog();
+    Difference difference = new Difference(present, target.catalog(), touched(above));
+    List<String> scripts =
+        session.texts(
+            "SELECT revert FROM tidemark_data.catalog WHERE " + above + " ORDER BY number DESC");
+    if (!scripts.isEmpty()) {
+      Migration migration = new Migration(session, behindHead, new Retirement(lsn, 0));
+      migration.withoutViews(difference, present, String.join(";\n", scripts));
+      migration.show(difference);
+      session.execute("DELETE FROM tidemark_data.catalog WHERE " + above);
     }
     return target.catalog();
+  }
+
+  private Set<Integer> touched(String condition) throws SQLException {
+    return Set.copyOf(
+        session.list(
+            "SELECT unnest(touched) FROM tidemark_data.catalog WHERE " + condition,
+            row -> row.getInt(1)));
+  }
+
+  private static int[] array(Set<Integer> ids) {
+    return ids.stream().mapToInt(Integer::intValue).toArray();
   }
 
   /**

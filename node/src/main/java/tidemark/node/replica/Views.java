@@ -48,6 +48,23 @@ final class Views {
     after = viewsOf(difference.after());
   }
 
+  /**
+   * Has the old views refuse all readers, under their names and with their columns. It fails
+   * instead, and they go on answering, if someone's own views would keep them from being replaced.
+   */
+  void suspend(Session session) throws SQLException {
+    if (before.isEmpty()) {
+      return;
+    }
+    session.execute("SAVEPOINT trial");
+    vacate(session);
+    session.execute("ROLLBACK TO trial; RELEASE trial");
+    for (View old : before.values()) {
+      session.execute(
+          session.text(Sql.template(Views.class, "suspend.sql", Map.of()), old.qualified()));
+    }
+  }
+
   /** Frees the old names, and the columns that are about to change. */
   void vacate(Session session) throws SQLException {
     Set<Integer> broken = difference.brokenTypes();

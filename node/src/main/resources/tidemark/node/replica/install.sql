@@ -56,8 +56,11 @@ CREATE TABLE tidemark.definitions (lsn pg_lsn PRIMARY KEY, body text NOT NULL);
 CREATE TABLE tidemark_data.sequences (one bool PRIMARY KEY DEFAULT true, lsn int8 NOT NULL, body text NOT NULL);
 
 -- The catalog as of each commit that changed it. Until that is published, "revert" takes the storage
--- back to the one before; "renewed" names the tables that got new storage.
-CREATE TABLE tidemark_data.catalog (number int8 PRIMARY KEY, lsn int8 NOT NULL, catalog text NOT NULL, revert text NOT NULL, renewed int4[] NOT NULL);
+-- back to the one before; "renewed" names the tables that got new storage, and "touched" the views that
+-- have to be made again. The views have the names and columns of the last catalog that is "shown".
+CREATE TABLE tidemark_data.catalog (
+  number int8 PRIMARY KEY, lsn int8 NOT NULL, catalog text NOT NULL,
+  revert text NOT NULL DEFAULT '', renewed int4[] NOT NULL DEFAULT '{}', touched int4[] NOT NULL DEFAULT '{}', shown bool NOT NULL DEFAULT true);
 
 -- The last barrier that each channel has come to; as channel -1, the last that all may pass.
 CREATE TABLE tidemark_data.arrival (channel int PRIMARY KEY, barrier int8 NOT NULL);
@@ -168,9 +171,10 @@ BEGIN
   RETURN format('@%s %s', octet_length(whole), name);
 END $$;
 
+-- What a view selects from while its storage is changing under it.
 CREATE FUNCTION tidemark_data.refusal() RETURNS SETOF record LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  PERFORM tidemark_data.refuse();
+  RAISE 'a table has been changed or truncated since this snapshot' USING ERRCODE = '40001', HINT = 'Try again, in a new transaction.';
 END $$;
 
 CREATE FUNCTION tidemark_data.missing(name text, missing int8) RETURNS void LANGUAGE plpgsql AS $$

@@ -1,0 +1,227 @@
+package tidemark.lab.product;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.Replication.PATIENCE;
+import static tidemark.lab.product.Replication.eventually;
+import static tidemark.lab.product.Replication.refusal;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.lab.rig.Child;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Wait;
+
+/**
+ * Revisions of every weight come in among transfers, while nodes are killed. Each transaction keeps
+ * the books balanced across its revision, so a reader that saw one apart from the other would know.
+ */
+class RevisionsUnderLoadTest {
+  private static final int ACCOUNTS = 20_000;
+
+  private static final String SCHEMA =
+      """
+      CREATE TABLE accounts (id int PRIMARY KEY, balance int8 NOT NULL DEFAULT 0, paper text);
+      ALTER TABLE accounts ALTER paper SET STORAGE EXTERNAL;
+      CREATE TABLE entries (amount int, pad text);
+      CREATE TABLE total (id int PRIMARY KEY, credited int8 NOT NULL, entered int8 NOT NULL, transfers int8 NOT NULL);
+      INSERT INTO accounts SELECT id, 0, CASE WHEN id <= 20 THEN repeat(id::text, 3000) END FROM generate_series(1, 20000) id;
+      INSERT INTO total VALUES (1, 0, 0, 0)
+      """;
+
+  /** The last statement changes a key, which hands a large value from one channel to another. */
+  private static final String TRANSFER =
+      """
+      BEGIN;
+      UPDATE total SET credited = credited + 7, entered = entered + 7, transfers = transfers + 1;
+      UPDATE accounts SET balance = balance + 7 WHERE id = %d;
+      INSERT INTO entries (amount) VALUES (7);
+      UPDATE accounts SET id = -id WHERE id IN (%2$d, -%2$d);
+      COMMIT
+      """;
+
+  private static final List<String> REVISIONS =
+      List.of(
+          "UPDATE total SET entered = 1; TRUNCATE entries; INSERT INTO entries (amount) VALUES (1)",
+          "UPDATE total SET entered = entered + 9000; INSERT INTO entries (amount, pad) SELECT 1, repeat('x', 1000) FROM generate_series(1, 9000)",
+          "UPDATE total SET entered = 2; TRUNCATE entries; INSERT INTO entries (amount) VALUES (1), (1)",
+          // The old balances live on only in a column that the replica has to fill by itself.
+          "UPDATE total SET credited = 3 * 20000; ALTER TABLE accounts RENAME balance TO old; ALTER TABLE accounts ADD balance int NOT NULL DEFAULT 3; ALTER TABLE accounts DROP old",
+          "UPDATE total SET credited = credited; ALTER TABLE accounts ALTER balance TYPE int8",
+          "UPDATE total SET credited = credited + 20000; ALTER TABLE accounts ALTER balance TYPE int8 USING balance + 1",
+          "UPDATE total SET entered = 5; CREATE TABLE next (amount int, pad text); INSERT INTO next VALUES (5); DROP TABLE entries; ALTER TABLE next RENAME TO entries",
+          "UPDATE total SET entered = entered * 2; ALTER TABLE entries ALTER amount TYPE int USING amount * 2");
+
+  private static final List<String> AUDITS =
+      List.of(
+          "SELECT transfers, (credited, 20000, 20) = (SELECT sum(balance)::int8, count(*), count(paper) FROM accounts) FROM total",
+          "SELECT transfers, entered = (SELECT coalesce(sum(amount), 0) FROM entries) FROM total",
+          "SELECT transfers, true FROM total");
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
+  void noReaderSeesARevisionApartFromItsTransaction(Pairing pairing) {
+    Random random = new Random(Long.getLong("revisions.seed", 1));
+    try (Postgres server = Postgres.start(pairing.from, Map.of("shared_buffers", "32MB"))) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      try (Pairing.Running running = pairing.start(source)) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        try (Books books = new Books(replication)) {
+          for (int round = 0; round < Integer.getInteger("revisions.rounds", 2); round++) {
+            for (String revision : REVISIONS) {
+              source.execute("BEGIN; " + revision + "; COMMIT");
+              if (round > 0 && random.nextBoolean()) {
+                Wait.sleep(Duration.ofMillis(random.nextInt(400)));
+                replication.run().kill();
+                replication.run().restart();
+              }
+              if (round == 0 || random.nextBoolean()) {
+                AUDITS.forEach(books::awaitProgress);
+              }
+            }
+          }
+          AUDITS.forEach(books::awaitProgress);
+        }
+        replication.awaitOpen();
+        replication.assertSame();
+      }
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
+  void resyncMendsATableWhileTheOthersGoOn(Pairing pairing) throws SQLException {
+    try (Postgres server = Postgres.start(pairing.from, Map.of("shared_buffers", "32MB"))) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      try (Pairing.Running running = pairing.start(source);
+          Connection open = source.connect()) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        Database copy = running.copies().get(0);
+        copy.execute(
+            "UPDATE %s SET paper = paper || 'damaged'"
+                .formatted(
+                    copy.value(
+                        "SELECT oid::regclass FROM pg_class WHERE relname ~ '^current_accounts_' AND relkind = 'r'")));
+        assertThat(replication.cluster().command("resync", "nothing").awaitExit(PATIENCE))
+            .isEqualTo(2);
+
+        try (Books books = new Books(replication);
+            Statement statement = open.createStatement()) {
+          // An open transaction keeps the snapshot from being taken, and so the table closed.
+          statement.execute("BEGIN; SELECT pg_current_xact_id()");
+          Child resync = replication.cluster().command("resync", "public.accounts");
+          eventually(
+              () ->
+                  assertThat(refusal(replication.replica(), "SELECT FROM accounts WHERE id = 0"))
+                      .isEqualTo("40001"));
+          books.awaitProgress(AUDITS.get(1));
+          eventually(
+              () ->
+                  assertThat(replication.cluster().status().path("warnings").toString())
+                      .contains("open transactions"));
+          assertThat(resync.isAlive()).isTrue();
+          statement.execute("COMMIT");
+          assertThat(resync.awaitExit(PATIENCE)).as(resync::log).isZero();
+          AUDITS.forEach(books::awaitProgress);
+        }
+        replication.assertSame();
+      }
+    }
+  }
+
+  /** Makes transfers on the source, and runs each audit on the replica, until it is closed. */
+  private static final class Books implements AutoCloseable {
+    private final AtomicBoolean closed = new AtomicBoolean();
+    private final AtomicLong committed = new AtomicLong();
+    private final Map<String, Long> audited = new ConcurrentHashMap<>();
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final List<CompletableFuture<Void>> work = new ArrayList<>();
+    private final Replication replication;
+
+    Books(Replication replication) {
+      this.replication = replication;
+      work.add(CompletableFuture.runAsync(this::write, threads));
+      AUDITS.forEach(audit -> work.add(CompletableFuture.runAsync(() -> audit(audit), threads)));
+    }
+
+    void awaitProgress(String audit) {
+      long before = committed.get();
+      eventually(
+          () -> {
+            work.forEach(task -> task.getNow(null));
+            assertThat(audited.getOrDefault(audit, 0L))
+                .as(replication.cluster()::logTails)
+                .isGreaterThan(before + 1);
+          });
+    }
+
+    private void write() {
+      Random random = new Random(1);
+      try (Connection connection = replication.source().connect();
+          Statement statement = connection.createStatement()) {
+        while (!closed.get()) {
+          statement.execute(
+              TRANSFER.formatted(21 + random.nextInt(ACCOUNTS - 20), 1 + random.nextInt(20)));
+          committed.incrementAndGet();
+          Wait.sleep(Duration.ofMillis(5));
+        }
+      } catch (SQLException e) {
+        throw new AssertionError("a write failed", e);
+      }
+    }
+
+    private void audit(String audit) {
+      while (!closed.get()) {
+        try (Connection connection = replication.replica().connect();
+            Statement statement = connection.createStatement()) {
+          while (!closed.get()) {
+            try (ResultSet books = statement.executeQuery(audit)) {
+              assertThat(books.next() && books.getBoolean(2)).as(audit).isTrue();
+              assertThat(books.getLong(1))
+                  .as("the transfers seen")
+                  .isGreaterThanOrEqualTo(audited.getOrDefault(audit, 0L));
+              audited.put(audit, books.getLong(1));
+            }
+            Wait.sleep(Duration.ofMillis(20));
+          }
+        } catch (SQLException e) {
+          assertThat(e.getSQLState()).as("a read failed: %s", e).matches("40001|57P01");
+          Wait.sleep(Duration.ofMillis(20));
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      closed.set(true);
+      threads.shutdown();
+      CompletableFuture.allOf(work.toArray(CompletableFuture[]::new))
+          .exceptionally(
+              failure -> {
+                throw new AssertionError("a writer or a reader failed", failure);
+              })
+          .join();
+    }
+  }
+}
