@@ -34,6 +34,9 @@ import tidemark.lab.rig.Wait;
 class RevisionsUnderLoadTest {
   private static final int ACCOUNTS = 20_000;
 
+  /** Handovers are made one after another. Without a bound, passing would depend on their speed. */
+  private static final int MOST_UNSEEN = 300;
+
   private static final String SCHEMA =
       """
       CREATE TABLE accounts (id int PRIMARY KEY, balance int8 NOT NULL DEFAULT 0, paper text);
@@ -181,9 +184,11 @@ class RevisionsUnderLoadTest {
       try (Connection connection = replication.source().connect();
           Statement statement = connection.createStatement()) {
         while (!closed.get()) {
-          statement.execute(
-              TRANSFER.formatted(21 + random.nextInt(ACCOUNTS - 20), 1 + random.nextInt(20)));
-          committed.incrementAndGet();
+          if (committed.get() - audited.getOrDefault(AUDITS.get(2), 0L) < MOST_UNSEEN) {
+            statement.execute(
+                TRANSFER.formatted(21 + random.nextInt(ACCOUNTS - 20), 1 + random.nextInt(20)));
+            committed.incrementAndGet();
+          }
           Wait.sleep(Duration.ofMillis(5));
         }
       } catch (SQLException e) {
