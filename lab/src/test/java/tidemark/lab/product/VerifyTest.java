@@ -157,6 +157,10 @@ class VerifyTest {
       assertThat(differences(report)).hasSize(1000).allMatch(row -> row.endsWith("[\"v\"] 1"));
       assertThat(report.path("tables").findValuesAsText("more")).containsExactly("false", "true");
 
+      source.execute("ALTER TABLE fine ADD _tm_ours int");
+      assertThat(outcome(replication.cluster().command("verify", "--table=fine"), 1))
+          .contains("Not checked: public.fine", "closed to readers");
+
       replication.run().kill();
       assertThat(outcome(replication.cluster().command("verify", "--patience=1"), 1))
           .contains("no copy can be read", "has to be running");
