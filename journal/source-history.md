@@ -22,7 +22,8 @@ The position that counts is the highest anywhere, not the gate: one queue may be
 queues that were rebuilt. The last commit comes from the copies, which know it exactly, and from a note made every 5 s in case they are
 away. If the note is lost with the data directory, the timeline is taken to be the one on which the slot stands.
 
-A transaction with nothing for us is sent if it was streamed early and otherwise not, so only commits with a row are relied on.
+A transaction with nothing for us is sent if it was streamed early and otherwise not, so only commits with a change that
+counts are relied on. The copies cannot tell the difference, so capture notes any other commit at once.
 
 The price is that after a restart the source decodes from the slot's `restart_lsn` twice. What is left open: an image that is less than
 5 s older than the last commit read, restored while no copy that has that commit answers, with no commit of its own below our position.
@@ -37,4 +38,6 @@ stream. It is renewed every minute, because a smart shutdown waits for every ses
 - Another cluster at the address was a configuration error, which ended the process, and with it `status`.
 - The test that removes the data directory of a forked, sharded replica found that heads refused any rebuilt queues: they knew
   their replicator by the queues' id.
+- The copies' last commit was at first trusted as it was. After a large transaction that rolled back to a savepoint and committed
+  nothing, a plain crash was taken for a restore. That can still happen if the data directory is lost as well.
 - Filling a lost copy from the source went around all these checks. It now needs the same admission, before and after.

@@ -6,6 +6,10 @@ import static tidemark.lab.product.Replication.eventually;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,6 +23,7 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Postgres.Version;
+import tidemark.lab.rig.Wait;
 import tidemark.lab.rig.Wire;
 
 /** The source's bad days are survived, or stop the replica before it takes in anything wrong. */
@@ -60,6 +65,36 @@ class SourceFaultsTest {
         load.awaitProgress();
       }
       replication.assertSame();
+    }
+  }
+
+  /** Such a commit is sent only the first time, so its absence afterwards proves nothing. */
+  @SideBySide
+  @Test
+  void aCrashAfterAStreamedTransactionThatCommittedNothing() throws IOException, SQLException {
+    try (Postgres server = Postgres.start(Version.V15, Map.of());
+        Replication replication =
+            Pairing.OLD_TO_NEW
+                .start(create(server, "CREATE TABLE t (k int PRIMARY KEY, v text)"))
+                .replication()) {
+      Database source = replication.source();
+      replication.catchUp();
+      Path state = Path.of("pg_replslot", source.value("SELECT slot_name" + OURS), "state");
+      byte[] earlier = Files.readAllBytes(server.dataFolder().resolve(state));
+      try (Connection connection = source.connect();
+          Statement large = connection.createStatement()) {
+        large.execute(
+            "BEGIN; SAVEPOINT s; INSERT INTO t SELECT generate_series(10, 20000), repeat('x', 1000)");
+        replication.assertSameAfter("INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)");
+        // Long enough for the second of those to be noted as the place to read again from.
+        Wait.sleep(Duration.ofSeconds(6));
+        large.execute("ROLLBACK TO s; COMMIT");
+      }
+      replication.catchUp();
+      server.kill();
+      Files.write(server.dataFolder().resolve(state), earlier);
+      server.restart();
+      replication.assertSameAfter("INSERT INTO t VALUES (3)");
     }
   }
 

@@ -1,6 +1,7 @@
 package tidemark.node.capture;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -21,6 +22,7 @@ import tidemark.node.source.Landmarks;
 import tidemark.node.source.Source;
 import tidemark.node.source.Trail;
 import tidemark.node.task.Scope;
+import tidemark.node.task.Signal;
 import tidemark.node.task.Task;
 
 /**
@@ -29,7 +31,7 @@ import tidemark.node.task.Task;
  * source is read until it has shown that its log continues ours, and ZooKeeper has noted it.
  */
 final class Lineage {
-  private static final long NOTE_MILLIS = 5000;
+  private static final long NOTE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private record Refusal(Source.Incarnation incarnation, ProblemException reason) {}
 
@@ -38,6 +40,8 @@ final class Lineage {
   private final Leadership leadership;
   private final Moment queued;
   private final Landmarks landmarks;
+  private final Signal urgent = new Signal();
+  private volatile Lsn doubtful;
   private Optional<Admission> noted;
 
   /** Asking again would have the source decode the same log, for the same answer. */
@@ -51,6 +55,7 @@ final class Lineage {
     this.leadership = leadership;
     this.queued = queued;
     noted = Admission.read(coordinator);
+    doubtful = noted.map(Admission::doubtful).orElse(Lsn.ZERO);
     Trail.Landmark none = new Trail.Landmark(setup.start(), Moment.ZERO);
     landmarks = new Landmarks(noted.map(Admission::landmark).orElse(none));
   }
@@ -69,28 +74,36 @@ final class Lineage {
       refusal = Optional.of(new Refusal(now, e));
       throw e;
     }
-    note(new Admission(now, landmarks.latest()));
+    note(now);
   }
 
   void see(Event event) {
-    landmarks.see(event);
+    if (!landmarks.see(event) && event instanceof Event.Commit commit) {
+      // The copies are about to take it for their last commit, which it must not be taken for.
+      doubtful = doubtful.max(commit.commit().lsn());
+      urgent.raise();
+    }
   }
 
   /** For the day when the copies, which know a later commit, are behind or away. */
   void keepNoting() throws Exception {
     while (true) {
-      Thread.sleep(NOTE_MILLIS);
+      urgent.await(NOTE_NANOS);
       synchronized (this) {
-        if (noted.isPresent() && !noted.get().landmark().equals(landmarks.latest())) {
-          note(new Admission(noted.get().incarnation(), landmarks.latest()));
+        if (noted.isPresent()) {
+          note(noted.get().incarnation());
         }
       }
     }
   }
 
-  private void note(Admission next) throws Exception {
-    next.write(leadership);
-    noted = Optional.of(next);
+  private void note(Source.Incarnation incarnation) throws Exception {
+    Lsn upTo = doubtful; // Read first, so that the landmark is no older than it should be.
+    Admission next = new Admission(incarnation, landmarks.latest(), upTo);
+    if (!noted.equals(Optional.of(next))) {
+      next.write(leadership);
+      noted = Optional.of(next);
+    }
   }
 
   /** The copies count too: they are ahead of queues that have been rebuilt. */
@@ -107,7 +120,7 @@ final class Lineage {
     Lsn furthest = queued.lsn();
     for (Extent extent : extents) {
       furthest = furthest.max(extent.furthest());
-      if (!landmark.commit().covers(extent.lastCommit())) {
+      if (!doubtful.max(landmark.commit().lsn()).covers(extent.lastCommit().lsn())) {
         landmark = new Trail.Landmark(landmark.after(), extent.lastCommit());
       }
     }

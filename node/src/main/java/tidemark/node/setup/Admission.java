@@ -1,6 +1,7 @@
 package tidemark.node.setup;
 
 import java.util.Optional;
+import tidemark.core.log.Lsn;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Leadership;
 import tidemark.node.source.Source;
@@ -11,8 +12,9 @@ import tidemark.node.source.Trail;
  * queues hold. Rows may be taken from no other.
  *
  * @param landmark a recent commit, which the next incarnation has to show
+ * @param doubtful the last commit that was read, but need not be sent again
  */
-public record Admission(Source.Incarnation incarnation, Trail.Landmark landmark) {
+public record Admission(Source.Incarnation incarnation, Trail.Landmark landmark, Lsn doubtful) {
   private static final String PATH = "/admission";
 
   public static Optional<Admission> read(Coordinator coordinator) throws Exception {

@@ -30,9 +30,9 @@ public final class Landmarks {
       after = commit.commit().lsn();
     }
     changed = false;
-    if (event instanceof Event.Row row) {
+    if (event instanceof Event.Content content && !(content instanceof Event.Relation)) {
       changed = true;
-      xid = row.scope().xid();
+      xid = content.scope().xid();
     }
     return found;
   }

@@ -54,7 +54,7 @@ final class PostgresWatch implements Source.Watch, AutoCloseable {
       openedNanos = System.nanoTime();
       return look(kept.get());
     } catch (SQLException e) {
-      if (Database.isAway(e)) {
+      if (Database.isAway(e) || Thread.currentThread().isInterrupted()) {
         throw e;
       }
       return Optional.of(database.cannotUse(e));
