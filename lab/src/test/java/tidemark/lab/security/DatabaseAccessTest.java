@@ -124,8 +124,20 @@ class DatabaseAccessTest {
       assertThat(finish(tidemark.start("verify"), 0)).contains("No difference");
       checkSourceRole(open(scope, source));
 
-      ledger.execute("ALTER TABLE accounts ADD note text");
-      await().atMost(PATIENCE).until(() -> run.log().contains("ALTER TABLE"));
+      ledger.execute(
+          "ALTER TABLE accounts ADD note text DEFAULT 'new'",
+          "CREATE TABLE later AS SELECT 1 AS v");
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptions()
+          .until(
+              () ->
+                  server
+                      .database("replica")
+                      .rows("SELECT note, v FROM accounts, later")
+                      .contains("new|1"));
+      assertThat(finish(tidemark.start("verify"), 0))
+          .contains("comparing public.later", "No difference");
       finish(tidemark.start("status", "--json"), 0);
       run.stop();
       finish(tidemark.start("destroy", "--yes"), 0);
