@@ -10,6 +10,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
 import tidemark.core.capture.Capture;
 import tidemark.core.capture.Marks;
@@ -41,7 +43,8 @@ import tidemark.node.task.Task;
 
 /** One capture attempt's hold on the queues. */
 final class Attempt {
-  private static final int PARALLELISM = 16;
+  private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
+  private static final int PARALLELISM = 64;
   private static final long TRIM_MILLIS = 500;
   private static final long HELD_BYTES = 8 << 20;
   private static final long CUT_BYTES = 1 << 20;
@@ -75,6 +78,7 @@ final class Attempt {
     ScheduledExecutorService background = Executors.newScheduledThreadPool(PARALLELISM);
     scope.own(background::shutdownNow);
     Parking parking = new Parking(means.folder());
+    long began = System.nanoTime();
     RollCall nodes = new RollCall();
     if (config.queue().copies() > 1) {
       scope.keep(new Retry("watching the queue nodes"), unused -> nodes.run(ledgers));
@@ -98,6 +102,7 @@ final class Attempt {
       checkNotRolledBack(scope, config, ends);
     }
     Marks marks = recoverMarks(ledgers, ends);
+    LOG.info("took the queues over in {} ms", (System.nanoTime() - began) / 1_000_000);
     Capture capture =
         new Capture(
             new Capture.Settings(
@@ -119,7 +124,7 @@ final class Attempt {
     pacer = new Pacer(capture, inflow, parking, config.tick());
     scope.spawn("pacer", pacer::run);
     scope.keep(new Retry("trimming the queues"), unused -> keepTrimming());
-    scope.keep(new Retry("sweeping the queues"), unused -> ledgers.sweep(number, writers));
+    scope.keepSoon(new Retry("sweeping the queues"), unused -> ledgers.sweep(number, writers));
   }
 
   private void keep(Archive archive, Lsn commit, Catalog catalog) {

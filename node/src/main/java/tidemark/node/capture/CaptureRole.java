@@ -1,5 +1,6 @@
 package tidemark.node.capture;
 
+import tidemark.node.Json;
 import tidemark.node.cluster.Candidate;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Leadership;
@@ -9,6 +10,8 @@ import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.promote.SequenceWatch;
 import tidemark.node.queue.Ledgers;
+import tidemark.node.queue.QueueReader;
+import tidemark.node.setup.Admission;
 import tidemark.node.setup.Archive;
 import tidemark.node.setup.Preparation;
 import tidemark.node.setup.Setup;
@@ -43,10 +46,13 @@ public final class CaptureRole {
 
   private void lead(Scope term) throws Exception {
     term.keep(
-        new Retry("connecting to the queues"),
+        new Retry("getting ready to capture"),
         scope -> {
           coordinator.awaitConnection();
           ledgers.connect();
+          if (config.membersWith(Member.Role.CAPTURE).size() > 1) {
+            rehearse(scope);
+          }
         });
     Leadership leadership = candidate.lead(term);
     Notes notes = new Notes();
@@ -74,5 +80,15 @@ public final class CaptureRole {
           scope.join();
         });
     term.join();
+  }
+
+  /** Much of what a takeover costs a fresh JVM is loading the code for these steps. */
+  private void rehearse(Scope scope) throws Exception {
+    Setup setup = Setup.await(coordinator);
+    Json.write(setup);
+    ledgers.rehearse();
+    QueueReader.firstFrame(coordinator, 0);
+    Admission.read(coordinator);
+    Source.of(config).released(scope, setup.slot());
   }
 }

@@ -25,11 +25,12 @@ final class CopyChooser {
   /** How long readers may wait for a silent copy when there is no other to try. */
   private static final Duration LAST_HOPE = Duration.ofSeconds(2);
 
-  /**
-   * Also the wait before the first. If the copy's machine is gone, the readers' connections fail by
-   * then, which is quicker: a reader that is ended first tries to tell the copy so.
-   */
-  private static final long SWEEP_NANOS = Duration.ofMillis(120).toNanos();
+  private static final long SWEEP_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** By when a reader's connection to a machine that is gone has failed. */
+  private static final long BROKEN_NANOS = Duration.ofMillis(600).toNanos();
+
+  private static final long EVER_NANOS = Duration.ofDays(365).toNanos();
 
   private record Seen(Moment lsn, long nanos) {}
 
@@ -99,8 +100,7 @@ final class CopyChooser {
       head.readFrom(best.copy());
       site.readFrom(best);
       leftNanos.remove(best);
-      sweptNanos = System.nanoTime();
-      leftNanos.put(current, sweptNanos);
+      leftNanos.put(current, System.nanoTime());
       if (silent) {
         LOG.info(
             "the head gets no answer from {}, and reads {}",
@@ -130,16 +130,20 @@ final class CopyChooser {
    * transaction that began on a copy stays there, and may come to wait for it at any later time.
    */
   private void releaseHungReaders(long now) throws SQLException {
-    Optional<Duration> age =
-        probes.get(site.read(shard)).isSilentFor(LAST_HOPE)
-            ? Optional.of(LAST_HOPE.dividedBy(2))
-            : leftNanos.entrySet().stream()
-                .filter(left -> probes.get(left.getKey()).isSilent())
-                .map(left -> Duration.ofNanos(System.nanoTime() - left.getValue()))
-                .min(Comparator.naturalOrder());
-    if (age.isPresent()) {
-      head.endHungReaders(shard, age.get());
+    if (probes.get(site.read(shard)).isSilentFor(LAST_HOPE)) {
+      head.endHungReaders(shard, now - EVER_NANOS, now - LAST_HOPE.toNanos() / 2);
       sweptNanos = now;
+    }
+    for (Map.Entry<CopyState, Long> left : leftNanos.entrySet()) {
+      Probe probe = probes.get(left.getKey());
+      if (probe.isSilent()) {
+        // One that is ended in the middle of its work first tries to tell the copy so. If it waits
+        // a little, its connection may fail instead, which is quicker.
+        long asked = probe.askedNanos();
+        head.endHungReaders(
+            shard, now - asked < BROKEN_NANOS ? asked : now - EVER_NANOS, left.getValue());
+        sweptNanos = now;
+      }
     }
   }
 }

@@ -62,10 +62,10 @@ final class CopyKeeper {
     state.connected(builds, session.checkpoint(), session.floor());
     hub.placer().reconsider();
     announce();
-    scope.keep(
+    scope.keepSoon(
         new Retry("collecting old rows on " + state.copy().name()),
         inner -> new Collector(inner, replica).run(this::collectable));
-    scope.keep(
+    scope.keepSoon(
         new Retry("building indexes on " + state.copy().name()),
         inner -> new IndexBuilder(inner, replica).run());
     publish(session, new Proof(scope, hub.intake(), term.leadership()), builds);

@@ -88,10 +88,10 @@ public final class GateRole {
     }
   }
 
-  /** Most of what a takeover costs a fresh JVM is loading the code for these two steps. */
+  /** Most of what a takeover costs a fresh JVM is loading the code for these steps. */
   private void rehearse(Scope scope) throws Exception {
     coordinator.awaitConnection();
-    Setup.await(coordinator);
+    Json.write(Setup.await(coordinator));
     new Database("replica", config.replica()).open(scope, "check").holds("SELECT ? > 0", 1L);
   }
 

@@ -44,6 +44,10 @@ final class Probe {
     return isSilent() && System.nanoTime() - answeredNanos > time.toNanos();
   }
 
+  synchronized long askedNanos() {
+    return askedNanos;
+  }
+
   private synchronized void asked() {
     asking = true;
     askedNanos = System.nanoTime();

@@ -226,6 +226,20 @@ public final class Ledgers implements AutoCloseable {
     client();
   }
 
+  /** Does to a ledger of its own what a takeover will do, so that the code and links are ready. */
+  public void rehearse() throws Exception {
+    LedgerHandle written = create(0);
+    try {
+      written.addEntry(new byte[1]);
+      try (LedgerHandle fenced = fence(written.getId())) {
+        fenced.readEntries(0, 0).nextElement().getEntry();
+      }
+    } finally {
+      release(written);
+      delete(written.getId());
+    }
+  }
+
   private BookKeeper client() throws Exception {
     return connection().bookKeeper();
   }

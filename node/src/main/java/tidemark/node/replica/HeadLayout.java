@@ -46,18 +46,19 @@ public record HeadLayout(
    */
   private static final String SERVER_OPTIONS =
       "use_remote_estimate 'true', async_capable 'true', fetch_size '5000', updatable 'false',"
-          + " connect_timeout '2', keepalives_idle '1', keepalives_interval '1',"
+          + " connect_timeout '2',"
           + " application_name 'tidemark reader', options '-c default_text_search_config="
           + DOOR
           + "'";
 
   /**
-   * How long a copy may leave packets unacknowledged. Nothing else frees a reader of a lost copy
-   * for certain, so it is short where there is another copy to try.
+   * How long a copy may leave packets unacknowledged, which Linux counts from the second time that
+   * it repeats them, after 0.4 s. Nothing else frees a reader in the middle of a statement, so it
+   * is short where there is another copy to try.
    */
   private static final int UNACKNOWLEDGED_MILLIS = 3000;
 
-  private static final int UNACKNOWLEDGED_MILLIS_WITH_A_SPARE = 300;
+  private static final int UNACKNOWLEDGED_MILLIS_WITH_A_SPARE = 100;
 
   String install() {
     String servers =

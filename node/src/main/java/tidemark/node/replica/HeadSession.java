@@ -111,9 +111,11 @@ public final class HeadSession {
     try {
       Optional<String> older =
           session.first(
-              "SELECT catalog FROM tidemark_data.head WHERE since <= ? FOR UPDATE",
+              "SELECT catalog FROM tidemark_data.head WHERE since <= ? AND (since, catalog) <> (?, ?) FOR UPDATE",
               row -> row.getString(1),
-              revision.since().bits());
+              revision.since().bits(),
+              revision.since().bits(),
+              Json.write(revision.catalog()));
       if (older.isPresent()) {
         difference =
             new Difference(Json.read(older.get(), Catalog.class), revision.catalog(), Set.of());
@@ -159,18 +161,20 @@ public final class HeadSession {
 
   /**
    * Ends the readers that may be waiting for a copy of this shard: they wait for some shard, use
-   * this one, and began at least so long ago. A cancel would not do, since it is passed on.
+   * this one, and began between these two times of our clock.
    */
-  public void endHungReaders(int shard, Duration age) throws SQLException {
+  public void endHungReaders(int shard, long fromNanos, long toNanos) throws SQLException {
     session.call(
         """
         SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-        WHERE datname = current_database() AND state = 'active' AND xact_start < now() - ? * interval '1 ms'
+        WHERE datname = current_database() AND state = 'active'
+          AND extract(epoch FROM now() - xact_start) BETWEEN ? AND ?
           AND (wait_event_type = 'Extension' OR wait_event = 'AppendReady')
           AND pid IN (SELECT pid FROM pg_locks JOIN pg_foreign_table ON ftrelid = relation
                       JOIN pg_foreign_server s ON s.oid = ftserver WHERE srvname = ?)
         """,
-        age.toMillis(),
+        (double) (System.nanoTime() - toNanos) / 1e9,
+        (double) (System.nanoTime() - fromNanos) / 1e9,
         HeadLayout.server(shard));
   }
 

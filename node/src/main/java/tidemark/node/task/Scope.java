@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 public final class Scope implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scope.class);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration SOON = Duration.ofMillis(1500);
 
   private final CompletableFuture<Exception> failure = new CompletableFuture<>();
   private final Set<Thread> threads = new HashSet<>();
@@ -36,6 +37,16 @@ public final class Scope implements AutoCloseable {
   /** Runs the attempt on a thread of this scope, again and again until it returns. */
   public void keep(Retry retry, Retry.Attempt attempt) {
     spawn(retry.subject(), () -> retry.run(attempt));
+  }
+
+  /** As {@link #keep}, for a chore that should not slow down what starts with it. */
+  public void keepSoon(Retry retry, Retry.Attempt attempt) {
+    spawn(
+        retry.subject(),
+        () -> {
+          Thread.sleep(SOON.toMillis());
+          retry.run(attempt);
+        });
   }
 
   /** Closes the resource when the scope ends, latest first; at once if it has ended. */
