@@ -129,6 +129,7 @@ public final class Checker implements AutoCloseable {
   public CheckReport finish(Lsn end, Duration patience) {
     boolean caughtUp = awaitLsn(end, patience);
     stopReaders();
+    findings.stopTiming();
     if (caughtUp) {
       Queue<Read> reads = new ConcurrentLinkedQueue<>(truth.everything());
       for (int i = 0; i < Math.min(8, Runtime.getRuntime().availableProcessors()); i++) {

@@ -16,6 +16,7 @@ final class Findings {
   private long checked;
   private long refused;
   private long violations;
+  private boolean timing = true;
   private boolean refusing;
   private long refusingSinceNanos;
   private long longestRefusalNanos;
@@ -44,10 +45,20 @@ final class Findings {
     }
   }
 
+  /**
+   * The comparison at the end reads whole tables, with no other reader beside it. It gives up on
+   * each long read a few times before it waits long enough, and that is no outage.
+   */
+  synchronized void stopTiming() {
+    longestRefusalNanos = longestRefusalNanos();
+    refusing = false;
+    timing = false;
+  }
+
   /** The wait for the first whole state is no outage, and is not timed. */
   synchronized void refused() {
     refused++;
-    if (everAnswered && !refusing) {
+    if (timing && everAnswered && !refusing) {
       refusing = true;
       refusingSinceNanos = System.nanoTime();
     }
