@@ -23,6 +23,7 @@ import tidemark.core.log.Lsn;
 class ScenarioTest {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final long SEED = Long.getLong("scenario.seed", 1);
+  private static final String ONLY = System.getProperty("scenario.only", ".*");
 
   /** A small run mostly waits, so even two cores have room for two, or for one with shards. */
   private static final int AT_ONCE = Math.max(2, CORES / 3);
