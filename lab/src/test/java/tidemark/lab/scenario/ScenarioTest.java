@@ -52,6 +52,9 @@ class ScenarioTest {
             CORES >= 16 && scenario != Scenario.FAILOVER
                 ? sources
                 : List.of(sources.get(turn++ % sources.size()))) {
+          if (!(scenario + "/" + variant.name()).matches(ONLY)) {
+            continue;
+          }
           var run =
               CompletableFuture.supplyAsync(() -> playInTurn(scenario, variant, source), RUNS);
           tests.add(
