@@ -55,6 +55,8 @@ final class InStep {
       replica.kill().run();
       double killed = run.event("kill -9 of the replica");
       replica.start().run();
+      double back = run.event("the replica has replayed its own log, and takes connections");
+      run.sheet().figure("replica: PostgreSQL's own recovery took", back - killed, "s");
       run.sheet().figure("replica: lag is under 1 s again after", run.recover(killed), "s");
       run.sheet()
           .promise(
