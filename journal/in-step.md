@@ -22,3 +22,17 @@ The same holds in source time, with commit times made to only grow. The smallest
 The consistent LSN may now fall *inside* a commit record. The state there is exact, but a source that is restarted from such an LSN
 skips that transaction, since it goes by where a commit record starts. So the log is released only to marks (`Release`), never to
 the consistent LSN itself. The simulated source behaves like PostgreSQL here, to keep it so.
+
+## After a crash of the replica
+One run of `in-step --variant time` took 75 s to recover from a kill of the replica, where `log` took 15, and we suspected the skew in
+time. Seven more kills at full size with the same seed say otherwise:
+
+| Seconds until | | | | | | | |
+|---|---|---|---|---|---|---|---|
+| PostgreSQL takes connections | 8.7 | 11.6 | 13.9 | 15.8 | 16.6 | 23.7 | 23.9 |
+| Lag is under 1 s | 11.3 | 15.6 | 17.6 | 19.4 | 20.6 | 29.0 | 29.4 |
+
+Most of the time is PostgreSQL replaying its own log, 1 to 3 GB by where the kill falls between two checkpoints. Catching up adds about a
+quarter. In the slow run, the first answer came after 74 s and the lag was gone 1.4 s later, so the workers did not crawl: that fits a
+server, or a publisher, that was away for about a minute. Why is **not known**. Its logs were not kept, and neither these kills nor 60
+at the small size did it again. The scenario now reports the two times apart.

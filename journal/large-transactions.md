@@ -27,7 +27,7 @@ A position is (LSN, ordinal), where the ordinal counts the part's surviving chan
 into chunks, so queues can be rebuilt from the source in the middle of one.
 
 ## Measured
-The `batch` workload: 5 million rows on 12 channels, under the bank's load on 32 cores. The worst lag is the time that 12 server
+The `batch` workload: 5 million rows on 12 channels, under the bank's load on 32 cores. The worst lag is the time that the server's
 processes need to apply them, about 20 µs a row. Sampled meanwhile, they were running three quarters of the time, and otherwise
 waiting to insert into the log, to extend the table, or for a shared index page. The profile is flat.
 
@@ -44,8 +44,8 @@ A second try dropped the look-up before each update, with PostgreSQL 18's `RETUR
 ([the patch](experiments/direct-update.patch)). Alternating on another, busy machine, it gave 7.7 and 7.5 s against 16.3 (disturbed) and
 7.6. That is no gain, for SQL that works on one version only.
 
-`./tidemark scenario batch --variant commit`, which has three queue nodes on the same machine, gave 11.9 s: **the goal of 10 s is
-missed** there. Getting safely below it takes another design: several connections for one channel's part, or doing the work before the commit.
+`./tidemark scenario batch --variant commit` still gave 11.9 s against a goal of 10. [Large parts](large-parts.md) has the reason,
+and what was done about it.
 
 ## What went wrong
 - A batch that only removed rolled-back chunks left the progress unchanged, was therefore not committed, and was built again for

@@ -11,3 +11,6 @@ a figure can be checked, and are not part of the build.
 
 They predate the project's vocabulary: in `layout`, `@C` is the consistent LSN, and an "epoch" is a range of LSNs that
 all channels apply as one batch.
+
+[`large-parts`](large-parts/Trial.java) came later. It asks how fast one server can take a batch's rows; its figures are in
+[Large parts](../large-parts.md).
