@@ -35,6 +35,7 @@ final class EmbeddedBookie {
   private final LedgerDirsManager folders;
   private final Storage storage = new Storage();
   private final Bookie bookie;
+  private volatile boolean closing;
 
   /** Opens the storage. */
   EmbeddedBookie(Scope scope, ServerConfiguration settings) throws Exception {
@@ -50,8 +51,8 @@ final class EmbeddedBookie {
     folders =
         BookieResources.createLedgerDirsManager(
             settings, BookieResources.createDiskChecker(settings), NO_STATISTICS);
-    storage.initialize(settings, records, folders, folders, NO_STATISTICS, allocator);
-    scope.own(storage::shutdown);
+    storage.open(settings, records, folders, allocator);
+    scope.own(storage::close);
     bookie =
         new BookieImpl(
             settings,
@@ -73,8 +74,14 @@ final class EmbeddedBookie {
               super.start();
             }
           }
+
+          /** One that has failed to start would otherwise leave its threads running. */
+          @Override
+          public boolean isRunning() {
+            return closing || super.isRunning();
+          }
         };
-    scope.own(bookie::shutdown);
+    scope.own(this::close);
   }
 
   Bookie bookie() {
@@ -96,7 +103,17 @@ final class EmbeddedBookie {
   void check() throws IOException {
     storage.check();
     if (!bookie.isRunning()) {
-      throw new IOException("the storage server has stopped, perhaps on a full disk");
+      throw new IOException(
+          "the storage server has stopped, as on a full disk (TIDEMARK_LOG_LIBRARIES=ERROR shows why)");
+    }
+  }
+
+  private void close() {
+    closing = true;
+    try {
+      bookie.shutdown();
+    } finally {
+      closing = false;
     }
   }
 

@@ -40,13 +40,8 @@ public final class QueueServer {
 
   public void run() throws InterruptedException {
     new Retry("queue").run(this::serve);
-    throw new ProblemException(
-        "the queue's index could not be opened, and cannot be tried again in this process",
-        "That happens if its disk fills up again just as it is being opened.",
-        "Make room, and start this node again.");
   }
 
-  /** Returns only if the storage cannot be started again. */
   private void serve(Scope scope) throws Exception {
     // BookKeeper remembers the folder as text, so it must always be spelled alike.
     Path folder = Files.createDirectories(self.dataDir().resolve("queue")).toRealPath();
@@ -65,22 +60,14 @@ public final class QueueServer {
       BookKeeperAdmin.initNewCluster(settings);
     }
     checkFolder(folder, "/ledgers/cookies/" + settings.getBookieId());
-    EmbeddedBookie server;
-    try {
-      server = new EmbeddedBookie(scope, settings);
-    } catch (IOException e) {
-      // There are two indexes, and if the second fails to open, nothing can close the first.
-      if (String.valueOf(e.getMessage()).contains("RocksDB")) {
-        return;
-      }
-      throw e;
-    }
+    EmbeddedBookie server = new EmbeddedBookie(scope, settings);
     UnpackedLibraries.remove();
     Cookies.sync(folder);
     if (config.queue().copies() > 1) {
       Repair repair = new Repair(ledgers, server.bookie(), BookieId.parse(settings.getBookieId()));
       server.start();
-      scope.keep(new Retry("repairing the queues"), unused -> repair.run());
+      // A scope of its own ends first, so the storage is not closed under it.
+      scope.own(new Scope()).keep(new Retry("repairing the queues"), unused -> repair.run());
     } else {
       server.start();
     }
@@ -152,7 +139,8 @@ public final class QueueServer {
     settings.setLedgerDirNames(new String[] {folder.resolve("ledgers").toString()});
     settings.setFlushInterval(1000);
     settings.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 64);
-    settings.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 16);
+    // The system caches the files anyway, and a start that fails does not free this cache.
+    settings.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 1);
     settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
     settings.setProperty("dbStorage_rocksDB_blockCacheSize", 16 << 20);
     settings.setProperty("dbStorage_rocksDB_writeBufferSizeMB", 8);

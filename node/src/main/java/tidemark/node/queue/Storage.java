@@ -39,6 +39,17 @@ final class Storage extends DbLedgerStorage {
     fuse.check();
   }
 
+  /** Opens the files. If that fails, it can be tried again with another storage. */
+  void open(
+      ServerConfiguration settings,
+      LedgerManager records,
+      LedgerDirsManager folders,
+      ByteBufAllocator buffers)
+      throws IOException {
+    Indexes.allOrNone(
+        () -> initialize(settings, records, folders, folders, NullStatsLogger.INSTANCE, buffers));
+  }
+
   @Override
   public void start() {
     replaying = false;
@@ -88,8 +99,14 @@ final class Storage extends DbLedgerStorage {
     }
   }
 
+  /**
+   * A bookie that fails calls this while requests still run, and a read of a closed index would
+   * crash the process. Its owner calls {@link #close} when they have ended.
+   */
   @Override
-  public synchronized void shutdown() throws InterruptedException {
+  public void shutdown() {}
+
+  synchronized void close() throws InterruptedException {
     if (!closing) {
       closing = true;
       super.shutdown();
@@ -130,6 +147,9 @@ final class Storage extends DbLedgerStorage {
       /** Left alone, it reports success after a failure, as long as nothing new has come in. */
       @Override
       public synchronized void checkpoint(Checkpoint checkpoint) throws IOException {
+        if (closing) {
+          throw new IOException("the storage is closed, and the journal may be its successor's");
+        }
         fuse.guard(() -> super.checkpoint(checkpoint));
       }
 

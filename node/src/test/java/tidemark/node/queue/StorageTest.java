@@ -16,7 +16,6 @@ import org.apache.bookkeeper.bookie.CheckpointSource;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
-import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.util.DiskChecker;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +26,7 @@ class StorageTest {
   /** A checkpoint that succeeds releases the journal, which has the entry's only durable copy. */
   @Test
   void noCheckpointSucceedsAfterOneHasFailed(@TempDir Path folder) throws Exception {
-    DbLedgerStorage storage = open(folder);
+    Storage storage = open(folder);
     storage.addEntry(entry(0));
     Files.move(folder.resolve("current"), folder.resolve("away"));
     assertThatIOException().isThrownBy(storage::flush);
@@ -35,13 +34,31 @@ class StorageTest {
 
     assertThatIOException().isThrownBy(storage::flush);
 
-    storage.shutdown();
-    open(folder).shutdown();
+    storage.close();
+    open(folder).close();
+  }
+
+  @Test
+  void aClosedStorageCannotReleaseTheJournalOfTheNext(@TempDir Path folder) throws Exception {
+    Storage storage = open(folder);
+    storage.close();
+
+    assertThatIOException().isThrownBy(() -> storage.checkpoint(CheckpointSource.Checkpoint.MAX));
+  }
+
+  @Test
+  void aStartThatFailsBetweenTheIndexesCanBeRepeated(@TempDir Path folder) throws Exception {
+    Path obstacle = Files.createDirectories(folder.resolve("current")).resolve("locations");
+    Files.createFile(obstacle);
+    assertThatIOException().isThrownBy(() -> open(folder));
+    Files.delete(obstacle);
+
+    open(folder).close();
   }
 
   @Test
   void anEntryOutlivesACheckpointThatOvertakesItsThread(@TempDir Path folder) throws Exception {
-    DbLedgerStorage storage = open(folder);
+    Storage storage = open(folder);
     storage.addEntry(entry(0));
     FutureTask<Void> checkpoint =
         new FutureTask<>(
@@ -61,7 +78,7 @@ class StorageTest {
       assertThat(ByteBufUtil.getBytes(storage.getEntry(LEDGER, id)))
           .isEqualTo(ByteBufUtil.getBytes(entry(id)));
     }
-    storage.shutdown();
+    storage.close();
   }
 
   /** While it is being copied into the cache, the other thread runs as far as it can. */
@@ -88,7 +105,7 @@ class StorageTest {
     return Unpooled.buffer().writeLong(LEDGER).writeLong(id).writeLong(id - 1).writeZero(40);
   }
 
-  private static DbLedgerStorage open(Path folder) throws Exception {
+  private static Storage open(Path folder) throws Exception {
     Files.createDirectories(folder.resolve("current"));
     ServerConfiguration settings = new ServerConfiguration().setBookieId("test");
     settings.setLedgerDirNames(new String[] {folder.toString()});
@@ -98,9 +115,8 @@ class StorageTest {
     LedgerDirsManager folders =
         new LedgerDirsManager(
             settings, new File[] {folder.toFile()}, new DiskChecker(0.999f, 0.999f));
-    DbLedgerStorage storage = new Storage();
-    storage.initialize(
-        settings, null, folders, folders, NullStatsLogger.INSTANCE, ByteBufAllocator.DEFAULT);
+    Storage storage = new Storage();
+    storage.open(settings, null, folders, ByteBufAllocator.DEFAULT);
     storage.setCheckpointSource(CheckpointSource.DEFAULT);
     storage.start();
     storage.setMasterKey(LEDGER, new byte[0]);
