@@ -1,12 +1,12 @@
 package tidemark.node.security;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.security.sasl.SaslException;
-import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
@@ -45,7 +45,11 @@ public class GuardedPeer extends QuorumPeer {
   public static void start(Scope scope, Properties settings, Maker maker) throws Exception {
     QuorumPeerConfig config = new QuorumPeerConfig();
     config.parseProperties(settings);
-    ServiceUtils.setSystemExitProcedure(ServiceUtils.LOG_ONLY);
+    // It must not carry on as if a snapshot had been written. This sends it back to the election.
+    ServiceUtils.setSystemExitProcedure(
+        code -> {
+          throw new UncheckedIOException(new IOException("ZooKeeper gave up, with code " + code));
+        });
     CompletableFuture<Void> started = new CompletableFuture<>();
     QuorumPeerMain main =
         new QuorumPeerMain() {
@@ -54,14 +58,6 @@ public class GuardedPeer extends QuorumPeer {
             return maker.make(started);
           }
         };
-    DatadirCleanupManager purging =
-        new DatadirCleanupManager(
-            config.getDataDir(),
-            config.getDataLogDir(),
-            config.getSnapRetainCount(),
-            config.getPurgeInterval());
-    purging.start();
-    scope.own(purging::shutdown);
     scope.own(main::close);
     scope.spawn(
         "coordination",
