@@ -1,5 +1,6 @@
 package tidemark.node.capture;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import tidemark.node.Json;
 import tidemark.node.cluster.Candidate;
 import tidemark.node.cluster.Coordinator;
@@ -45,16 +46,18 @@ public final class CaptureRole {
   }
 
   private void lead(Scope term) throws Exception {
+    AtomicBoolean leading = new AtomicBoolean();
     term.keep(
         new Retry("getting ready to capture"),
         scope -> {
           coordinator.awaitConnection();
           ledgers.connect();
           if (config.membersWith(Member.Role.CAPTURE).size() > 1) {
-            rehearse(scope);
+            rehearse(scope, leading);
           }
         });
     Leadership leadership = candidate.lead(term);
+    leading.set(true);
     Notes notes = new Notes();
     term.keep(new Retry("capture's notes"), scope -> notes.keepWriting(coordinator));
     Source source = Source.of(config);
@@ -83,12 +86,12 @@ public final class CaptureRole {
   }
 
   /** Much of what a takeover costs a fresh JVM is loading the code for these steps. */
-  private void rehearse(Scope scope) throws Exception {
+  private void rehearse(Scope scope, AtomicBoolean leading) throws Exception {
     Setup setup = Setup.await(coordinator);
     Json.write(setup);
-    ledgers.rehearse();
     QueueReader.firstFrame(coordinator, 0);
     Admission.read(coordinator);
     Source.of(config).released(scope, setup.slot());
+    ledgers.rehearse(() -> !leading.get());
   }
 }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.ClientContext;
@@ -36,6 +37,7 @@ import tidemark.node.task.Scope;
 public final class Ledgers implements AutoCloseable {
   private static final BookKeeper.DigestType DIGEST = BookKeeper.DigestType.CRC32C;
   private static final byte[] NO_PASSWORD = {};
+  private static final int WARM_UP_ENTRIES = 20_000;
 
   /** Marks a ledger as ours, with the number of the capture attempt that made it. */
   private static final String ATTEMPT = "tidemark.attempt";
@@ -227,16 +229,33 @@ public final class Ledgers implements AutoCloseable {
   }
 
   /** Does to a ledger of its own what a takeover will do, so that the code and links are ready. */
-  public void rehearse() throws Exception {
+  public void rehearse(BooleanSupplier hasTime) throws Exception {
     LedgerHandle written = create(0);
     try {
       written.addEntry(new byte[1]);
+      if (config.tls().isPresent()) {
+        warmUp(written, hasTime);
+      }
       try (LedgerHandle fenced = fence(written.getId())) {
         fenced.readEntries(0, 0).nextElement().getEntry();
       }
     } finally {
       release(written);
       delete(written.getId());
+    }
+  }
+
+  /**
+   * Java encrypts at the processor's speed only in code that it has optimized. A capture that takes
+   * over before then is slower than its source, and too busy for the compiler to get its turn.
+   */
+  private static void warmUp(LedgerHandle ledger, BooleanSupplier hasTime) throws Exception {
+    for (int entry = 1; entry <= WARM_UP_ENTRIES && hasTime.getAsBoolean(); entry++) {
+      // Frames longer than a TLS record take other branches.
+      var added = ledger.appendAsync(new byte[entry % 31 == 0 ? 20_000 + entry : entry % 997]);
+      if (entry % 4 == 0) {
+        added.get();
+      }
     }
   }
 
