@@ -267,7 +267,7 @@ class PromotionTest {
   @ParameterizedTest
   @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
   void theSchemaIsThatOfTheFinalLsn(Pairing pairing) throws SQLException {
-    List<String> story = List.of(script("revisions.sql").split("(?=-- then )"));
+    List<String> story = List.of(script("taken-back.sql").split("(?=-- then )"));
     Database source = Servers.newDatabase(pairing.from);
     Database expected = Servers.newDatabase(pairing.from);
     source.execute(story.get(0));

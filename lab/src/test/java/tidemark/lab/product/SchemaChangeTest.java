@@ -295,7 +295,9 @@ class SchemaChangeTest {
 
   private static List<String> story() throws IOException {
     try (InputStream in = SchemaChangeTest.class.getResourceAsStream("revisions.sql")) {
-      return List.of(new String(in.readAllBytes(), UTF_8).split("(?m)^(?=-- (follow|copy): )"));
+      String[] steps = new String(in.readAllBytes(), UTF_8).split("(?m)^(?=-- (follow|copy): )");
+      assertThat(steps).hasSizeGreaterThan(30);
+      return List.of(steps);
     }
   }
 
