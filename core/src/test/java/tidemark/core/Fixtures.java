@@ -25,11 +25,14 @@ public final class Fixtures {
 
   public static final String NULL = "(null)";
 
-  /** Knows one kind of notice: a TRUNCATE, as the ids of its tables. */
+  /** Knows a TRUNCATE, as the ids of its tables, and its transaction's end, as nothing. */
   public static final Notice.Codec TRUNCATES =
       new Notice.Codec() {
         @Override
         public Notice read(String text) {
+          if (text.isEmpty()) {
+            return new Revision.End();
+          }
           if (!text.matches("\\d{1,9}( \\d{1,9})*")) {
             throw new CorruptException("a notice", "It names no tables.");
           }

@@ -50,7 +50,7 @@ final class Replica {
     this.world = world;
     this.sabotage = sabotage;
     rows = new Rows(world, disk, history.stateAt(history.start().lsn()));
-    stage = new StageTables(world, disk, rows);
+    stage = new StageTables(world, disk, rows, sabotage == Sabotage.NO_MEETING ? 1 : channels);
     state.put(CONSISTENT, history.start());
     Progress start = Progress.start(history.start(), Offset.start(history.start()));
     for (int channel = 0; channel < channels; channel++) {

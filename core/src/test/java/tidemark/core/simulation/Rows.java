@@ -45,6 +45,12 @@ final class Rows {
     }
   }
 
+  void truncate(int table, Lsn commit) {
+    List.copyOf(current.keySet()).stream()
+        .filter(row -> row.table() == table)
+        .forEach(row -> retire(row, commit));
+  }
+
   /** What the writes would find under their keys, if they were made now. */
   List<Optional<Version>> foundBy(List<Writes> all) {
     List<Optional<Version>> found = new ArrayList<>();

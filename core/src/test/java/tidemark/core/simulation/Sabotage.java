@@ -11,6 +11,8 @@ enum Sabotage {
   NO_QUEUE_FENCE,
   /** The replica commits a batch without comparing the progress row. */
   NO_WORKER_FENCE,
+  /** A revision is made as soon as one channel has come to its barrier. */
+  NO_MEETING,
   /** A batch is written ahead of those before it, whatever rows they share. */
   WRITE_AHEAD_BLINDLY,
   /** The consistent LSN is the highest reach. */

@@ -21,6 +21,7 @@ class SabotageTest {
         arguments(Sabotage.NO_QUEUE_FENCE, Whole.class),
         arguments(Sabotage.NO_WORKER_FENCE, DurableOnce.class),
         arguments(Sabotage.WRITE_AHEAD_BLINDLY, DurableOnce.class),
+        arguments(Sabotage.NO_MEETING, DurableOnce.class),
         arguments(Sabotage.PUBLISH_HIGHEST, Whole.class),
         arguments(Sabotage.PUBLISH_BEFORE_SYNC, Forward.class),
         arguments(Sabotage.NO_SKEW_LIMIT, Waits.class),

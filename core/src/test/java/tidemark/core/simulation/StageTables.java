@@ -1,17 +1,22 @@
 package tidemark.core.simulation;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import tidemark.core.Fixtures;
 import tidemark.core.apply.Stage;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
+import tidemark.core.revision.Revision;
 
 /** The replica's staged chunks and handed-over rows. */
 final class StageTables implements Stage {
+  private static final int EVERYONE = -1;
+
   private record ChunkId(int channel, long stream, long number) {}
 
   private record Handed(Tuple row, Lsn commit) {}
@@ -22,7 +27,13 @@ final class StageTables implements Stage {
   private final Map<ChunkId, Staged> chunks = new HashMap<>();
   private final Map<Long, Handed> handovers = new HashMap<>();
 
-  StageTables(World world, Disk disk, Rows rows) {
+  private final Map<Integer, Long> arrivals = new HashMap<>();
+
+  /** So many channels make a meeting complete. */
+  private final int quorum;
+
+  StageTables(World world, Disk disk, Rows rows, int quorum) {
+    this.quorum = quorum;
     this.world = world;
     this.disk = disk;
     this.rows = rows;
@@ -44,7 +55,12 @@ final class StageTables implements Stage {
 
   @Override
   public Meeting meeting(long barrier) {
-    throw new UnsupportedOperationException("the workload changes no schema");
+    if (arrivals.getOrDefault(EVERYONE, 0L) == barrier) {
+      return Meeting.OVER;
+    }
+    boolean complete = Collections.frequency(arrivals.values(), barrier) >= quorum;
+    world.reachIf(!complete, Rare.BARRIER_WAITED);
+    return complete ? Meeting.COMPLETE : Meeting.GATHERING;
   }
 
   void make(Step step) {
@@ -63,11 +79,25 @@ final class StageTables implements Stage {
       List<ChunkId> left = find(id -> id.channel() == clear.channel());
       world.reachIf(!left.isEmpty(), Rare.STAGE_CLEARED_FOR_NEW_ATTEMPT);
       left.forEach(id -> disk.remove(chunks, id));
+    } else if (step instanceof Arrive arrive) {
+      disk.put(arrivals, arrive.channel(), arrive.barrier());
+    } else if (step instanceof Revise revise) {
+      revise(revise);
     } else if (step instanceof HandOver over) {
       RowId row = RowId.of(over.table().id(), over.key());
       DurableOnce.require(!handovers.containsKey(over.handover()), row, "is handed over twice");
       Handed handed = new Handed(row.with(rows.stored(row).values()), over.commit());
       disk.put(handovers, over.handover(), handed);
+    }
+  }
+
+  private void revise(Revise step) {
+    if (meeting(step.barrier()) == Meeting.COMPLETE) {
+      if (Fixtures.TRUNCATES.read(step.revision()) instanceof Revision.Truncate truncate) {
+        world.reach(Rare.TABLE_TRUNCATED);
+        truncate.tables().forEach(table -> rows.truncate(table, step.commit()));
+      }
+      disk.put(arrivals, EVERYONE, step.barrier());
     }
   }
 

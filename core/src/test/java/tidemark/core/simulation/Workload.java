@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import tidemark.core.Fixtures;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
@@ -20,6 +21,7 @@ final class Workload {
   private final List<Session> sessions = new ArrayList<>();
   private final int keys;
   private final int commitPercent;
+  private final int truncatePercent;
   private long micros = 1_800_000_000_000_000L;
   private int nextXid;
   private int writes;
@@ -30,6 +32,7 @@ final class Workload {
     this.scenario = scenario;
     keys = world.oneOf(2, 5, 10);
     commitPercent = world.oneOf(4, 15, 40);
+    truncatePercent = world.oneOf(0, 0, 5);
     nextXid = world.oneOf(700, Integer.MAX_VALUE - 10, -10); // Transaction ids wrap around.
     for (int i = 0; i < keys; i++) {
       committed.put(anyRow(), values());
@@ -63,6 +66,8 @@ final class Workload {
     } else if (world.percent(2)) {
       rollBack(session, 0);
       sessions.remove(session);
+    } else if (world.percent(truncatePercent)) {
+      truncate(session);
     } else {
       change(session);
       if (world.percent(commitPercent)) {
@@ -89,6 +94,17 @@ final class Workload {
       content = update(session, row, old.get());
     }
     append(new LogRecord.Write(session.xid(), session.subXid(), content), 64);
+  }
+
+  /** It stands for all revisions: each is a barrier in the middle of its transaction. */
+  private void truncate(Session session) {
+    int table = world.between(1, Scenario.TABLES);
+    List<RowId> rows =
+        IntStream.rangeClosed(1, keys).mapToObj(key -> new RowId(table, key)).toList();
+    if (rows.stream().noneMatch(row -> isLocked(row, session))) {
+      rows.forEach(row -> session.write(row, Optional.empty()));
+      append(new LogRecord.Write(session.xid(), session.subXid(), Wire.truncate(table)), 64);
+    }
   }
 
   private Wire.Content update(Session session, RowId row, Values old) {

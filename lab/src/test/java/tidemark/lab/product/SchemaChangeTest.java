@@ -13,6 +13,11 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +46,22 @@ class SchemaChangeTest {
       WHERE relkind IN ('r', 'p', 'v') AND nspname !~ '^(pg_|tidemark|information_schema)' AND attnum > 0 AND NOT attisdropped
       GROUP BY nspname, relname ORDER BY nspname COLLATE "C", relname COLLATE "C"
       """;
+
+  private static final List<String> MEDDLING =
+      List.of(
+          "ALTER TABLE t%d ADD IF NOT EXISTS c%d int DEFAULT %d",
+          "ALTER TABLE t%d DROP IF EXISTS c%d",
+          "ALTER TABLE t%d RENAME c%d TO r%d",
+          "ALTER TABLE t%d ALTER v TYPE int8",
+          "ALTER TABLE t%1$d ALTER v TYPE int USING %3$d",
+          "UPDATE t%1$d SET v = %3$d",
+          "TRUNCATE t%d",
+          "CREATE INDEX ON t%d (v)",
+          "ALTER TABLE whole ATTACH PARTITION p%1$d FOR VALUES IN (%1$d)",
+          "ALTER TABLE whole DETACH PARTITION p%d",
+          "ALTER TYPE mood ADD VALUE 'm%3$d'",
+          "UPDATE p%d SET m = enum_last(m)",
+          "CREATE TABLE n%3$d AS SELECT 1 AS k");
 
   private static final String RETIRED =
       """
@@ -119,6 +140,61 @@ class SchemaChangeTest {
         assertAlike(replication, "in the end");
       }
     }
+  }
+
+  /** Commands overlap, also from snapshots that are too old to show what the others did. */
+  @SideBySide
+  @Test
+  void commandsFromSeveralSessionsAtOnceAreFollowed() {
+    try (Postgres server =
+        Postgres.start(
+            Postgres.Version.V15, Map.of("shared_buffers", "32MB", "deadlock_timeout", "50ms"))) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          "CREATE TYPE mood AS ENUM ('good'); CREATE TABLE whole (k int PRIMARY KEY, m mood) PARTITION BY LIST (k)");
+      for (int table = 0; table < 3; table++) {
+        source.execute(
+            "CREATE TABLE t%1$d (k serial PRIMARY KEY, v int); CREATE TABLE p%1$d (k int PRIMARY KEY, m mood); INSERT INTO p%1$d VALUES (%1$d)"
+                .formatted(table));
+      }
+      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+        replication.catchUp();
+        ExecutorService sessions = Executors.newFixedThreadPool(4);
+        List<CompletableFuture<Integer>> committed =
+            IntStream.range(0, 4)
+                .mapToObj(
+                    session ->
+                        CompletableFuture.supplyAsync(() -> meddle(source, session), sessions))
+                .toList();
+        sessions.shutdown();
+        assertThat(committed.stream().mapToInt(CompletableFuture::join).sum()).isGreaterThan(10);
+        replication.awaitOpen();
+        assertAlike(replication, "in the end");
+      }
+    }
+  }
+
+  /** Returns how many of its transactions committed. The others ran into another session's. */
+  private static int meddle(Database source, int session) {
+    Random random = new Random(Long.getLong("revisions.seed", 1) * 10 + session);
+    int committed = 0;
+    for (int round = 0; round < Integer.getInteger("revisions.commands", 20); round++) {
+      StringBuilder script =
+          new StringBuilder(
+              random.nextInt(3) == 0
+                  ? "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_sleep(0.1);"
+                  : "BEGIN;");
+      for (int i = 0; i < 2; i++) {
+        script
+            .append(
+                MEDDLING
+                    .get(random.nextInt(MEDDLING.size()))
+                    .formatted(random.nextInt(3), random.nextInt(3), random.nextInt(1000)))
+            .append("; INSERT INTO t%d DEFAULT VALUES;".formatted(random.nextInt(3)));
+      }
+      committed += Replication.refusal(source, script + "COMMIT").isEmpty() ? 1 : 0;
+    }
+    return committed;
   }
 
   @SideBySide

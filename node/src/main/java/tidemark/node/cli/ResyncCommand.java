@@ -3,17 +3,21 @@ package tidemark.node.cli;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.revision.Revision;
+import tidemark.core.schema.Catalog;
 import tidemark.node.Json;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
+import tidemark.node.config.Copy;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.Installation;
@@ -30,7 +34,7 @@ import tidemark.node.task.Scope;
       "Meanwhile they raise SQLSTATE 40001 on the replica, and all other tables go on."
     })
 final class ResyncCommand implements Callable<Integer> {
-  private static final long LOOK_MILLIS = 200;
+  private static final long LOOK_MILLIS = 500;
 
   @Mixin private Locator locator;
 
@@ -48,15 +52,13 @@ final class ResyncCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     Config config = locator.config();
-    Database replica = new Database("replica", config.replica());
+    List<Integer> tables = new ArrayList<>();
     try (Scope scope = new Scope()) {
-      Session session = replica.open(scope, "resync");
-      List<Integer> tables = new ArrayList<>();
-      Lsn asked = ask(scope, config, setupOf(session), tables);
+      Lsn asked = ask(scope, config, onAnyCopy(config, ResyncCommand::setupOf), tables);
       if (!locator.json) {
         System.out.println("Asked for a new copy of " + String.join(", ", names) + ".");
       }
-      while (!noWait && !isDone(session, asked, tables)) {
+      while (!noWait && !onAnyCopy(config, copy -> isDone(copy, asked, tables))) {
         Thread.sleep(LOOK_MILLIS);
       }
       if (locator.json) {
@@ -65,22 +67,39 @@ final class ResyncCommand implements Callable<Integer> {
         System.out.println(noWait ? "\"tidemark status\" shows how far it is." : "Done.");
       }
       return 0;
-    } catch (SQLException e) {
-      throw new ProblemException(List.of(replica.cannotUse(e)));
     }
   }
 
-  private static Setup setupOf(Session replica) throws SQLException {
-    return new Installation(replica)
+  private interface Question<T> {
+    Optional<T> ask(Session copy) throws SQLException;
+  }
+
+  /** The answer of the first copy that is up and whole. */
+  private static <T> T onAnyCopy(Config config, Question<T> question) {
+    Problem problem =
+        new Problem(
+            "the replica has no whole copy yet",
+            "",
+            "Wait for the first copy; see \"tidemark status\".");
+    for (Copy copy : config.copies()) {
+      Database database = new Database("replica", copy.uri());
+      try (Scope scope = new Scope()) {
+        Optional<T> answer = question.ask(database.open(scope, "resync"));
+        if (answer.isPresent()) {
+          return answer.get();
+        }
+      } catch (SQLException e) {
+        problem = database.cannotUse(e);
+      }
+    }
+    throw new ProblemException(List.of(problem));
+  }
+
+  private static Optional<Setup> setupOf(Session copy) throws SQLException {
+    return new Installation(copy)
         .stored()
         .flatMap(Installation.Stored::setup)
-        .map(text -> Json.read(text, Setup.class))
-        .orElseThrow(
-            () ->
-                new ProblemException(
-                    "the replica has no whole copy yet",
-                    "",
-                    "Wait for the first copy; see \"tidemark status\"."));
+        .map(text -> Json.read(text, Setup.class));
   }
 
   private Lsn ask(Scope scope, Config config, Setup setup, List<Integer> tables) {
@@ -108,10 +127,14 @@ final class ResyncCommand implements Callable<Integer> {
     }
   }
 
-  private static boolean isDone(Session replica, Lsn asked, List<Integer> tables)
+  private static Optional<Boolean> isDone(Session copy, Lsn asked, List<Integer> tables)
       throws SQLException {
-    Lsn consistent = new Installation(replica).consistent().orElse(Lsn.ZERO);
-    return consistent.covers(asked)
-        && tables.stream().noneMatch(new Revisions(replica).at(consistent).catalog()::isClosed);
+    Optional<Lsn> consistent = new Installation(copy).consistent();
+    if (consistent.isEmpty()) {
+      return Optional.empty();
+    }
+    Catalog catalog = new Revisions(copy).at(consistent.get()).catalog();
+    return Optional.of(
+        consistent.get().covers(asked) && tables.stream().noneMatch(catalog::isClosed));
   }
 }

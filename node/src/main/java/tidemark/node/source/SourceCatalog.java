@@ -74,11 +74,18 @@ final class SourceCatalog {
     return query(
         "report.sql",
         Map.of(
-            "name", footprint,
-            "tables_examined", among("describe-tables.sql", "_examined"),
-            "parents_among", among("describe-parents.sql", "_among"),
-            "types_among", types(among("column-types.sql", "_among")),
-            "types_altered", types("SELECT unnest($3)")));
+            "name",
+            footprint,
+            "tables_examined",
+            among("describe-tables.sql", "_examined"),
+            "parents_among",
+            among("describe-parents.sql", "_among"),
+            "types_among",
+            types(among("column-types.sql", "_among")),
+            "outdated",
+            among("outdated.sql", "_examined"),
+            "types_altered",
+            types("SELECT unnest($3)")));
   }
 
   /** {@code relations} is an SQL expression for an array of OIDs. */

@@ -21,6 +21,10 @@ BEGIN
   END LOOP;
   _examined := ARRAY(SELECT unnest(_examined) EXCEPT SELECT unnest(_stale));
   _stale := ARRAY(SELECT oid FROM ({selected}) c WHERE oid = ANY (_stale) AND $1 <> 'CREATE INDEX');
+  IF current_setting('transaction_isolation') <> 'read committed' THEN
+    _stale := _stale || ARRAY({outdated});
+    _examined := ARRAY(SELECT unnest(_examined) EXCEPT SELECT unnest(_stale));
+  END IF;
   PERFORM {name}.admit(oid) FROM pg_class WHERE oid = ANY (_examined) AND relkind = 'r';
 
   -- What is refused closes itself if it is a table of ours, and otherwise the parents that would lack its rows.
