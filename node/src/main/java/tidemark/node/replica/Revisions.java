@@ -119,13 +119,18 @@ public final class Revisions {
     session.execute(EXCLUSIVELY);
     Entry target = at(lsn);
     String above = "number > " + target.number();
-    Catalog present = behindHead ? latest().catalog() : shown().catalog();
+    Catalog present = latest().catalog();
     Difference difference = new Difference(present, target.catalog(), touched(above));
     List<String> scripts =
         session.texts(
             "SELECT revert FROM tidemark_data.catalog WHERE " + above + " ORDER BY number DESC");
     if (!scripts.isEmpty()) {
       Migration migration = new Migration(session, behindHead, new Retirement(lsn, 0));
+      // First forward: a column that was widened stays so, and its view has to be made anew.
+      Optional<Difference> unshown = unshown();
+      if (unshown.isPresent()) {
+        migration.show(unshown.get());
+      }
       migration.withoutViews(difference, present, String.join(";\n", scripts));
       migration.show(difference);
       session.execute("DELETE FROM tidemark_data.catalog WHERE " + above);
