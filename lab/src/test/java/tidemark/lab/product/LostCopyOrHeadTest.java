@@ -67,6 +67,34 @@ class LostCopyOrHeadTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void aLostHeadLeavesNoSnapshotOnTheCopies() throws SQLException {
+    try (Site site = Site.start(new Site.Layout(1, 1, 2, false), Site::smallServer);
+        Replication replication = replicate(site, UnaryOperator.identity())) {
+      replication.catchUp();
+      Site.Server old = isOpen(site.heads().get(0)) ? site.heads().get(0) : site.heads().get(1);
+      Database copy = site.copies().get(0).database();
+      try (Connection reader = old.database().connect();
+          Statement statement = reader.createStatement()) {
+        statement.execute("BEGIN; SELECT count(*) FROM items");
+        String open =
+            "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'tidemark reader'"
+                + " AND xact_start < '"
+                + copy.value("SELECT now()")
+                + "'";
+        assertThat(copy.value(open)).isNotEqualTo("0");
+
+        old.postgres().pause();
+        try {
+          eventually(() -> assertThat(copy.value(open)).isEqualTo("0"));
+        } finally {
+          old.postgres().resume();
+        }
+      }
+    }
+  }
+
   /** Its other channels go on, so only that one's frames are trimmed from under it. */
   @SideBySide
   @Test

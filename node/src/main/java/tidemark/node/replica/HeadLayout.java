@@ -49,7 +49,9 @@ public record HeadLayout(
           + " connect_timeout '2',"
           + " application_name 'tidemark reader', options '-c default_text_search_config="
           + DOOR
-          + "'";
+          // The copy must notice a head that is gone: its snapshots would keep old rows for hours.
+          + " -c tcp_keepalives_idle=10 -c tcp_keepalives_interval=5 -c tcp_keepalives_count=3"
+          + " -c tcp_user_timeout=60000'";
 
   /**
    * How long a copy may leave packets unacknowledged, which Linux counts from the second time that

@@ -59,8 +59,16 @@ public final class PublishSession {
         "DELETE FROM tidemark.serving; INSERT INTO tidemark.serving SELECT pg_postmaster_start_time()");
   }
 
-  /** Makes the copy refuse heads of earlier turns. Returns the fence, which may be higher still. */
+  /**
+   * Makes the copy refuse heads of earlier turns, and ends what they have left open: a frozen
+   * head's snapshots would keep old rows for ever. Returns the fence, which may be higher still.
+   */
   public long fence(long epoch) throws SQLException {
+    session.call(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
+            + " AND application_name = 'tidemark reader' AND pg_has_role(usesysid, 'USAGE')"
+            + " AND xact_start < now() - interval '500 ms' AND (SELECT fence FROM tidemark_data.shard) < ?",
+        epoch);
     return session
         .first(
             "UPDATE tidemark_data.shard SET fence = greatest(fence, ?) RETURNING fence",
