@@ -40,12 +40,8 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private int run() {
-    Map<String, Result> results = new LinkedHashMap<>();
-    Result tidemark = options.source == Source.POSTGRES ? fromBank() : fromGenerator();
-    results.put("tidemark", tidemark);
-    if (options.runs(Peer.NATIVE)) {
-      results.put("native", nativeSubscription());
-    }
+    Map<String, Result> results = options.phases.contains(Phases.Phase.COPY) ? copy() : follow();
+    Result tidemark = results.get("tidemark");
     BenchReport report =
         new BenchReport(BenchReport.FORMAT, setup(), machine(), tidemark.violations(), results);
     System.out.print(BenchTable.of(report));
@@ -53,6 +49,39 @@ public final class BenchCommand implements Callable<Integer> {
       System.out.println(Json.write(report));
     }
     return report.violations() == 0 ? 0 : 1;
+  }
+
+  private Map<String, Result> follow() {
+    Map<String, Result> results = new LinkedHashMap<>();
+    results.put("tidemark", options.source == Source.POSTGRES ? fromBank() : fromGenerator());
+    if (options.runs(Peer.NATIVE)) {
+      results.put("native", nativeSubscription());
+    }
+    return results;
+  }
+
+  private Map<String, Result> copy() {
+    Map<String, Result> results = new LinkedHashMap<>();
+    try (CopyTrial trial = new CopyTrial(options.version(), options.rows)) {
+      trial.writeHistory();
+      try (Stage stage = new Stage(options.version(), options.layout())) {
+        LocalCluster.Builder cluster = cluster(trial.sourceUri(), stage);
+        options.settings.forEach(cluster::set);
+        results.put("tidemark", trial.tidemark(stage, cluster));
+      }
+      if (options.runs(Peer.NATIVE)) {
+        try (Stage stage = new Stage(options.version(), Site.Layout.ONE_SERVER)) {
+          results.put("native", trial.subscription(stage));
+        }
+      }
+    }
+    return results;
+  }
+
+  private LocalCluster.Builder cluster(String source, Stage stage) {
+    return LocalCluster.between(source, stage.site())
+        .shape(Shape.parse(options.cluster))
+        .channels(options.channels);
   }
 
   private Result fromBank() {
@@ -72,11 +101,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Result tidemark(Stage stage, Readers readers) {
     LoadedSource source = stage.source();
-    LocalCluster.Builder cluster =
-        LocalCluster.between(source.uri(), stage.site())
-            .shape(Shape.parse(options.cluster))
-            .channels(options.channels)
-            .plan(source.plan(options.channels));
+    LocalCluster.Builder cluster = cluster(source.uri(), stage).plan(source.plan(options.channels));
     options.settings.forEach(cluster::set);
     try (Replicator replicator = new TidemarkCluster(cluster.start());
         Checker checker = Checker.start(stage.site().uri(), source.truth(), readers)) {

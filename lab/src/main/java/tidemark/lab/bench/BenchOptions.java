@@ -65,8 +65,8 @@ final class BenchOptions {
       names = "--phases",
       split = ",",
       paramLabel = "PHASE",
-      description = "lag, drain, or both (default).")
-  Set<Phase> phases = EnumSet.allOf(Phase.class);
+      description = "lag, drain, or both (default); or copy, by itself and from PostgreSQL.")
+  Set<Phase> phases = EnumSet.of(Phase.LAG, Phase.DRAIN);
 
   @Option(
       names = "--seconds",
@@ -85,6 +85,9 @@ final class BenchOptions {
       paramLabel = "N",
       description = "Transactions to drain (default: 1,000,000).")
   long backlog = 1_000_000;
+
+  @Option(names = "--rows", paramLabel = "N", description = "Rows to copy (default: 50,000,000).")
+  long rows = 50_000_000;
 
   @Option(names = "--channels", paramLabel = "N", description = "Default: 40.")
   int channels = 40;
@@ -125,6 +128,10 @@ final class BenchOptions {
   /** Finds every mistake that can be found before a server is started. */
   void check() {
     require(seconds >= 1 && backlog >= 1, "--seconds and --backlog must be at least 1");
+    require(rows >= 50, "--rows must be at least 50");
+    require(
+        !phases.contains(Phase.COPY) || (phases.size() == 1 && source == Source.POSTGRES),
+        "the copy phase runs by itself, and needs --source postgres");
     require(warmUp >= 0, "--warm-up cannot be negative");
     require(channels >= 1, "--channels must be at least 1");
     require(rate.stream().allMatch(each -> each > 0), "--rate must be above 0");

@@ -41,6 +41,7 @@ record BenchReport(
   record Result(
       Lag lag,
       Drain drain,
+      Copy copy,
       long readsChecked,
       long readsRefused,
       long violations,
@@ -70,6 +71,8 @@ record BenchReport(
       double txPerSecond,
       double rowsPerSecond,
       Map<String, Cost> roles) {}
+
+  record Copy(long rows, double seconds, double rowsPerSecond, Map<String, Cost> roles) {}
 
   /**
    * @param cores CPU seconds for each second of the phase

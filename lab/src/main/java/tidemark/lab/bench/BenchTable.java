@@ -28,6 +28,9 @@ final class BenchTable {
     if (table.results.stream().allMatch(result -> result.drain() != null)) {
       table.drain();
     }
+    if (table.results.stream().allMatch(result -> result.copy() != null)) {
+      table.copy();
+    }
     table.checks(report.results());
     return table.text.toString();
   }
@@ -72,6 +75,14 @@ final class BenchTable {
     row("tx/s", "%,.0f", result -> result.drain().txPerSecond());
     row("rows/s", "%,.0f", result -> result.drain().rowsPerSecond());
     costs(result -> result.drain().roles());
+  }
+
+  private void copy() {
+    text.append("Copy\n");
+    row("rows", "%,d", result -> result.copy().rows());
+    row("seconds until readable", "%,.1f", result -> result.copy().seconds());
+    row("rows/s", "%,.0f", result -> result.copy().rowsPerSecond());
+    costs(result -> result.copy().roles());
   }
 
   private void checks(Map<String, Result> byName) {

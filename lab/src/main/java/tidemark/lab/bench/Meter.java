@@ -29,7 +29,8 @@ final class Meter {
         .get()
         .forEach(
             (role, now) -> {
-              double cores = (now.cpuSeconds() - before.get(role).cpuSeconds()) / seconds;
+              double cores =
+                  (now.cpuSeconds() - before.getOrDefault(role, Usage.NONE).cpuSeconds()) / seconds;
               costs.put(role, new Cost(rounded(cores), now.peakBytes() >> 20));
             });
     return costs;

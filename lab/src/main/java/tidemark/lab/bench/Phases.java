@@ -15,6 +15,7 @@ record Phases(
     Set<Phase> wanted, Duration warmUp, Duration length, long backlog, long beforeBacklog) {
   enum Phase {
     LAG,
-    DRAIN
+    DRAIN,
+    COPY
   }
 }

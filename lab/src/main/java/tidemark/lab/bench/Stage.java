@@ -30,13 +30,13 @@ final class Stage implements AutoCloseable {
   /** The stage is of no use until it has been given a source. */
   Stage(Postgres.Version version, Site.Layout layout) {
     this.version = version;
-    site = Site.start(layout, () -> startServer(layout.shards() * layout.copies()));
+    site = Site.start(layout, () -> startServer(version, layout.shards() * layout.copies()));
     closers.push(site::close);
     site.servers().forEach(server -> servers.add(server.postgres()));
   }
 
   Bank openBank(BankLoad load) {
-    Postgres server = startServer(1);
+    Postgres server = startServer(version, 1);
     closers.push(server::close);
     servers.add(server);
     Bank bank = Bank.open(server.createDatabase("bank"), load);
@@ -54,7 +54,7 @@ final class Stage implements AutoCloseable {
   }
 
   /** The servers of a site share the memory that one would have. */
-  private Postgres startServer(int sharers) {
+  static Postgres startServer(Postgres.Version version, int sharers) {
     Map<String, String> settings =
         Map.of(
             "shared_buffers", Math.max(32, Math.min(2048, memoryMb() / 16) / sharers) + "MB",

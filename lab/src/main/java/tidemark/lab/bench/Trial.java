@@ -73,6 +73,7 @@ final class Trial {
     return new Result(
         lag,
         drain,
+        null,
         checks.readsChecked(),
         checks.readsRefused() - refusedAtStart,
         checks.violations(),

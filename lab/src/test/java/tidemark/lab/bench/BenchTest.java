@@ -31,6 +31,20 @@ class BenchTest {
   }
 
   @Test
+  void timesTheFirstCopyOfBoth() throws IOException {
+    try (LabRun bench =
+        LabRun.of("bench --json --source postgres --phases copy --rows 5000 --cluster run")) {
+      JsonNode results = bench.json().get("results");
+
+      assertThat(results).hasSize(2);
+      for (JsonNode result : results) {
+        assertThat(result.at("/copy/rows_per_second").asDouble()).isPositive();
+        assertThat(result.get("violations").asInt(-1)).isZero();
+      }
+    }
+  }
+
+  @Test
   void runsAWorkloadFromTheGenerator() throws IOException {
     try (LabRun bench = LabRun.of(TINY + " --set apply.connections=2")) {
       JsonNode report = bench.json();

@@ -1,0 +1,153 @@
+package tidemark.lab.bench;
+
+import static tidemark.lab.bench.Meter.rounded;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tidemark.core.ProblemException;
+import tidemark.lab.bank.Bank;
+import tidemark.lab.bench.BenchReport.Result;
+import tidemark.lab.checker.CheckReport;
+import tidemark.lab.checker.CheckReport.Violation;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Usage;
+import tidemark.lab.rig.Wait;
+
+/** A bank with a history and no load, which each replicator in turn copies to a fresh replica. */
+final class CopyTrial implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofHours(2);
+  private static final List<String> TABLES = List.of("accounts", "postings", "holds");
+
+  /** In key order, which is the easiest for an index that is filled row by row. */
+  private static final List<String> HISTORY =
+      List.of(
+          "INSERT INTO accounts (id) SELECT generate_series(1, %1$d)",
+          "INSERT INTO postings SELECT n / 2, n %% 2, 1 + n * 7919 %% %1$d, n * 31 %% 100000, 'transfer out',"
+              + " timestamptz '2020-01-01 00:00+00' + n * interval '1 ms' FROM (SELECT generate_series(1, %2$d::int8)) g (n)",
+          "INSERT INTO holds SELECT n, 1 + n * 7919 %% %1$d, n * 31 %% 100000,"
+              + " timestamptz '2020-01-04 00:00+00' + n * interval '1 ms' FROM (SELECT generate_series(1, %3$d::int8)) g (n)");
+
+  /** For writing the history only, which then skips the log. */
+  private static final Map<String, String> UNSAFE =
+      Map.of("wal_level", "minimal", "max_wal_senders", "0", "full_page_writes", "off");
+
+  private static final Map<String, String> USUAL =
+      Map.of("wal_level", "logical", "max_wal_senders", "32", "full_page_writes", "on");
+
+  private final Postgres server;
+  private final Database source;
+  private final long rows;
+  private List<String> digests = List.of();
+
+  CopyTrial(Postgres.Version version, long rows) {
+    this.rows = rows;
+    server = Stage.startServer(version, 1);
+    source = server.createDatabase("bank");
+  }
+
+  /** The tables have about the proportions that the bank's load gives them. */
+  void writeHistory() {
+    System.err.printf("writing %,d rows%n", rows);
+    long accounts = rows / 50;
+    long postings = rows * 7 / 10;
+    restart(UNSAFE);
+    Bank.createTables(source, 0);
+    HISTORY.parallelStream()
+        .forEach(
+            sql ->
+                source.execute(
+                    "BEGIN; TRUNCATE %s; %s; COMMIT"
+                        .formatted(
+                            sql.split(" ", -1)[2],
+                            sql.formatted(accounts, postings, rows - accounts - postings))));
+    TABLES.parallelStream().forEach(table -> source.execute("VACUUM (FREEZE, ANALYZE) " + table));
+    digests = digests(source);
+    restart(USUAL);
+  }
+
+  private void restart(Map<String, String> settings) {
+    server.stop();
+    server.configure(settings);
+    server.restart();
+  }
+
+  String sourceUri() {
+    return source.uri();
+  }
+
+  /** Starting its processes is part of the time. */
+  Result tidemark(Stage stage, LocalCluster.Builder builder) {
+    Map<String, Usage> roles = new LinkedHashMap<>();
+    Meter meter = start("tidemark", stage, roles);
+    try (LocalCluster cluster = builder.start()) {
+      cluster.awaitReadable(PATIENCE);
+      roles.putAll(cluster.usageByRole());
+      Result result = finish(meter, stage);
+      cluster.nodesWith("capture").stream()
+          .flatMap(node -> node.log().lines())
+          .filter(line -> line.contains(" took ") || line.contains("copied "))
+          .forEach(System.err::println);
+      return result;
+    }
+  }
+
+  /** Set up for speed: all tables at once, and in binary where the version can. */
+  Result subscription(Stage stage) {
+    Database replica = stage.replica();
+    Bank.createTables(replica, 0);
+    replica.execute(
+        "ALTER SYSTEM SET max_sync_workers_per_subscription = 3", "SELECT pg_reload_conf()");
+    source.execute("CREATE PUBLICATION native FOR TABLE " + String.join(", ", TABLES));
+    Meter meter = start("native", stage, Map.of());
+    replica.execute(
+        "CREATE SUBSCRIPTION native CONNECTION '%s' PUBLICATION native".formatted(source.uri())
+            + " WITH (binary = true, synchronous_commit = off)");
+    // From "f" on, a table's rows are committed and can be read.
+    String copied = "SELECT bool_and(srsubstate IN ('f', 's', 'r')) FROM pg_subscription_rel";
+    if (!Wait.until(PATIENCE, () -> replica.value(copied).equals("t"))) {
+      throw new ProblemException("the native subscription is stuck", "Never true: " + copied, "");
+    }
+    return finish(meter, stage);
+  }
+
+  private Meter start(String name, Stage stage, Map<String, Usage> roles) {
+    server.database("postgres").execute("CHECKPOINT");
+    stage.checkpoint();
+    System.err.println(name + ": copying");
+    return new Meter(
+        () -> {
+          Map<String, Usage> usage = new LinkedHashMap<>(Map.of("source", server.usage()));
+          usage.putAll(roles);
+          usage.put("replica", stage.replicaUsage());
+          return usage;
+        });
+  }
+
+  private Result finish(Meter meter, Stage stage) {
+    double seconds = meter.seconds();
+    BenchReport.Copy copy =
+        new BenchReport.Copy(
+            rows, rounded(seconds), Math.rint((double) rows / seconds), meter.costs());
+    List<String> found = digests(stage.replica());
+    List<Violation> wrong =
+        found.equals(digests)
+            ? List.of()
+            : List.of(new Violation(CheckReport.Kind.WRONG_ANSWER, found + " is not " + digests));
+    return new Result(null, null, copy, TABLES.size(), 0, wrong.size(), wrong);
+  }
+
+  private static List<String> digests(Database database) {
+    return TABLES.parallelStream()
+        .map(table -> database.value("SELECT count(*), sum(hash_record(t)) FROM " + table + " t"))
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    server.close();
+  }
+}
