@@ -8,9 +8,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.core.log.Lsn;
 import tidemark.lab.checker.CheckReport;
 import tidemark.lab.checker.Checker;
 import tidemark.lab.generator.GeneratorSource;
@@ -111,24 +114,24 @@ class RebuildTest {
   @SideBySide
   @Test
   void aCopyThatIsAheadOfTheGateDoesNotAnswer() {
-    Database source = Servers.newDatabase();
-    source.execute("CREATE TABLE t (k int PRIMARY KEY)");
-    try (Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
-        Replication replication =
-            replicate(
-                source,
-                site,
-                cluster(source.uri(), site)
-                    .shape(Shape.parse("coordination+queue+gate+apply,capture")))) {
-      replication.assertSameAfter("INSERT INTO t VALUES (1)");
-      replication.cluster().node("capture1").kill();
-      source.execute("INSERT INTO t VALUES (2)");
+    Shape shape = Shape.parse("coordination+queue+gate+apply,capture");
+    try (GeneratorProcess generator =
+            GeneratorProcess.start(Workload.load("bank").withSize(0.001));
+        Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        LocalCluster cluster = cluster(generator.source().uri(), site).shape(shape).start()) {
+      cluster.awaitReadable(PATIENCE);
+      cluster.awaitLsn(generator.source().buildBacklog(1), PATIENCE);
+      cluster.node("capture1").kill();
+      Lsn beyond = generator.source().buildBacklog(10);
       lose(site.servers());
 
-      awaitFollowing(replication.cluster());
-      assertThat(Replication.refusal(replication.replica(), "TABLE t")).isEqualTo("40001");
-      replication.cluster().node("capture1").restart();
-      replication.assertSame();
+      eventually(
+          () -> assertThat(cluster.node("queue1").log()).contains("is built, as of " + beyond));
+      awaitFollowing(cluster);
+      assertThat(Replication.refusal(site.heads().get(0).database(), "TABLE accounts"))
+          .isEqualTo("40001");
+      cluster.node("capture1").restart();
+      cluster.awaitLsn(beyond, PATIENCE);
     }
   }
 
@@ -185,6 +188,46 @@ class RebuildTest {
       assertThat(Replication.contents(remote.database(), source))
           .isEqualTo(Replication.contents(source, source));
       assertThat(replication.run().log()).contains("building [second] from the source");
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void theSchemaChangesBeforeAndWhileACopyIsBuilt(int copies) {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE t (k int PRIMARY KEY, v int); CREATE TABLE scratch (k int PRIMARY KEY)",
+        "INSERT INTO t SELECT k, k FROM generate_series(1, 5000) k");
+    try (Site site = Site.start(new Site.Layout(2, copies, 1, false), Site::smallServer);
+        Replication replication = replicate(source, site, cluster(source.uri(), site))) {
+      replication.assertSameAfter(
+          "ALTER TABLE t ADD a text DEFAULT 'a'; ALTER TABLE t RENAME v TO w");
+      awaitFollowing(replication.cluster());
+      Site.Server lost = site.copiesOf(0).get(0);
+      lose(List.of(lost));
+      AtomicInteger round = new AtomicInteger();
+      eventually(
+          () -> {
+            int n = round.incrementAndGet();
+            source.execute(
+                "TRUNCATE scratch; INSERT INTO scratch SELECT generate_series(1, %d)".formatted(n),
+                "UPDATE t SET w = w + 1 WHERE k %% 50 = %d %% 50".formatted(n));
+            if (n <= 12) {
+              // The second default rewrites the table, which is then copied again by itself.
+              source.execute(
+                  "ALTER TABLE t ADD c%d float8 DEFAULT %s"
+                      .formatted(n, n % 3 == 0 ? "random()" : "1"));
+            }
+            assertThat(n).isGreaterThan(12);
+            assertThat(replication.run().log())
+                .containsPattern("(?s)building.*copy main/0/0 is built");
+          });
+      awaitFollowing(replication.cluster());
+      site.copiesOf(0).stream().skip(1).forEach(other -> other.postgres().stop());
+
+      replication.catchUp();
+      eventually(replication::assertSame);
     }
   }
 

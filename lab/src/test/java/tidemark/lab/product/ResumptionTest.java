@@ -17,10 +17,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Shape;
@@ -173,6 +175,60 @@ class ResumptionTest {
       replication.assertSame();
       assertThat(firstRow(replica, "a_keyless")).isEqualTo(before);
       assertThat(replication.run().log()).containsOnlyOnce("copied anew");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aTableThatIsTruncatedAllTheTimeHoldsUpNoOther() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE calm (k int PRIMARY KEY); CREATE TABLE busy (k int PRIMARY KEY); INSERT INTO calm VALUES (1)");
+    try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+      String churn = "TRUNCATE busy; INSERT INTO busy VALUES (1)";
+      assertThat(
+              Wait.until(
+                  Replication.PATIENCE,
+                  () -> {
+                    source.execute(churn);
+                    return Replication.refusal(replication.replica(), "TABLE calm").isEmpty();
+                  }))
+          .as(replication.cluster()::logTails)
+          .isTrue();
+      assertThat(Replication.refusal(replication.replica(), "SELECT 1 / count(*) FROM busy"))
+          .isIn("", "40001");
+      eventually(replication::assertSame);
+    }
+  }
+
+  /** After the restore, the update takes the very id and place that the lost one had. */
+  @SideBySide
+  @Test
+  void aSourceThatIsRestoredMeanwhileIsCopiedAnew() {
+    try (Postgres server = Postgres.start()) {
+      Database source = server.createDatabase("source");
+      source.execute(TABLES);
+      Disk disk = new Disk(server.dataFolder());
+      server.stop();
+      disk.keepImage();
+      server.restart();
+      source.execute("UPDATE b_keyed SET v = 1 WHERE u = 1");
+      Database replica = Servers.newDatabase();
+      replica.execute(TURNSTILE);
+      allow(replica, 0, 1);
+      try (Replication replication = Replication.between(source, replica)) {
+        awaitStopped(replica);
+        replication.run().kill();
+        server.halt();
+        disk.restoreImage();
+        server.restart();
+        source.execute("UPDATE b_keyed SET v = 2 WHERE u = 1", "UPDATE a_keyless SET v = 1");
+        IntStream.range(0, 20).forEach(i -> source.execute("UPDATE z_last SET k = k"));
+        allow(replica, -100, 100);
+        replication.run().restart();
+
+        replication.assertSame();
+      }
     }
   }
 

@@ -183,11 +183,12 @@ public final class Installation {
 
   /**
    * The same for a copy that was filled from the source while the queues were running. It shows
-   * nothing below the LSN of its rows, and its consistent LSN gets there only as the gate does.
+   * nothing below {@code floor}, and its consistent LSN gets there only as the gate does.
    *
-   * @param positions all applied up to that LSN, and all with one reach, at or below the gate
+   * @param positions all with one reach, at or below the gate
    */
-  public void attach(Stored expected, String setup, long queues, List<Position> positions)
+  public void attachAt(
+      Stored expected, String setup, long queues, List<Position> positions, Lsn floor)
       throws SQLException {
     RowArray rows = new RowArray(positions.size());
     positions.forEach(position -> position.addTo(rows, 0));
@@ -200,7 +201,7 @@ public final class Installation {
         rows,
         any.reach().lsn().bits(),
         any.reach().micros(),
-        any.applied().lsn().bits());
+        floor.bits());
   }
 
   void attach(Stored expected, String setup, long queues, String script) throws SQLException {

@@ -239,10 +239,6 @@ public record Layout(Table table) {
     return "COPY %s (%s, _tm_from) FROM STDIN".formatted(current(), Sql.columns(table));
   }
 
-  String copyIn() {
-    return "COPY %s (%s) FROM STDIN".formatted(current(), Sql.columns(table));
-  }
-
   /**
    * The key is the only thing kept unique: any other constraint would order rows across channels.
    */

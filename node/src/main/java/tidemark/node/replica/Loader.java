@@ -4,9 +4,12 @@ import java.io.OutputStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,16 +28,23 @@ import tidemark.node.task.Task;
 
 /** Creates and fills a copy's tables, for one attempt. Several threads may use it at once. */
 public final class Loader {
-
   private static final int BUFFER_BYTES = 1 << 16;
+
+  /** What a server has to spare with its default settings. */
+  private static final int INDEX_WORKERS = 7;
 
   /** A {@code COPY} in progress. */
   public final class Load {
     private final Session session;
     private final PGCopyOutputStream rows;
 
-    private Load(String statement) throws SQLException {
+    private final Wake wake;
+    private final long start;
+
+    private Load(String table, String statement) throws SQLException {
       session = beginFenced();
+      wake = wakes.computeIfAbsent(table, Wake::new);
+      start = wake.begin(session);
       rows = new PGCopyOutputStream(session.copy().copyIn(statement), BUFFER_BYTES);
     }
 
@@ -46,14 +56,24 @@ public final class Loader {
     /** Commits, and returns the number of rows. */
     public long finish() throws SQLException {
       long count = rows.endCopy();
-      commit(session);
+      end();
       return count;
+    }
+
+    public void abandon() throws SQLException {
+      session.connection().abort(Runnable::run);
     }
 
     void finish(String lastStatement, Object... parameters) throws SQLException {
       rows.endCopy();
       session.call(lastStatement, parameters);
-      commit(session);
+      end();
+    }
+
+    private void end() throws SQLException {
+      session.execute("COMMIT");
+      wake.follow(session, start);
+      idle.add(session);
     }
   }
 
@@ -66,6 +86,8 @@ public final class Loader {
   private final Copy copy;
   private final int attempt;
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
+
+  private final Map<String, Wake> wakes = new ConcurrentHashMap<>();
 
   public Loader(Scope scope, Copy copy, int attempt) {
     this.scope = scope;
@@ -135,42 +157,53 @@ public final class Loader {
 
   /** Each row ends in one more value, its {@code _tm_from}. */
   public Load beginTagged(Table table) throws SQLException {
-    return begin(new Layout(table).copyInWithLsn());
+    Layout layout = new Layout(table);
+    return begin(layout.current(), layout.copyInWithLsn());
   }
 
   public void forgetCatalog() throws SQLException {
     execute("DELETE FROM tidemark_data.catalog");
   }
 
-  public Load begin(Table table) throws SQLException {
-    return begin(new Layout(table).copyIn());
+  Load begin(String table, String copyStatement) throws SQLException {
+    return new Load(table, copyStatement);
   }
 
-  Load begin(String copyStatement) throws SQLException {
-    return new Load(copyStatement);
-  }
-
-  /** One task for each index; they may run side by side. */
-  public List<Task> indexTasks(Catalog catalog) {
-    List<Task> tasks = new ArrayList<>();
+  /**
+   * One task for each index, largest table first; they may run side by side. A build gets its
+   * parallel workers as it starts or never, so each asks only for its share of them.
+   */
+  public List<Task> indexTasks(Catalog catalog) throws SQLException {
+    Map<Table, Double> bytes = new HashMap<>();
+    double all = 1;
     for (Table table : catalog.tables()) {
-      tasks.add(() -> pieces().once(table, 0, new Layout(table).indexKey()));
-      IntStream.range(0, table.indexes().size()).forEach(i -> tasks.add(() -> index(table, i)));
+      String size =
+          "SELECT pg_relation_size(%s)".formatted(Sql.literal(new Layout(table).current()));
+      bytes.put(table, Double.valueOf(texts(size).get(0)));
+      all += bytes.get(table) * (1 + table.indexes().size());
+    }
+    List<Task> tasks = new ArrayList<>();
+    for (Table table :
+        catalog.tables().stream().sorted(Comparator.comparing(t -> -bytes.get(t))).toList()) {
+      String share =
+          "SET LOCAL max_parallel_maintenance_workers = %d; "
+              .formatted(Math.round(INDEX_WORKERS * bytes.get(table) / all));
+      tasks.add(() -> pieces().once(table, 0, share + new Layout(table).indexKey()));
+      IntStream.range(0, table.indexes().size())
+          .forEach(i -> tasks.add(() -> index(table, i, share)));
     }
     return tasks;
   }
 
-  private void index(Table table, int nth) throws SQLException {
+  private void index(Table table, int nth, String settings) throws SQLException {
     Layout layout = new Layout(table);
     String definition = table.indexes().get(nth);
+    String both =
+        layout.index("", layout.current(), definition)
+            + "; "
+            + layout.index("", layout.undo(), definition);
     try {
-      pieces()
-          .once(
-              table,
-              1 + nth,
-              layout.index("", layout.current(), definition)
-                  + "; "
-                  + layout.index("", layout.undo(), definition));
+      pieces().once(table, 1 + nth, settings + both);
     } catch (SQLException e) {
       Indexes.leaveOut(table, definition, e);
     }
@@ -223,7 +256,7 @@ public final class Loader {
     if (session == null) {
       session = new Database("replica", copy.uri()).open(scope, "load");
       session.execute(
-          "SET maintenance_work_mem = '256MB'; SET max_parallel_maintenance_workers = 7");
+          "SET maintenance_work_mem = '256MB'; SET max_parallel_workers_per_gather = 0");
     }
     session.execute("BEGIN");
     if (!session.holds("SELECT attempt = ? FROM tidemark_data.setup FOR SHARE", attempt)) {

@@ -95,7 +95,8 @@ public final class PeerSnapshot {
               + Sql.literal(exported));
     }
     Loader.Load load =
-        loader.begin("COPY %s (%s) FROM STDIN".formatted(piece.table(), piece.columns()));
+        loader.begin(
+            piece.table(), "COPY %s (%s) FROM STDIN".formatted(piece.table(), piece.columns()));
     String query =
         "COPY (SELECT %s FROM ONLY %s WHERE %s) TO STDOUT"
             .formatted(piece.columns(), piece.table(), piece.condition());

@@ -115,7 +115,13 @@ public final class Pieces {
     loader.call("DELETE FROM tidemark_data.piece WHERE source_table = ?", table.id());
   }
 
-  void forgetAllBut(Set<Integer> tables) throws SQLException {
+  /** The LSN of the latest snapshot that any piece is from; zero if there is none. */
+  public Lsn newest() throws SQLException {
+    String query = "SELECT coalesce(max(lsn), 0) FROM tidemark_data.piece";
+    return new Lsn(Long.parseLong(loader.fenced(session -> session.text(query))));
+  }
+
+  public void forgetAllBut(Set<Integer> tables) throws SQLException {
     loader.call(
         "DELETE FROM tidemark_data.piece WHERE source_table <> ALL (?)",
         tables.stream().mapToInt(Integer::intValue).toArray());

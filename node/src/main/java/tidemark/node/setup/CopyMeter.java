@@ -1,7 +1,6 @@
 package tidemark.node.setup;
 
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -13,6 +12,7 @@ import tidemark.node.task.Task;
 /** Runs the steps of a copy, and keeps saying how far it is. */
 final class CopyMeter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CopyMeter.class);
+  private static final String COPYING = "copying the existing rows";
   private static final long REPORT_MILLIS = 500;
   private static final int REPORTS_PER_LOG_LINE = 10;
 
@@ -20,7 +20,8 @@ final class CopyMeter implements AutoCloseable {
   private final Consumer<CopyProgress> listener;
   private final Scope reporter = new Scope();
   private String step = "creating the tables";
-  private OptionalLong copyingSince = OptionalLong.empty();
+  private long stepNanos;
+  private long copyingNanos;
   private long totalSize;
   private long keptSize;
   private long keptRows;
@@ -56,25 +57,26 @@ final class CopyMeter implements AutoCloseable {
     return copiedRows;
   }
 
-  /** The step that has a rate. */
+  /** Runs a step that moves rows. Only the time in such steps counts for the rate. */
   void copy(Scope scope, int connections, List<Task> tasks) throws Exception {
-    begin("copying the existing rows", OptionalLong.of(System.nanoTime()));
-    scope.runAll("copy", connections, tasks);
+    step(scope, COPYING, connections, tasks);
   }
 
   void step(Scope scope, String name, int connections, List<Task> tasks) throws Exception {
-    begin(name, OptionalLong.empty());
-    long started = System.nanoTime();
+    long started = begin(name);
     scope.runAll("copy", connections, tasks);
-    long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - started);
-    if (seconds > 0) {
-      LOG.info("{}: {} took {} s", subject, name, seconds);
+    long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started);
+    if (millis >= 1000) {
+      LOG.info("{}: {} took {} ms", subject, name, millis);
     }
   }
 
-  private synchronized void begin(String name, OptionalLong since) {
+  private synchronized long begin(String name) {
+    long now = System.nanoTime();
+    copyingNanos += step.equals(COPYING) ? now - stepNanos : 0;
     step = name;
-    copyingSince = since;
+    stepNanos = now;
+    return now;
   }
 
   private void keepReporting() throws InterruptedException {
@@ -92,10 +94,10 @@ final class CopyMeter implements AutoCloseable {
     long rows = keptRows + copiedRows;
     int percent =
         (int) (100.0 * (double) (keptSize + copiedSize) / (double) Math.max(1, totalSize));
-    if (copyingSince.isEmpty() || copiedSize == 0) {
+    if (!step.equals(COPYING) || copiedSize == 0) {
       return new CopyProgress(step, rows, percent, 0, null);
     }
-    double seconds = (double) (System.nanoTime() - copyingSince.getAsLong()) / 1e9;
+    double seconds = (double) (copyingNanos + System.nanoTime() - stepNanos) / 1e9;
     double left = seconds * (double) (totalSize - keptSize - copiedSize) / (double) copiedSize;
     return new CopyProgress(
         step, rows, percent, Math.round((double) copiedRows / seconds), (long) Math.ceil(left));

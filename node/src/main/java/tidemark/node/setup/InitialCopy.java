@@ -3,14 +3,17 @@ package tidemark.node.setup;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
+import tidemark.core.revision.Revision;
 import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
@@ -50,8 +53,11 @@ final class InitialCopy {
     return Math.min(MOST_CONNECTIONS, config.apply().connections());
   }
 
-  /** The copies are to refuse readers below {@code since}. */
-  void run(Scope scope, Lsn since, int connections) throws Exception {
+  /**
+   * The copies are to refuse readers below {@code since}. Returns the catalog that they have, in
+   * which any table that was altered under the snapshot is closed.
+   */
+  Catalog run(Scope scope, Lsn since, int connections) throws Exception {
     long started = System.nanoTime();
     Catalog catalog = router.catalog();
     LOG.info("copying {} tables as of {}", catalog.tables().size(), snapshot.lsn());
@@ -64,35 +70,73 @@ final class InitialCopy {
       for (Map.Entry<Shard, Loader> shard : loaders.entrySet()) {
         create(shard.getKey(), shard.getValue(), tables, since);
       }
-      List<Task> loads = tasks(tables, TableCopy::loads);
-      meter.step(
-          scope,
-          "finding the rows that have changed",
-          connections,
-          tasks(tables, TableCopy::checks));
-      meter.step(
-          scope,
-          "removing the rows that have changed",
-          connections,
-          tasks(tables, TableCopy::removals));
-      meter.copy(scope, connections, loads);
-
-      meter.step(
-          scope,
-          "building the indexes",
-          connections,
-          tasks(loaders.values(), each -> each.indexTasks(catalog)));
-      meter.step(
-          scope,
-          "analyzing",
-          connections,
-          tasks(loaders.values(), each -> each.analyzeTasks(catalog)));
+      load(scope, tables, meter, connections);
+      Catalog built = closeLeftOut(tables, since);
+      index(scope, built, meter, connections);
       LOG.info(
           "copied {} rows in {} ms, and kept {} from an earlier attempt",
           meter.copiedRows(),
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started),
           meter.keptRows());
+      return built;
     }
+  }
+
+  /**
+   * A table that is truncated or rewritten before it has been read has to be copied again. Those
+   * that often are tend to be small, so the small ones that start afresh go first.
+   */
+  private static void load(Scope scope, List<TableCopy> tables, CopyMeter meter, int connections)
+      throws Exception {
+    tables.forEach(TableCopy::count);
+    Map<Boolean, List<TableCopy>> begun =
+        tables.stream()
+            .sorted(Comparator.comparingLong(TableCopy::size))
+            .collect(Collectors.partitioningBy(TableCopy::isBegun));
+    List<TableCopy> resumed = begun.get(true);
+    meter.copy(scope, connections, tasks(begun.get(false), TableCopy::loads));
+    meter.step(
+        scope,
+        "finding the rows that have changed",
+        connections,
+        tasks(resumed, TableCopy::checks));
+    meter.step(
+        scope,
+        "removing the rows that have changed",
+        connections,
+        tasks(resumed, TableCopy::removals));
+    meter.copy(scope, connections, tasks(resumed, TableCopy::loads));
+  }
+
+  private void index(Scope scope, Catalog catalog, CopyMeter meter, int connections)
+      throws Exception {
+    List<Task> indexes = new ArrayList<>();
+    for (Loader loader : loaders.values()) {
+      indexes.addAll(loader.indexTasks(catalog));
+    }
+    meter.step(scope, "building the indexes", connections, indexes);
+    meter.step(
+        scope,
+        "analyzing",
+        connections,
+        tasks(loaders.values(), each -> each.analyzeTasks(catalog)));
+  }
+
+  private Catalog closeLeftOut(List<TableCopy> tables, Lsn since) throws SQLException {
+    List<Integer> leftOut =
+        tables.stream().filter(TableCopy::isLeftOut).map(copy -> copy.table().id()).toList();
+    Catalog catalog = new Revision.Close(leftOut).applyTo(router.catalog()).catalog();
+    if (leftOut.isEmpty()) {
+      return router.catalog();
+    }
+    LOG.info(
+        "altered meanwhile, and closed until copied again: {}",
+        leftOut.stream().map(catalog::nameOf).toList());
+    List<Table> rest = catalog.tables().stream().filter(t -> !leftOut.contains(t.id())).toList();
+    for (Loader loader : loaders.values()) {
+      loader.create(catalog, since, rest);
+    }
+    return catalog;
   }
 
   private void create(Shard shard, Loader loader, List<TableCopy> tables, Lsn since)

@@ -3,6 +3,7 @@ package tidemark.node.setup;
 import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -19,6 +20,7 @@ import tidemark.core.routing.Plan;
 import tidemark.core.routing.Planner;
 import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
+import tidemark.core.schema.Catalog;
 import tidemark.node.Json;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.DeposedException;
@@ -109,29 +111,43 @@ public final class Preparation {
       targets.add(0, new Target(copy.shard(), target, begun));
       loaders.put(copy.shard(), new Loader(scope, copy, begun.attempt()));
     }
+    forgetLostPast(scope, id, loaders.values());
     notes.obstacle("creating the slot, which waits for the source's open transactions to end");
     LOG.info("creating a replication slot on {}", config.source());
     Source.Snapshot snapshot =
         source.snapshot(scope, id, targets.get(targets.size() - 1).stored().attempt());
     Plan plan = planner(config).plan(snapshot.catalog().tables(), snapshot.lsn());
-    new InitialCopy(snapshot, new Router(snapshot.catalog(), plan), loaders, notes::copying)
-        .run(scope, Lsn.ZERO, InitialCopy.connections(config));
+    Catalog catalog =
+        new InitialCopy(snapshot, new Router(snapshot.catalog(), plan), loaders, notes::copying)
+            .run(scope, Lsn.ZERO, InitialCopy.connections(config));
     Setup setup =
         new Setup(
                 Setup.FORMAT,
                 id,
                 snapshot.slot(),
-                snapshot.catalog(),
+                catalog,
                 config.selection(),
                 config.shards(),
                 List.of(plan),
                 0,
                 Lsn.ZERO)
-            .withNewQueues(snapshot.lsn(), snapshot.catalog());
+            .withNewQueues(snapshot.lsn(), catalog);
     for (Target target : targets) {
       target.attach(setup);
     }
     return setup;
+  }
+
+  /** A restored source gives out the ids and places of the rows that it has lost a second time. */
+  private void forgetLostPast(Scope scope, String id, Collection<Loader> loaders)
+      throws SQLException {
+    for (Loader loader : loaders) {
+      Lsn newest = loader.pieces().newest();
+      if (!newest.equals(Lsn.ZERO) && !source.remembers(scope, id, newest)) {
+        LOG.warn("the source has no trace of the copy that was begun at {}; starting over", newest);
+        loader.pieces().forgetAllBut(Set.of());
+      }
+    }
   }
 
   /** The replica is whole but the queues are gone. The source still has what they held. */

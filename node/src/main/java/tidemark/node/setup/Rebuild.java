@@ -135,15 +135,25 @@ public final class Rebuild {
       targets.add(target);
       loaders.put(copy.shard(), new Loader(scope, copy, target.attempt().attempt()));
     }
-    new InitialCopy(snapshot, new Router(catalog, setup.plan()), loaders, progress)
-        .run(scope, snapshot.lsn(), InitialCopy.connections(config));
+    Catalog built =
+        new InitialCopy(snapshot, new Router(catalog, setup.plan()), loaders, progress)
+            .run(scope, snapshot.lsn(), InitialCopy.connections(config));
+    // The other copies must close those tables too, and until then this one shows nothing.
+    Lsn floor =
+        built.closed().equals(catalog.closed())
+            ? snapshot.lsn()
+            : recopying
+                .orElseThrow()
+                .announce(new Revision.Close(List.copyOf(built.closed().keySet())));
     checkAdmitted(scope, start); // Capture could not know yet how far these rows reach.
     for (Target target : targets) {
       List<Position> positions =
           target.copy().shard().channels(setup.channels()).stream()
               .map(channel -> position(channel, snapshot.lsn(), start))
               .toList();
-      target.installation().attach(target.attempt(), Json.write(setup), setup.queues(), positions);
+      target
+          .installation()
+          .attachAt(target.attempt(), Json.write(setup), setup.queues(), positions, floor);
       LOG.info("copy {} is built, as of {}", target.copy().name(), snapshot.lsn());
     }
   }

@@ -21,6 +21,7 @@ import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.replica.Loader;
 import tidemark.node.replica.Pieces;
+import tidemark.node.source.AlteredException;
 import tidemark.node.source.Source;
 import tidemark.node.task.Task;
 
@@ -31,6 +32,8 @@ import tidemark.node.task.Task;
  */
 final class TableCopy {
   private static final Logger LOG = LoggerFactory.getLogger(TableCopy.class);
+
+  private static final int SMALL_PIECES = 8;
 
   /** A copy that holds some of the table, and its pieces as this attempt found them. */
   private record Target(Shard shard, Loader loader, String stamp, Map<Integer, Pieces.Done> done) {
@@ -43,6 +46,7 @@ final class TableCopy {
   private final Router.Route route;
   private final CopyMeter meter;
   private final List<Target> targets = new ArrayList<>();
+  private volatile boolean leftOut;
 
   TableCopy(Source.Snapshot snapshot, Router.Route route, CopyMeter meter) {
     this.snapshot = snapshot;
@@ -99,7 +103,7 @@ final class TableCopy {
 
   /** These find the copied rows that the source has changed or deleted since. */
   List<Task> checks() {
-    return pieces().mapToObj(piece -> (Task) () -> check(piece)).toList();
+    return pieces().mapToObj(piece -> unlessAltered(() -> check(piece))).toList();
   }
 
   List<Task> removals() {
@@ -110,8 +114,55 @@ final class TableCopy {
   }
 
   List<Task> loads() {
-    pieces().forEach(piece -> meter.expect(snapshot.size(table(), piece)));
-    return pieces().mapToObj(piece -> (Task) () -> load(piece)).toList();
+    return pieces().mapToObj(piece -> unlessAltered(() -> load(piece))).toList();
+  }
+
+  /** Whether it could not be read, and is left for capture to copy again. */
+  boolean isLeftOut() {
+    return leftOut;
+  }
+
+  /**
+   * A large table that is altered ends the attempt, since the next is the quickest way to copy it.
+   * A small one may be truncated so often that no attempt would ever get through.
+   */
+  private Task unlessAltered(Task task) {
+    return () -> {
+      try {
+        if (!leftOut) {
+          task.run();
+        }
+      } catch (AlteredException e) {
+        if (snapshot.pieces(table()) > SMALL_PIECES) {
+          throw e;
+        }
+        leftOut = true;
+      }
+    };
+  }
+
+  boolean isBegun() {
+    return targets.stream().anyMatch(target -> !target.done().isEmpty());
+  }
+
+  long size() {
+    return pieces().mapToLong(piece -> snapshot.size(table(), piece)).sum();
+  }
+
+  /** Tells the meter what there is to do, and what is done. */
+  void count() {
+    meter.expect(size());
+    pieces()
+        .filter(this::isRead)
+        .forEach(piece -> meter.kept(rowsRead(piece), snapshot.size(table(), piece)));
+  }
+
+  private boolean isRead(int piece) {
+    return targets.stream().allMatch(target -> target.done().containsKey(piece));
+  }
+
+  private long rowsRead(int piece) {
+    return targets.get(0).done().get(piece).rows();
   }
 
   /** The table may have shrunk, so there are at least as many as ever. */
@@ -131,18 +182,16 @@ final class TableCopy {
 
   private void check(int piece) throws IOException, SQLException {
     Map<Long, List<Target>> behind = behind(piece);
-    boolean unread = behind.remove(Source.Snapshot.NO_HORIZON) != null;
+    behind.remove(Source.Snapshot.NO_HORIZON);
     Pieces.Name name = new Pieces.Name(table(), piece);
-    long kept = unread ? 0 : targets.get(0).done().get(piece).rows();
     for (Map.Entry<Long, List<Target>> group : behind.entrySet()) {
       BitSet unchanged = snapshot.unchanged(table(), piece, group.getKey());
       for (Target target : group.getValue()) {
         keepOnly(unchanged, name, target.loader().pieces());
       }
-      kept = unchanged.cardinality();
-    }
-    if (!unread) {
-      meter.kept(kept, snapshot.size(table(), piece));
+      if (isRead(piece) && group.getValue().contains(targets.get(0))) {
+        meter.kept(unchanged.cardinality() - rowsRead(piece), 0);
+      }
     }
   }
 
@@ -173,7 +222,14 @@ final class TableCopy {
         loads.put(target.shard(), target.loader().beginTagged(table()));
       }
       RowDealer dealer = new RowDealer(route, name, loads, places);
-      snapshot.read(table(), piece, group.getKey(), dealer);
+      try {
+        snapshot.read(table(), piece, group.getKey(), dealer);
+      } catch (AlteredException e) {
+        for (Loader.Load load : loads.values()) {
+          load.abandon();
+        }
+        throw e;
+      }
       for (Target target : group.getValue()) {
         Pieces.Done done =
             new Pieces.Done(

@@ -9,6 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
+import tidemark.core.log.Lsn;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
@@ -129,6 +130,23 @@ public final class Footprint {
               name.group()));
     }
     return found;
+  }
+
+  /**
+   * A disk image from before the LSN has no footprint, or one with an older slot. One without a
+   * slot is that of a later attempt, which asked this before it began and was then cut short.
+   */
+  static boolean reaches(Session session, String replicator, Lsn lsn) throws SQLException {
+    for (Matcher name : all(session)) {
+      if (name.group(1).equals(replicator)
+          && !session.holds(
+              "SELECT confirmed_flush_lsn < ?::pg_lsn FROM pg_replication_slots WHERE slot_name = ?",
+              lsn.toString(),
+              name.group())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static void removeEarlier(Session session, String replicator, int attempt) throws SQLException {

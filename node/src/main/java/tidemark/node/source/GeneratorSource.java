@@ -47,6 +47,11 @@ final class GeneratorSource implements Source {
   }
 
   @Override
+  public boolean remembers(Scope scope, String replicator, Lsn snapshot) {
+    return true;
+  }
+
+  @Override
   public Snapshot snapshot(Scope scope, String replicator, int attempt) throws IOException {
     Description start = describe(scope);
     return snapshot(start, start.released());

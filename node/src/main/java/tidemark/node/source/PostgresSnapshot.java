@@ -118,35 +118,40 @@ final class PostgresSnapshot implements Source.Snapshot {
   }
 
   @Override
-  public BitSet unchanged(Table table, int piece, long since) throws SQLException {
-    Session session = lock(table);
+  public BitSet unchanged(Table table, int piece, long since) throws IOException, SQLException {
     Pages pages = pages(table);
     String query =
         "SELECT coalesce(string_agg(tidsend(ctid), ''), '') FROM ONLY %s WHERE %s AND NOT %s"
             .formatted(Sql.name(table), pages.condition(piece), writtenSince(since));
-    ByteBuffer rows = ByteBuffer.wrap(session.first(query, row -> row.getBytes(1)).orElseThrow());
-    release(session, table);
     BitSet places = new BitSet();
-    while (rows.hasRemaining()) {
-      places.set(pages.place(Integer.toUnsignedLong(rows.getInt()), rows.getShort()));
-    }
+    locking(
+        table,
+        session -> {
+          ByteBuffer rows =
+              ByteBuffer.wrap(session.first(query, row -> row.getBytes(1)).orElseThrow());
+          while (rows.hasRemaining()) {
+            places.set(pages.place(Integer.toUnsignedLong(rows.getInt()), rows.getShort()));
+          }
+        });
     return places;
   }
 
   @Override
   public void read(Table table, int piece, long since, Source.Rows rows)
       throws IOException, SQLException {
-    Session session = lock(table);
     Pages pages = pages(table);
     String query =
         "COPY (SELECT %s, ctid FROM ONLY %s WHERE %s AND %s) TO STDOUT"
             .formatted(
                 Sql.columns(table), Sql.name(table), pages.condition(piece), writtenSince(since));
-    CopyOut copy = session.copy().copyOut(query);
-    while (passRow(copy, pages, rows)) {
-      // A call for each, so that a huge row is let go before the next is read.
-    }
-    release(session, table);
+    locking(
+        table,
+        session -> {
+          CopyOut copy = session.copy().copyOut(query);
+          while (passRow(copy, pages, rows)) {
+            // A call for each, so that a huge row is let go before the next is read.
+          }
+        });
   }
 
   /** A row ends in a tab, "(page,item)" and a newline. */
@@ -180,28 +185,40 @@ final class PostgresSnapshot implements Source.Snapshot {
             .formatted(nextTransaction, since);
   }
 
-  private Session lock(Table table) throws SQLException {
+  private interface Reading {
+    void from(Session session) throws IOException, SQLException;
+  }
+
+  /** Locks are held for one piece only, so that the source's own DDL never waits long for us. */
+  private void locking(Table table, Reading reading) throws IOException, SQLException {
     if (!storage.get(table.id()).published()) {
-      throw changed("table " + table.qualifiedName() + " was created");
+      throw new SQLException("table " + table.qualifiedName() + " is not published yet", "40001");
     }
     Session session = begin();
-    session.execute("LOCK ONLY " + Sql.name(table) + " IN ACCESS SHARE MODE");
-    return session;
+    try {
+      session.execute("LOCK ONLY " + Sql.name(table) + " IN ACCESS SHARE MODE");
+      reading.from(session);
+      checkUnaltered(table);
+    } catch (IOException | SQLException e) {
+      session.connection().abort(Runnable::run);
+      checkUnaltered(table);
+      throw e;
+    }
+    end(session);
   }
 
   /**
    * Rows are read by the names and the file that the table has now, whatever the snapshot. So they
    * count only if those are still the same, as seen from outside it while the lock is held.
    */
-  private void release(Session session, Table table) throws SQLException {
+  private void checkUnaltered(Table table) throws SQLException {
     synchronized (present) {
       if (!present
           .texts(STAMP, Integer.toUnsignedString(table.id()))
           .contains(storage.get(table.id()).stamp())) {
-        throw changed("table " + table.qualifiedName() + " was altered");
+        throw new AlteredException(table);
       }
     }
-    end(session);
   }
 
   private Pages pages(Table table) {
@@ -217,13 +234,8 @@ final class PostgresSnapshot implements Source.Snapshot {
     return session;
   }
 
-  /** Locks are held for one piece only, so that the source's own DDL never waits long for us. */
   private void end(Session session) throws SQLException {
     session.execute("COMMIT");
     idle.add(session);
-  }
-
-  private static SQLException changed(String what) {
-    return new SQLException("while the source was being copied, " + what, "40001");
   }
 }

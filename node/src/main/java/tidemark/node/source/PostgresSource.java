@@ -49,6 +49,11 @@ final class PostgresSource implements Source {
   }
 
   @Override
+  public boolean remembers(Scope scope, String replicator, Lsn snapshot) throws SQLException {
+    return Footprint.reaches(database.open(scope, "check"), replicator, snapshot);
+  }
+
+  @Override
   public Snapshot snapshot(Scope scope, String replicator, int attempt) throws SQLException {
     Session session = database.open(scope, "setup");
     Footprint.removeEarlier(session, replicator, attempt);

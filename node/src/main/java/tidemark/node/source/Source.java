@@ -1,7 +1,6 @@
 package tidemark.node.source;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.List;
@@ -68,22 +67,10 @@ public interface Source {
     boolean follows(long horizon);
 
     /** The places of the rows that are sure not to have been written since the horizon. */
-    BitSet unchanged(Table table, int piece, long horizon) throws SQLException;
+    BitSet unchanged(Table table, int piece, long horizon) throws IOException, SQLException;
 
     /** Reads all other rows of the piece. Several threads may do so at once. */
     void read(Table table, int piece, long horizon, Rows rows) throws IOException, SQLException;
-
-    /** Writes one whole piece in {@code COPY} text format. */
-    default void copy(Table table, int piece, OutputStream out) throws IOException, SQLException {
-      read(
-          table,
-          piece,
-          NO_HORIZON,
-          (place, bytes, from, to) -> {
-            out.write(bytes, from, to - from);
-            out.write('\n');
-          });
-    }
   }
 
   /**
@@ -130,6 +117,9 @@ public interface Source {
    * Looks without changing anything. A source that {@code mayHaveSlot} for us needs no free one.
    */
   Inspection inspect(Scope scope, boolean mayHaveSlot) throws IOException, SQLException;
+
+  /** Whether it still has the past that an earlier attempt took a snapshot of at this LSN. */
+  boolean remembers(Scope scope, String replicator, Lsn snapshot) throws SQLException;
 
   /** Makes a slot for this attempt at copying, and removes those of earlier ones. */
   Snapshot snapshot(Scope scope, String replicator, int attempt) throws IOException, SQLException;
