@@ -34,7 +34,8 @@ to remove the data directory, has them rebuilt from the source. Each capture att
 
 ## The price
 A first start needs all three coordination nodes. If two or three went down together, all must come back; one that is
-gone for good is started with an empty data directory. Five nodes should need four, but that was not tried.
+gone for good is started with an empty data directory. Five nodes should need four, but that was not tried. Letting two start without the third
+is the very case that this guards against, so it stays.
 
 ## Measured
 Worst lag in ms, with three nodes that are both queue and coordination nodes, 40 channels and 300 transactions a second.

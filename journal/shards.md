@@ -29,13 +29,13 @@ copy of a shard are made this way at the first start too, so the path is in ever
 | A lease on the head | Trusts the head's clock to run, which a frozen virtual machine's may not |
 | **Fence and lease** | Chosen: both must fail at once |
 
-A new turn raises the fence. If every copy takes it, nothing is waited for; otherwise the old lease is, 2.2 s. The lease is counted
+A new turn raises the fence. If every copy takes it, nothing is waited for; otherwise the old lease is, up to 3.3 s. The lease is counted
 from a time that the head has already reported, because a renewal can lie in a paused head's socket and run when it wakes.
 
 The lease first ran on the time of day, and we wrote off "cut off with its copies *and* its clock set back" as too unlikely. A test on
 separate machines did just that, and got 799 reads that went back. It now runs on `/proc/uptime`; only a head that is not on Linux
-still trusts its clock. What remains: a head that is cut off with a copy and then renewed once by a deposed gate waking from a pause
-can give whole but stale answers for 2 s. The cost: with two heads, reads stop 2 s after the gate does.
+still trusts its clock. The cost: with two heads, reads stop 3 s after the gate does. [Failover](failover.md) says how a
+deposed gate is kept from renewing it.
 
 ## Giving up
 A copy that stands still for `give-up`, while another of its shard goes on, stops holding the queues. That is not stored; a new gate
@@ -48,7 +48,7 @@ filled the queues to their cap while another site is ahead.
   newer LSN, and 20 of 20 reads from `psql` were refused with no fault at all; prepared statements hid it. Heads now default to
   `REPEATABLE READ`.
 - Readers moved to another copy whenever theirs trailed by 200 ms, which on a busy machine was several times a second.
-- Nothing probes the way from a head to a copy. If only that is cut, reads fail until it heals.
+- Nothing probed the way from a head to a copy, so if only that was cut, reads failed until it healed. See [failover](failover.md).
 
 ## Not measured
 The options above were reasoned about, not built. A look-up through a head took 2.5 ms on a busy machine, against 0.3 on one server;
