@@ -15,5 +15,5 @@ lasting DDL command one pass over the catalog. A table that is created and dropp
 
 ## Never failing the source
 A published table without a key cannot be updated. So the publication lists its tables by name, and the trigger takes out any that
-loses its key. The trigger catches its own errors and reports them as an unknown change. One statement still fails while Tidemark is
-attached, as with any publication: `ALTER TABLE ... SET UNLOGGED`.
+loses its key. The trigger catches its own errors and reports them as an unknown change. Before `SET UNLOGGED`, which fails on any
+published table, another trigger takes it out (`unpublish.sql`).

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param id the source's OID for it
  * @param statement creates it; empty if it comes with another, as an array does
- * @param own whether it stands by itself, unlike an array or a part of an extension
+ * @param own whether it stands by itself, unlike an array, a multirange or a part of an extension
  * @param labels those of an enum, in order
  * @param parts the types that it is built from
  */

@@ -31,9 +31,16 @@ record Retirement(Lsn since, long number) {
       Matcher parts = QUALIFIED.matcher(name);
       Invariant.check(parts.matches(), "a name has a schema");
       steps.add(
-          "ALTER %s %s SET SCHEMA %s".formatted(kind, name, schema),
-          "ALTER %s %s.%s SET SCHEMA %s".formatted(kind, schema, parts.group(2), parts.group(1)));
+          move(kind, name, schema), move(kind, schema + "." + parts.group(2), parts.group(1)));
     }
+  }
+
+  private static String move(String kind, String name, String schema) {
+    if (!kind.equals("TYPE")) {
+      return "ALTER %s %s SET SCHEMA %s".formatted(kind, name, schema);
+    }
+    Map<String, String> values = Map.of("type", Sql.literal(name), "schema", Sql.literal(schema));
+    return "DO " + Sql.literal(Sql.template(Retirement.class, "move-type.sql", values));
   }
 
   /** The name under which a dropped column is <em>parked</em>. Its values still go to undo. */

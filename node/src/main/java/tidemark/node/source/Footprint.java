@@ -17,10 +17,10 @@ import tidemark.node.postgres.Sql;
 import tidemark.node.task.Complaint;
 
 /**
- * All that Tidemark puts on a source: a slot, a publication, and a schema with the function of
- * three event triggers; and the replica identity of tables that had none. They share one name,
- * which holds the number of the attempt at copying, so that a deposed attempt can never remove what
- * its successor made.
+ * All that Tidemark puts on a source: a slot, a publication, and a schema with the function of four
+ * event triggers; and the replica identity of tables that had none. They share one name, which
+ * holds the number of the attempt at copying, so that a deposed attempt can never remove what its
+ * successor made.
  */
 public final class Footprint {
   private static final Pattern NAME = Pattern.compile("tidemark_([0-9a-f]{12})_(\\d+)");
@@ -99,7 +99,8 @@ public final class Footprint {
     Map<String, String> values = new HashMap<>(named);
     values.put("purpose", Sql.literal(purpose));
     values.put("report", Sql.literal(catalog.report(name)));
-    for (String function : List.of("announce", "recopy", "watch", "admit", "withdraw", "publish")) {
+    for (String function :
+        List.of("announce", "recopy", "watch", "unpublish", "admit", "withdraw", "publish")) {
       values.put(function, Sql.literal(catalog.query(function + ".sql", named)));
     }
     return catalog.query("install.sql", values);

@@ -41,6 +41,10 @@ CREATE FUNCTION {name}.watch() RETURNS event_trigger LANGUAGE plpgsql SECURITY D
   SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on
   AS {watch};
 
+CREATE FUNCTION {name}.unpublish() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on
+  AS {unpublish};
+
 -- The source's own statements queue behind a wait for the second lock, so that wait is short. The first
 -- is in nobody's way, and lasts long enough to make autovacuum yield.
 CREATE FUNCTION {name}.lock_briefly(oid) RETURNS void LANGUAGE plpgsql
@@ -66,6 +70,8 @@ DO {publish};
 CREATE EVENT TRIGGER {name}_end ON ddl_command_end EXECUTE FUNCTION {name}.watch();
 CREATE EVENT TRIGGER {name}_drop ON sql_drop EXECUTE FUNCTION {name}.watch();
 CREATE EVENT TRIGGER {name}_rewrite ON table_rewrite EXECUTE FUNCTION {name}.watch();
+CREATE EVENT TRIGGER {name}_start ON ddl_command_start WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION {name}.unpublish();
+ALTER EVENT TRIGGER {name}_start ENABLE ALWAYS;
 ALTER EVENT TRIGGER {name}_end ENABLE ALWAYS;
 ALTER EVENT TRIGGER {name}_drop ENABLE ALWAYS;
 ALTER EVENT TRIGGER {name}_rewrite ENABLE ALWAYS;

@@ -19,11 +19,12 @@ WITH RECURSIVE used(oid, whole, depth) AS (
 SELECT json_build_object(
   'id', y.oid::int4, 'name', y.oid::regtype::text,
   'statement', coalesce('CREATE SCHEMA IF NOT EXISTS ' || coalesce(extnamespace, typnamespace)::regnamespace || '; ' || statement, ''),
-  'own', extname IS NULL AND (statement IS NOT NULL OR typtype = 'm'),
+  'own', extname IS NULL AND statement IS NOT NULL,
   'labels', ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = y.oid AND extname IS NULL ORDER BY enumsortorder),
   'parts', ARRAY(SELECT DISTINCT part.oid::int4 FROM used part WHERE whole = y.oid))
 FROM own y, LATERAL (SELECT CASE
-  WHEN extname IS NOT NULL THEN format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace)
+  WHEN extname IS NOT NULL THEN format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE; DO %L', extname, extnamespace::regnamespace,
+    format('BEGIN IF to_regtype(%L) IS NULL THEN ALTER EXTENSION %I SET SCHEMA %s; END IF; END', y.oid::regtype, extname, extnamespace::regnamespace))
   WHEN typtype = 'e' THEN format('CREATE TYPE %s AS ENUM (%s)', y.oid::regtype,
     (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = y.oid))
   WHEN typtype = 'd' THEN format('CREATE DOMAIN %s AS %s%s', y.oid::regtype, format_type(typbasetype, typtypmod),

@@ -31,6 +31,10 @@ BEGIN
       ELSE ' other' END, '')), true)
     FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary;
     RETURN;
+  ELSIF tg_tag = 'ALTER TABLE' THEN
+    -- From unpublish.sql. Kept apart until now, since a second Tidemark's ALTER PUBLICATION may come between.
+    _noted := concat(_noted, current_setting(_notes || '_out', true));
+    PERFORM set_config(_notes || '_out', '', true);
   END IF;
 
   WITH commands AS (
@@ -44,21 +48,25 @@ BEGIN
     UNION SELECT found[1]::oid FROM regexp_matches(_noted, ' (?:relation|CAST|COMPUTED):(\d+)', 'g') found
     UNION SELECT oid FROM pg_class WHERE relnamespace IN (TABLE schemas) AND relkind IN ('r', 'p')
   ), reached(oid) AS (
-    -- A command does not say which partitions it went through, or whose index it dropped. Its locks do.
+    -- A command does not say which partitions or typed tables it went through, or whose index it dropped. Its locks do.
     SELECT oid FROM named
     UNION
     SELECT relation FROM pg_locks JOIN pg_class c ON c.oid = relation AND relkind IN ('r', 'p', 'f')
     WHERE pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
-      AND (_noted ~ ' locked' OR EXISTS (SELECT FROM named JOIN pg_class USING (oid) WHERE relhassubclass OR relkind = 'p'))
+      AND (_noted ~ ' locked' OR EXISTS (SELECT FROM named JOIN pg_class USING (oid) WHERE relhassubclass OR relkind IN ('p', 'c')))
   )
   SELECT ARRAY(SELECT oid FROM reached LEFT JOIN pg_class USING (oid)
                WHERE coalesce(relkind IN ('r', 'p', 'f') AND relpersistence <> 't', true)),
          ARRAY(SELECT objid FROM shaping WHERE classid = 'pg_type'::regclass AND command_tag ~ '^ALTER'
                UNION SELECT reltype FROM named JOIN pg_class USING (oid) WHERE relkind = 'c' AND tg_tag !~ '^CREATE'
-               UNION SELECT oid FROM pg_type WHERE typnamespace IN (TABLE schemas)),
+               UNION SELECT oid FROM pg_type WHERE typnamespace IN (TABLE schemas)
+               UNION SELECT d.objid FROM shaping s JOIN pg_depend d ON (refclassid, refobjid) = (s.classid, s.objid)
+                     WHERE command_tag = 'ALTER EXTENSION' AND d.classid = 'pg_type'::regclass AND deptype = 'e'),
          _noted ~ ' [a-z]' OR EXISTS (SELECT FROM commands WHERE command_tag <> 'REFRESH MATERIALIZED VIEW'),
          _noted || coalesce((SELECT ' publication' FROM shaping WHERE object_type ~ '^publication' AND object_identity ~ '{name}$' LIMIT 1), '')
   INTO _examined, _types, _lasting, _noted;
+  -- A multirange is made by its range's statement.
+  _types := _types || ARRAY(SELECT rngtypid FROM pg_range WHERE rngmultitypid = ANY (_types));
 
   BEGIN
     IF _noted ~ ' publication' OR tg_tag = 'ALTER PUBLICATION' AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '{name}') THEN

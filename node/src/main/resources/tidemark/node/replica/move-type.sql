@@ -1,0 +1,15 @@
+-- Moves a type to another schema. A range leaves its multirange and their constructors behind unless they are named.
+DECLARE
+  moved regtype := {type};
+  multirange regtype := (SELECT rngmultitypid FROM pg_range WHERE rngtypid = moved);
+  constructor regprocedure;
+BEGIN
+  FOR constructor IN SELECT objid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND deptype = 'i'
+                     AND refclassid = 'pg_type'::regclass AND refobjid IN (moved, multirange) LOOP
+    EXECUTE format('ALTER FUNCTION %s SET SCHEMA %s', constructor, {schema});
+  END LOOP;
+  IF multirange IS NOT NULL THEN
+    EXECUTE format('ALTER TYPE %s SET SCHEMA %s', multirange, {schema});
+  END IF;
+  EXECUTE format('ALTER TYPE %s SET SCHEMA %s', moved, {schema});
+END
