@@ -11,6 +11,7 @@ import tidemark.core.log.Change;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Fragment;
 import tidemark.core.log.Item;
+import tidemark.core.log.LargeValue;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.schema.Catalog;
@@ -18,6 +19,13 @@ import tidemark.core.schema.Table;
 
 /** What one transaction on the replica writes. Several channels' workers may share one. */
 public final class Batch {
+  /**
+   * A fragment to store before the writes.
+   *
+   * @param until it may go once this is published; {@link Lsn#MAX} if it waits to be {@link #spent}
+   */
+  public record Kept(Fragment fragment, Lsn until) {}
+
   private record Deferral(int channel, int table) {}
 
   private final Catalog catalog;
@@ -28,7 +36,8 @@ public final class Batch {
   private final Map<Integer, TableBatch> tables = new TreeMap<>();
 
   private final List<Stage.Step> steps = new ArrayList<>();
-  private final List<Fragment> fragments = new ArrayList<>();
+  private final List<Kept> fragments = new ArrayList<>();
+  private final List<LargeValue> spent = new ArrayList<>();
   private Lsn newestCommit = Lsn.ZERO;
 
   /** {@code byId} has the catalog's tables. */
@@ -49,7 +58,10 @@ public final class Batch {
     if (catalog.isStale(change.table())) {
       return;
     }
-    if (change.kind() == Change.Kind.LOAD) {
+    if (change.kind() == Change.Kind.LOAD_FRAGMENT) {
+      fragments.add(new Kept(Fragment.of(change), Lsn.MAX));
+    } else if (change.kind() == Change.Kind.LOAD) {
+      spent.addAll(change.row().largeValues());
       add(new Change(Change.Kind.INSERT, change.table(), 0, 0, change.row()), commit);
     } else {
       new Item.Part(new Moment(commit, 0), Item.NO_STREAM, List.of(change))
@@ -62,8 +74,7 @@ public final class Batch {
   /** Returns how many bytes the batch grew by beyond the change's own. */
   long add(Change change, Lsn commit) {
     if (change.kind() == Change.Kind.FRAGMENT) {
-      newestCommit = newestCommit.max(commit);
-      fragments.add(Fragment.of(change));
+      fragments.add(new Kept(Fragment.of(change), commit));
       return 0;
     }
     Table table = byId.get(change.table());
@@ -83,9 +94,13 @@ public final class Batch {
     steps.add(step);
   }
 
-  /** To be stored before the writes, and kept until {@link #newestCommit} is published. */
-  public List<Fragment> fragments() {
+  public List<Kept> fragments() {
     return fragments;
+  }
+
+  /** The values whose fragments are to be removed after the writes. */
+  public List<LargeValue> spent() {
+    return spent;
   }
 
   public List<Writes> writes() {

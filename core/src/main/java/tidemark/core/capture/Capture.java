@@ -11,7 +11,6 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.core.log.Tail;
-import tidemark.core.log.Tuple;
 import tidemark.core.revision.Notice;
 import tidemark.core.routing.Plan;
 import tidemark.core.schema.Catalog;
@@ -211,7 +210,7 @@ public final class Capture {
   }
 
   /** The rows that are to travel with each piece's notice. They are taken out when it is read. */
-  public Map<Notice.Piece, List<Tuple>> offered() {
+  public Map<Notice.Piece, Load> offered() {
     return schema.offered();
   }
 

@@ -1,7 +1,6 @@
 package tidemark.core.capture;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import tidemark.core.log.Change;
@@ -68,12 +67,19 @@ final class NoticeReader {
    * and would mean nothing in queues that another attempt has rebuilt without them.
    */
   private void load(Notice.Piece piece, Transaction into) {
-    List<Tuple> rows = Objects.requireNonNullElse(schema.offered().remove(piece), List.of());
-    if (schema.catalog().isCopying(piece.table(), piece.token())) {
-      Router.Route route = schema.routerOf(into).route(piece.table()).orElseThrow();
-      for (Tuple row : rows) {
+    Load load = schema.offered().remove(piece);
+    if (!schema.catalog().isCopying(piece.table(), piece.token())) {
+      return;
+    }
+    Router.Route route = schema.routerOf(into).route(piece.table()).orElseThrow();
+    if (load instanceof Load.Rows some) {
+      for (Tuple row : some.rows()) {
         into.add(route.channel(row), new Change(Change.Kind.LOAD, piece.table(), 0, 0, row));
       }
+    } else if (load instanceof Load.Ahead ahead) {
+      into.add(
+          route.channel(ahead.row()),
+          ahead.fragment().asChange(Change.Kind.LOAD_FRAGMENT, piece.table(), 0));
     }
   }
 

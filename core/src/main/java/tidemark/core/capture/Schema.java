@@ -1,10 +1,8 @@
 package tidemark.core.capture;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Tuple;
 import tidemark.core.revision.Notice;
 import tidemark.core.routing.Router;
 import tidemark.core.schema.Catalog;
@@ -14,7 +12,7 @@ import tidemark.core.schema.Catalog;
  */
 final class Schema {
   private final Capture.Subject subject;
-  private final Map<Notice.Piece, List<Tuple>> offered = new HashMap<>();
+  private final Map<Notice.Piece, Load> offered = new HashMap<>();
   private Router committed;
   private boolean lacksDefinitions;
 
@@ -40,7 +38,7 @@ final class Schema {
     draft.lastDdl().ifPresent(ddl -> lacksDefinitions = ddl.definitions().isEmpty());
   }
 
-  Map<Notice.Piece, List<Tuple>> offered() {
+  Map<Notice.Piece, Load> offered() {
     return offered;
   }
 

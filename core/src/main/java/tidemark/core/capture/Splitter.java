@@ -69,7 +69,9 @@ final class Splitter {
     if (hasKey(route.table(), row) && (!ahead.old() || route.table().isKeyless())) {
       into.add(
           route.channel(row),
-          ahead.fragment().asChange(ahead.of().table(), ahead.scope().savepoint()));
+          ahead
+              .fragment()
+              .asChange(Change.Kind.FRAGMENT, ahead.of().table(), ahead.scope().savepoint()));
       into.spill();
     }
   }

@@ -31,7 +31,9 @@ public record Change(Kind kind, int table, int savepoint, long handover, Tuple r
     /** A row of a table that is being copied again. */
     LOAD,
     /** Not a row: the copy whose token it holds is whole, and the deferred changes are now due. */
-    REPLAY
+    REPLAY,
+    /** A {@code FRAGMENT} for a {@code LOAD}, which has a later commit. */
+    LOAD_FRAGMENT
   }
 
   private static final List<Kind> KINDS = List.of(Kind.values());

@@ -13,11 +13,11 @@ import java.util.Arrays;
 public record Fragment(String name, int offset, byte[] bytes) {
   public static final int MAX_BYTES = 256 << 10;
 
-  public Change asChange(int table, int savepoint) {
+  public Change asChange(Change.Kind kind, int table, int savepoint) {
     ByteWriter out = new ByteWriter(bytes.length + 128).int16(2);
     Tuple.writeValue(name.getBytes(UTF_8), out);
     Tuple.writeValue(bytes, out);
-    return new Change(Change.Kind.FRAGMENT, table, savepoint, offset, Tuple.parse(out));
+    return new Change(kind, table, savepoint, offset, Tuple.parse(out));
   }
 
   public static Fragment of(Change change) {

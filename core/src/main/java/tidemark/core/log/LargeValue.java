@@ -11,7 +11,8 @@ import java.util.HexFormat;
  * What a row holds in place of a value that is too large to be copied about. The value goes ahead
  * in {@link Fragment}s, and only the replica puts them together.
  *
- * @param name depends on the value alone, so rows that were alike stay alike, in every attempt
+ * @param name in the log's changes it depends on the value alone, so rows that were alike stay
+ *     alike, in every attempt
  */
 public record LargeValue(String name, int length) {
   /** No entry of an index, and so no key, is this long even as text and uncompressed. */

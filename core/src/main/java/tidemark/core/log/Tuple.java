@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import tidemark.core.schema.Table;
 
 /**
@@ -81,6 +82,10 @@ public final class Tuple {
 
   public LargeValue large(int column) {
     return LargeValue.decode(bytes, from(column), to(column));
+  }
+
+  public List<LargeValue> largeValues() {
+    return IntStream.range(0, columns()).filter(this::isLarge).mapToObj(this::large).toList();
   }
 
   /** The length of all the large values that it refers to. */

@@ -44,11 +44,7 @@ public final class Fragmenter implements Iterator<Event> {
       change = new Event.Delete(whole.scope(), whole.table(), row);
       return;
     }
-    for (int column = 0; column < row.columns(); column++) {
-      if (row.isLarge(column)) {
-        inNewRow.add(row.large(column));
-      }
-    }
+    inNewRow.addAll(row.largeValues());
   }
 
   private Tuple withReferences(Tuple row) {

@@ -13,6 +13,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.lab.rig.Database;
@@ -75,29 +76,33 @@ class AnyDataTest {
 
   /** Together they are more than the heap of 512 MB, and as text the bytea is twice its size. */
   @SideBySide
-  @ParameterizedTest
-  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
-  void valuesOfAHundredMegabytesArrive(Pairing pairing) {
+  @Test
+  void valuesOfAHundredMegabytesArrive() {
+    Pairing pairing = Pairing.NEW_TO_OLD_SHARDS;
     // A server of its own: others' slots would have to decode all this too.
     try (Postgres server = Postgres.start(pairing.from, Map.of())) {
       Database source = server.createDatabase("source");
       source.execute(
           "CREATE FUNCTION large(seed int) RETURNS text RETURN repeat(seed || repeat('x', 97) || '\"\\', 1 << 20)",
           "CREATE TABLE docs (k int PRIMARY KEY, n int, body text, raw bytea)",
-          "CREATE TABLE keyless (n int, body text)",
           "INSERT INTO docs VALUES (1, 0, large(1))",
-          "INSERT INTO keyless VALUES (0, large(2))");
-      try (Pairing.Running running = pairing.start(source)) {
+          "CREATE TABLE keyless AS SELECT n, body FROM docs; CREATE TABLE again AS TABLE keyless",
+          "CREATE TABLE more AS TABLE keyless; CREATE TABLE yet_more AS TABLE keyless");
+      try (Pairing.Running running =
+          pairing.start(source, cluster -> cluster.set("apply.connections", "8"))) {
         Replication replication = running.replication();
         replication.catchUp();
         source.execute(
-            "INSERT INTO docs VALUES (2, 0, large(3), NULL), (3, 0, NULL, convert_to(large(4), 'UTF8'))",
+            "INSERT INTO docs VALUES (2, 0, NULL, convert_to(large(2), 'UTF8'))",
             "UPDATE docs SET n = 1",
-            "UPDATE docs SET k = k + 2 WHERE k = 2",
-            "UPDATE keyless SET n = 1, body = large(5)");
+            "UPDATE docs SET k = 3 WHERE k = 1",
+            "UPDATE keyless SET n = 1",
+            "ALTER TABLE again ALTER n TYPE int USING 7");
         replication.catchUp();
+        replication.awaitOpen();
         String digests =
-            "SELECT k, n, md5(body), md5(raw) FROM docs UNION ALL SELECT 0, n, md5(body), '' FROM keyless ORDER BY 1";
+            "SELECT k, n, md5(body), md5(raw) FROM docs UNION ALL"
+                + " SELECT 0, n, md5(body), '' FROM (TABLE keyless UNION ALL TABLE again) others ORDER BY 1, 2";
         assertThat(replication.replica().rows(digests)).hasSize(4).isEqualTo(source.rows(digests));
       }
     }

@@ -24,7 +24,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Site;
 
 /**
  * Schema changes take effect at their own LSN. What cannot be followed holds the replica, and says
@@ -69,50 +68,69 @@ class SchemaChangeTest {
       UNION ALL SELECT attname FROM pg_attribute WHERE attname ~ '^_tm_dropped'
       UNION ALL SELECT description FROM pg_description WHERE description ~ '^retired at'
       UNION ALL SELECT 'a staged chunk' FROM tidemark_data.stage
+      UNION ALL SELECT 'a fragment' FROM tidemark_data.fragment
       """;
 
   @SideBySide
   @ParameterizedTest
   @EnumSource
   void everyKindOfChangeIsFollowed(Pairing pairing) throws IOException {
-    List<String> story = story();
+    List<String> story = story("revisions.sql");
     try (Postgres server = Postgres.start(pairing.from, Map.of("shared_buffers", "32MB"))) {
       Database source = server.createDatabase("source");
       source.execute(story.get(0));
       try (Pairing.Running running = pairing.start(source)) {
         Replication replication = running.replication();
         replication.assertSame();
-        for (String step : story.subList(1, story.size())) {
-          long copied = copies(replication);
-          source.execute("BEGIN; " + step + "; COMMIT");
-          replication.catchUp();
-          if (step.startsWith("-- follow")) {
-            assertAlike(replication, step);
-            assertThat(copies(replication)).as(step).isEqualTo(copied);
-          } else {
-            replication.awaitOpen();
-            assertAlike(replication, step);
-            assertThat(copies(replication)).as(step).isGreaterThan(copied);
-          }
-        }
-        List<Database> copies =
-            running
-                .site()
-                .map(site -> site.copies().stream().map(Site.Server::database).toList())
-                .orElse(List.of(replication.replica()));
-        eventually(
-            () ->
-                assertThat(copies.stream().flatMap(copy -> copy.rows(RETIRED).stream())).isEmpty());
+        play(story, running);
         replication.assertSameAfter("DELETE FROM t WHERE id % 2 = 0", "UPDATE slack SET a = 1");
       }
     }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
+  void soAreThoseOfTheRarerTablesAndTypes(Pairing pairing) throws IOException {
+    List<String> story = story("rare-revisions.sql");
+    try (Postgres server = Postgres.start(pairing.from, Map.of("shared_buffers", "32MB"))) {
+      Database source = server.createDatabase("source");
+      source.execute(story.get(0));
+      try (Pairing.Running running = pairing.start(source)) {
+        running.replication().assertSame();
+        play(story, running);
+      }
+    }
+  }
+
+  private static void play(List<String> story, Pairing.Running running) {
+    Replication replication = running.replication();
+    for (String step : story.subList(1, story.size())) {
+      long copied = copies(replication);
+      replication
+          .source()
+          .execute(step.startsWith("-- follow alone") ? step : "BEGIN; " + step + "; COMMIT");
+      replication.catchUp();
+      if (step.startsWith("-- follow")) {
+        assertAlike(replication, step);
+        assertThat(copies(replication)).as(step).isEqualTo(copied);
+      } else {
+        replication.awaitOpen();
+        assertAlike(replication, step);
+        assertThat(copies(replication) > copied || step.startsWith("-- either")).as(step).isTrue();
+      }
+    }
+    eventually(
+        () ->
+            assertThat(running.copies().stream().flatMap(copy -> copy.rows(RETIRED).stream()))
+                .isEmpty());
   }
 
   /** The queues are lost too, so capture has to find the catalog of its place in the replica. */
   @SideBySide
   @Test
   void changesMadeWhileTidemarkIsDownAreFollowed() throws IOException {
-    List<String> story = story();
+    List<String> story = story("revisions.sql");
     try (Postgres server =
         Postgres.start(Postgres.Version.NEWEST, Map.of("shared_buffers", "32MB"))) {
       Database source = server.createDatabase("source");
@@ -369,9 +387,11 @@ class SchemaChangeTest {
     }
   }
 
-  private static List<String> story() throws IOException {
-    try (InputStream in = SchemaChangeTest.class.getResourceAsStream("revisions.sql")) {
-      String[] steps = new String(in.readAllBytes(), UTF_8).split("(?m)^(?=-- (follow|copy): )");
+  private static List<String> story(String resource) throws IOException {
+    try (InputStream in = SchemaChangeTest.class.getResourceAsStream(resource)) {
+      String[] steps =
+          new String(in.readAllBytes(), UTF_8)
+              .split("(?m)^(?=-- (follow|follow alone|copy|either): )");
       assertThat(steps).hasSizeGreaterThan(30);
       return List.of(steps);
     }

@@ -84,9 +84,11 @@ class TablesTest {
       first.catchUp();
       try (Replication second = Replication.between(source, Servers.newDatabase())) {
         second.catchUp();
+        // Both publications have to let go of it.
+        source.execute("ALTER TABLE dropped SET UNLOGGED", "DROP TABLE dropped");
         destroy(first);
         second.assertSameAfter("INSERT INTO bag VALUES (1), (1); UPDATE bag SET v = 2");
-        source.execute("DROP TABLE dropped", "CREATE PUBLICATION theirs FOR TABLE theirs");
+        source.execute("CREATE PUBLICATION theirs FOR TABLE theirs");
         destroy(second);
       }
     }
@@ -168,6 +170,7 @@ class TablesTest {
       source.execute(
           "INSERT INTO \"%1$s\" (k, large) VALUES ('2%1$s', repeat('%1$s', 400000))"
               .formatted(text),
+          "ALTER TABLE bag ADD \"%1$s\" text DEFAULT '%1$s'".formatted(text),
           "UPDATE \"%s\" SET k = k || k; UPDATE bag SET t = t || t".formatted(text));
       replication.catchUp();
       for (String query : List.of("TABLE bag", "TABLE \"" + text + "\" ORDER BY k")) {

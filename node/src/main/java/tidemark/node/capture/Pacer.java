@@ -6,10 +6,10 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import tidemark.core.Problem;
 import tidemark.core.capture.Capture;
+import tidemark.core.capture.Load;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tail;
-import tidemark.core.log.Tuple;
 import tidemark.core.revision.Notice;
 import tidemark.core.schema.Catalog;
 import tidemark.core.source.Event;
@@ -147,8 +147,8 @@ final class Pacer {
     return capture.lacksDefinitions();
   }
 
-  synchronized void offer(Notice.Piece piece, List<Tuple> rows) {
-    capture.offered().put(piece, rows);
+  synchronized void offer(Notice.Piece piece, Load load) {
+    capture.offered().put(piece, load);
   }
 
   synchronized void withdrawPieces() {

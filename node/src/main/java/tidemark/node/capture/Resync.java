@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.capture.Load;
 import tidemark.core.capture.Release;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Tuple;
 import tidemark.core.revision.Notice;
 import tidemark.core.revision.Revision;
 import tidemark.core.schema.Catalog;
@@ -186,7 +186,7 @@ final class Resync {
           (System.nanoTime() - startedNanos) / 1_000_000);
     }
 
-    private void send(List<Tuple> piece) throws IOException {
+    private void send(Load piece) throws IOException {
       try {
         if (unpublished.size() >= PIECES_UNPUBLISHED) {
           awaitPublished(unpublished.removeFirst());
@@ -198,7 +198,7 @@ final class Resync {
         pacer.offer(notice, piece);
         last = recopying.announce(notice);
         unpublished.add(last);
-        rows += piece.size();
+        rows += piece instanceof Load.Rows some ? some.rows().size() : 0;
       } catch (SQLException | InterruptedException e) {
         throw new IOException(e.getMessage(), e);
       }

@@ -1,10 +1,18 @@
 package tidemark.node.capture;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import tidemark.core.capture.Load;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Fragment;
+import tidemark.core.log.LargeValue;
 import tidemark.core.log.Tuple;
 import tidemark.node.source.Source;
 
@@ -17,8 +25,11 @@ final class RowParser implements Source.Rows {
   private static final String ESCAPED = "\b\f\n\r\t\013";
 
   interface Taker {
-    void take(List<Tuple> rows) throws IOException;
+    void take(Load piece) throws IOException;
   }
+
+  /** Where a large value lies in the row's bytes, once its escapes have been taken out. */
+  private record Large(LargeValue value, int from) {}
 
   private final int pieceBytes;
   private final Taker taker;
@@ -33,9 +44,16 @@ final class RowParser implements Source.Rows {
 
   @Override
   public void take(int place, byte[] bytes, int from, int to) throws IOException {
-    Tuple row = parse(bytes, from, to);
+    Map<Integer, Large> large = new TreeMap<>();
+    Tuple row = parse(bytes, from, to, large);
+    if (!large.isEmpty()) {
+      row = row.referringTo(Maps.transformValues(large, Large::value));
+      for (Large each : large.values()) {
+        sendAhead(row, each, bytes);
+      }
+    }
     rows.add(row);
-    heldBytes += row.sizeBytes() + ROW_OVERHEAD_BYTES;
+    heldBytes += row.sizeBytes() + row.largeBytes() + ROW_OVERHEAD_BYTES;
     if (heldBytes >= pieceBytes) {
       finish();
     }
@@ -46,35 +64,55 @@ final class RowParser implements Source.Rows {
       List<Tuple> piece = rows;
       rows = new ArrayList<>();
       heldBytes = 0;
-      taker.take(piece);
+      taker.take(new Load.Rows(piece));
     }
   }
 
-  private static Tuple parse(byte[] bytes, int from, int to) {
+  private void sendAhead(Tuple row, Large large, byte[] bytes) throws IOException {
+    int length = large.value().length();
+    for (int offset = 0; offset < length; offset += Fragment.MAX_BYTES) {
+      int from = large.from() + offset;
+      byte[] some =
+          Arrays.copyOfRange(bytes, from, from + Math.min(Fragment.MAX_BYTES, length - offset));
+      taker.take(new Load.Ahead(row, new Fragment(large.value().name(), offset, some)));
+    }
+  }
+
+  /** Leaves the large values where they are, null in the tuple, and notes them by column. */
+  private static Tuple parse(byte[] bytes, int from, int to, Map<Integer, Large> large) {
     int columns = 1;
     for (int i = from; i < to; i++) {
       columns += bytes[i] == '\t' ? 1 : 0;
     }
-    ByteWriter out = new ByteWriter(to - from + 5 * columns + 2).int16(columns);
-    for (int start = from, end = from; end <= to; end++) {
-      if (end == to || bytes[end] == '\t') {
-        writeColumn(bytes, start, end, out);
-        start = end + 1;
+    ByteWriter out =
+        new ByteWriter(Math.min(to - from, Fragment.MAX_BYTES) + 5 * columns + 2).int16(columns);
+    for (int column = 0, start = from, end = from; end <= to; end++) {
+      if (end < to && bytes[end] != '\t') {
+        continue;
       }
+      boolean isNull = end - start == 2 && bytes[start] == '\\' && bytes[start + 1] == 'N';
+      int length = unescape(bytes, start, end);
+      if (length >= LargeValue.LEAST_BYTES) {
+        large.put(column, new Large(new LargeValue(UUID.randomUUID().toString(), length), start));
+      }
+      if (isNull || length >= LargeValue.LEAST_BYTES) {
+        out.int8('n');
+      } else {
+        out.int8('t').int32(length).bytes(bytes, start, length);
+      }
+      column++;
+      start = end + 1;
     }
     return Tuple.read(new ByteReader("a copied row", out.toArray()));
   }
 
-  private static void writeColumn(byte[] bytes, int from, int to, ByteWriter out) {
-    if (to - from == 2 && bytes[from] == '\\' && bytes[from + 1] == 'N') {
-      out.int8('n');
-      return;
-    }
-    int start = out.int8('t').int32(0).size();
+  /** In place, since there may be no room for a second copy. Returns the new length. */
+  private static int unescape(byte[] bytes, int from, int to) {
+    int next = from;
     for (int i = from; i < to; i++) {
       int escape = bytes[i] == '\\' ? ESCAPES.indexOf(bytes[++i]) : -1;
-      out.int8(escape < 0 ? bytes[i] : ESCAPED.charAt(escape));
+      bytes[next++] = escape < 0 ? bytes[i] : (byte) ESCAPED.charAt(escape);
     }
-    out.int32At(start - Integer.BYTES, out.size() - start);
+    return next - from;
   }
 }

@@ -101,6 +101,9 @@ public final class Barriers {
     if (revision instanceof Revision.Ddl ddl) {
       define(session, step.commit(), ddl.definitions());
     }
+    if (revision instanceof Revision.Open) {
+      session.execute(Fragments.DELETE_UNSPENT); // Tables are copied one after another.
+    }
     session.call(Script.ARRIVE, Script.EVERYONE, step.barrier());
     eviction.succeeded();
     LOG.debug("followed {} at {}", revision.command(), step.commit());

@@ -3,11 +3,18 @@ package tidemark.node.replica;
 import java.sql.SQLException;
 import java.util.Optional;
 import tidemark.core.log.LargeValue;
+import tidemark.core.log.Lsn;
 import tidemark.node.postgres.Session;
 
 /** The table in which large values wait for their rows. */
 final class Fragments {
   static final String INSERT = "INSERT INTO tidemark_data.fragment VALUES (?, ?, ?, ?)";
+
+  static final String DELETE = "DELETE FROM tidemark_data.fragment WHERE name = ?";
+
+  /** For when no table is being copied again: the rows of a copy that was given up never come. */
+  static final String DELETE_UNSPENT =
+      "DELETE FROM tidemark_data.fragment WHERE _tm_to = " + Lsn.MAX.bits();
 
   private record Stored(byte[] bytes, long until) {}
 

@@ -1,13 +1,16 @@
 package tidemark.node.replica;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.postgresql.copy.CopyOut;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Pages;
+import tidemark.node.postgres.RowRoom;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.task.Scope;
@@ -100,9 +103,23 @@ public final class PeerSnapshot {
     String query =
         "COPY (SELECT %s FROM ONLY %s WHERE %s) TO STDOUT"
             .formatted(piece.columns(), piece.table(), piece.condition());
-    session.copy().copyOut(query, load.rows());
+    RowRoom room = RowRoom.reserve(session, piece.table(), piece.condition());
+    try (room) {
+      CopyOut copy = session.copy().copyOut(query);
+      while (passRow(copy, load.rows())) {
+        // A call for each, so that a huge row is let go before the next is read.
+      }
+    }
     idle.add(session);
     return load.finish();
+  }
+
+  private static boolean passRow(CopyOut from, OutputStream to) throws IOException, SQLException {
+    byte[] row = from.readFromCopy();
+    if (row != null) {
+      to.write(row);
+    }
+    return row != null;
   }
 
   /**

@@ -37,13 +37,14 @@ final class Script {
 
   Script write(Batch batch) throws SQLException {
     List<BulkInsert> bulkInserts = new ArrayList<>();
-    for (Fragment fragment : batch.fragments()) {
+    for (Batch.Kept kept : batch.fragments()) {
+      Fragment fragment = kept.fragment();
       add(
           Fragments.INSERT,
           fragment.name(),
           fragment.offset(),
           fragment.bytes(),
-          batch.newestCommit().bits());
+          kept.until().bits());
     }
     ByteWriter insertedKeys = new ByteWriter(0);
     for (Writes writes : batch.writes()) {
@@ -72,6 +73,7 @@ final class Script {
       flush();
       insert.run(session);
     }
+    batch.spent().forEach(value -> add(Fragments.DELETE, value.name()));
     return this;
   }
 

@@ -14,6 +14,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Pages;
+import tidemark.node.postgres.RowRoom;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.task.Scope;
@@ -147,9 +148,12 @@ final class PostgresSnapshot implements Source.Snapshot {
     locking(
         table,
         session -> {
-          CopyOut copy = session.copy().copyOut(query);
-          while (passRow(copy, pages, rows)) {
-            // A call for each, so that a huge row is let go before the next is read.
+          RowRoom room = RowRoom.reserve(session, Sql.name(table), pages.condition(piece));
+          try (room) {
+            CopyOut copy = session.copy().copyOut(query);
+            while (passRow(copy, pages, rows)) {
+              // A call for each, so that a huge row is let go before the next is read.
+            }
           }
         });
   }

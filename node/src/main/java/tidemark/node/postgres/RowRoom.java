@@ -1,0 +1,51 @@
+package tidemark.node.postgres;
+
+import java.io.InterruptedIOException;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Room on the heap for the largest row that a {@code COPY} will send (rule 8). The driver allocates
+ * a whole row before we see any of it, so connections that read side by side must ask first.
+ */
+public final class RowRoom implements AutoCloseable {
+  private static final String ESTIMATE = Sql.template(RowRoom.class, "row-size.sql", Map.of());
+  private static final int ALL_MEGABYTES = (int) ((Runtime.getRuntime().maxMemory() / 3) >> 20);
+
+  /** One for the process, as the heap is. Fair, or a large row might never get its turn. */
+  private static final Semaphore FREE = new Semaphore(ALL_MEGABYTES, true);
+
+  private final int megabytes;
+
+  private RowRoom(int megabytes) {
+    this.megabytes = megabytes;
+  }
+
+  /** Waits for room to read the table's rows that meet the condition, in the session's snapshot. */
+  public static RowRoom reserve(Session session, String table, String condition)
+      throws SQLException, InterruptedIOException {
+    Optional<String> size = session.first(ESTIMATE, row -> row.getString(1), table);
+    if (size.isEmpty()) {
+      return new RowRoom(0);
+    }
+    String largest = "SELECT coalesce(max(%s), 0) FROM ONLY %s WHERE %s";
+    long bytes = Long.parseLong(session.text(largest.formatted(size.get(), table, condition)));
+    int megabytes = (int) Math.min(ALL_MEGABYTES, bytes >> 20);
+    try {
+      if (megabytes > 0) {
+        FREE.acquire(megabytes);
+      }
+      return new RowRoom(megabytes);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("while waiting for room for a large row");
+    }
+  }
+
+  @Override
+  public void close() {
+    FREE.release(megabytes);
+  }
+}
