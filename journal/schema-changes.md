@@ -1,19 +1,62 @@
-# Schema changes are noticed by a fingerprint
+# Schema changes are barriers in the channels
 
 ## The problem
-Tidemark cannot follow DDL yet, so it must stop at it. But `ALTER ... TYPE ... USING`, a volatile default and a renamed enum label
-change values and send nothing, and a new table is simply absent. Stopping at *all* DDL would stop at every temporary table.
+DDL must take effect at its own LSN, together with the rest of its transaction, on channels that are applied by different machines.
+`pgoutput` says nothing of it: `USING`, a volatile default and a renamed enum label change values in silence, and a new table is simply
+absent. At first an event trigger only reported a digest of the catalog, and Tidemark stopped when that differed.
 
-## Options
-- **Compare `Relation` messages with the catalog.** Misses all four cases above. Kept as a second line.
-- **Judge each command by its tag.** A long list that is wrong for `DROP TYPE ... CASCADE`, and for each new version.
-- **Have an event trigger report a digest of all that gives rows their meaning**, and stop if it differs. Chosen; rewrites, which
-  can leave the digest as it was, report themselves.
+## Learning of a change
+| Option | Verdict |
+|---|---|
+| `Relation` messages | They miss all four cases above. Kept as a second line, which can only stop |
+| Replay the command's text | It may be in a function, depend on `search_path`, or name things that the replica has not |
+| The trigger sends the whole catalog | Two overlapping transactions do not see each other, so the later commit takes the earlier one back |
+| **The trigger describes the relations that the command has locked** | Chosen. The lock orders the descriptions of one table; a partition says whose member it is, since only it is locked |
 
-The notice is transactional, so DDL that is rolled back stops nothing, and the replica stops exactly before the commit. It costs each
-lasting DDL command one pass over the catalog. A table that is created and dropped within one transaction does stop it.
+The replica compares descriptions by column number, so it needs to know no command. Whatever it cannot get to by renaming, adding,
+dropping or widening *closes* the table, which is then [copied again](resync.md). That gives every command a right answer.
 
-## Never failing the source
-A published table without a key cannot be updated. So the publication lists its tables by name, and the trigger takes out any that
-loses its key. The trigger catches its own errors and reports them as an unknown change. Before `SET UNLOGGED`, which fails on any
-published table, another trigger takes it out (`unpublish.sql`).
+Three traps, each with a test:
+- **A streamed message carries the id of the whole transaction**, so the rollback of its savepoint is never reported. Rows in a
+  published table would be, but other people's `FOR ALL TABLES` would send them to subscribers that lack it. The notice names its own
+  savepoint, which it finds in `pg_locks`.
+- **Anyone may call `pg_logical_emit_message`**, and a notice holds SQL for the replica. Notices are signed with a secret.
+- **Under `REPEATABLE READ` the trigger reads old catalogs.** `outdated.sql` notices that, and the table is closed.
+
+A rewrite does not say whether it had `USING`. The trigger looks for the word in the statement, and assumes it when it cannot see the text.
+
+## Making the change
+| Option | Verdict |
+|---|---|
+| Storage that only ever grows, with a column for each type that a column has had; no waiting | Readers, indexes and promotion would all need a mapping, for ever |
+| The gate runs the DDL between two LSNs | A transaction can have rows of both shapes |
+| **A barrier, as a change in every channel** | Chosen. A position can already lie inside a part, and waiting is what a handover does |
+
+All channels of a copy meet, one runs the DDL in the transaction that moves its position, and all go on. The simulation plays this with
+`TRUNCATE`, and catches a revision that is made before all have arrived.
+
+**Nothing is destroyed before it is published.** With the queues lost, a promotion must go *back* over a barrier whose transaction is half
+applied. So dropped tables and types move to a schema of their own, a dropped column is renamed and still carried into undo, and each
+barrier stores the script that takes it back.
+
+**TRUNCATE** deletes into undo up to 8 MB, which needs no lock and keeps old snapshots right. Above that the table gets new storage, and
+old snapshots are refused.
+
+**Heads** hold no rows, so they jump straight to the catalog of the LSN that they publish. A shard's view has its columns' digest in its
+name, and the old name refuses with 40001 until then.
+
+@MEASURED@
+
+## What went wrong
+- We first switched the views at each barrier, reasoning that a reader could not tell. `RevisionsUnderLoadTest` could: between the rename
+  of a column and the addition of its successor, it got "column does not exist". Views now refuse under their old names, and a last
+  barrier shows the transaction's result.
+- A prepared statement kept the OID of a type that a barrier had made anew, and failed with "target type is not an array". PostgreSQL does
+  not track that; lanes now discard their plans.
+- That test also showed that key updates with an unchanged TOAST value go one after another across channels, at about 100 a second on a
+  busy machine.
+
+## Left as it is
+- Widening with a rewrite (`int` to `bigint`), and any change to the columns of a keyless table, hold all channels while the replica
+  rewrites or indexes that table.
+- Between the two commits of `DETACH PARTITION CONCURRENTLY`, the source's parent no longer shows the partition and the replica's does.

@@ -34,7 +34,10 @@ import tidemark.lab.rig.Wait;
 class RevisionsUnderLoadTest {
   private static final int ACCOUNTS = 20_000;
 
-  /** Handovers are made one after another. Without a bound, passing would depend on their speed. */
+  /**
+   * Beyond this, transfers change no key: handovers are slow, and passing must not depend on their
+   * speed.
+   */
   private static final int MOST_UNSEEN = 300;
 
   private static final String SCHEMA =
@@ -184,11 +187,11 @@ class RevisionsUnderLoadTest {
       try (Connection connection = replication.source().connect();
           Statement statement = connection.createStatement()) {
         while (!closed.get()) {
-          if (committed.get() - audited.getOrDefault(AUDITS.get(2), 0L) < MOST_UNSEEN) {
-            statement.execute(
-                TRANSFER.formatted(21 + random.nextInt(ACCOUNTS - 20), 1 + random.nextInt(20)));
-            committed.incrementAndGet();
-          }
+          boolean keepsUp = committed.get() - audited.getOrDefault(AUDITS.get(2), 0L) < MOST_UNSEEN;
+          statement.execute(
+              TRANSFER.formatted(
+                  21 + random.nextInt(ACCOUNTS - 20), keepsUp ? 1 + random.nextInt(20) : 0));
+          committed.incrementAndGet();
           Wait.sleep(Duration.ofMillis(5));
         }
       } catch (SQLException e) {
