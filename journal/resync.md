@@ -30,7 +30,6 @@ A new attempt, or any revision of the table, voids the token, and it starts over
 are unpublished at a time, so other tables' changes do not queue behind a backlog of them.
 
 ## What it costs
-@RESYNC@
 - The replay holds the consistent LSN for as long as the changes made *during* the copy take to apply.
 - It is not resumable: a capture failover starts that table again.
 - The snapshot waits for the source's open transactions, and needs a free slot and walsender for that long.
@@ -39,6 +38,10 @@ are unpublished at a time, so other tables' changes do not queue behind a backlo
 - That "the gate has passed the last piece" makes the rows safe. With one copy of the queues they can still be lost, while the opening
   notice stays in the log and would open a table with rows missing. Hence step 3's condition.
 - That a copy rebuilt from the source could describe the tables from its snapshot. Only the log knows which are closed there.
+
+- That a lock for one piece at a time keeps the source's DDL from waiting long. A test with DDL from several sessions hung the *source*: a
+  copy that had been overtaken left its session, and its lock, behind. And a piece is read only as fast as the replica takes it. A reader
+  that has kept anyone waiting for 2 s is now ended, and the source ends one whose process has stopped.
 
 ## Still open
 If a shard is rebuilt from the source while a table is being copied, and the opening notice falls between its snapshot and its request

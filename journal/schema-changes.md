@@ -23,6 +23,9 @@ Three traps, each with a test:
 - **Anyone may call `pg_logical_emit_message`**, and a notice holds SQL for the replica. Notices are signed with a secret.
 - **Under `REPEATABLE READ` the trigger reads old catalogs.** `outdated.sql` notices that, and the table is closed.
 
+The trigger also keeps the publication in step, so that no statement fails: it gives a table a replica identity, and before `SET UNLOGGED`
+another trigger takes the table out.
+
 A rewrite does not say whether it had `USING`. The trigger looks for the word in the statement, and assumes it when it cannot see the text.
 
 ## Making the change
@@ -44,8 +47,6 @@ old snapshots are refused.
 
 **Heads** hold no rows, so they jump straight to the catalog of the LSN that they publish. A shard's view has its columns' digest in its
 name, and the old name refuses with 40001 until then.
-
-@MEASURED@
 
 ## What went wrong
 - We first switched the views at each barrier, reasoning that a reader could not tell. `RevisionsUnderLoadTest` could: between the rename

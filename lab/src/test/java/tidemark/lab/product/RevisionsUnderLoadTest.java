@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.lab.rig.Child;
@@ -151,6 +152,51 @@ class RevisionsUnderLoadTest {
           assertThat(resync.awaitExit(PATIENCE)).as(resync::log).isZero();
           AUDITS.forEach(books::awaitProgress);
         }
+        replication.assertSame();
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aResyncThatIsHeldUpDoesNotHoldUpTheSource() throws SQLException {
+    try (Postgres server =
+        Postgres.start(Postgres.Version.NEWEST, Map.of("shared_buffers", "32MB"))) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          "CREATE TABLE t AS SELECT k, repeat('x', 500) AS v FROM generate_series(1, 50000) k");
+      try (Replication replication =
+              Replication.between(
+                  source, Servers.newDatabase(), cluster -> cluster.set("queue.cap", "\"1MB\""));
+          Connection open = source.connect();
+          Statement snapshotWaits = open.createStatement();
+          Connection locking = replication.replica().connect();
+          Statement replicaWaits = locking.createStatement()) {
+        replication.catchUp();
+        snapshotWaits.execute("BEGIN; SELECT pg_current_xact_id()");
+        assertThat(replication.cluster().command("resync", "t", "--no-wait").awaitExit(PATIENCE))
+            .isZero();
+        eventually(
+            () ->
+                assertThat(replication.cluster().status().path("warnings").toString())
+                    .contains("open transactions"));
+        replication.catchUp();
+        replicaWaits.execute(
+            "BEGIN; LOCK %s IN SHARE MODE"
+                .formatted(
+                    replication
+                        .replica()
+                        .value(
+                            "SELECT oid::regclass FROM pg_class WHERE relname ~ '^current_t_' AND relkind = 'r'")));
+        snapshotWaits.execute("COMMIT");
+        eventually(() -> assertThat(replication.run().log()).contains("capture is throttled"));
+        assertThat(source.rows("SELECT mode FROM pg_locks WHERE relation = 't'::regclass"))
+            .contains("AccessShareLock");
+
+        source.execute("SET lock_timeout = '25s'; ALTER TABLE t ADD c int DEFAULT 1");
+
+        replicaWaits.execute("COMMIT");
+        replication.awaitOpen();
         replication.assertSame();
       }
     }

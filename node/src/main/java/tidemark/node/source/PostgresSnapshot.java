@@ -7,6 +7,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.postgresql.copy.CopyOut;
 import tidemark.core.log.Lsn;
@@ -26,6 +28,16 @@ final class PostgresSnapshot implements Source.Snapshot {
   /** Rows carry 32 bits of their transaction's id, which orders those less than 2^31 apart. */
   private static final long COMPARABLE_TRANSACTIONS = 1L << 30;
 
+  /**
+   * If this process is paused or cut off in the middle of a piece, the source ends it by itself.
+   */
+  private static final String UNATTENDED =
+      "SET idle_in_transaction_session_timeout = '60s'; SET tcp_user_timeout = '30s'";
+
+  private static final String GIVE_WAY =
+      Sql.template(PostgresSnapshot.class, "give-way.sql", Map.of());
+  private static final long GIVE_WAY_MILLIS = 500;
+
   private record Storage(Pages pages, String stamp, boolean published) {}
 
   private final Scope scope;
@@ -38,6 +50,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   private final long horizon;
   private final long nextTransaction;
   private final Session present;
+  private final Set<Integer> readers = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Storage> storage = new HashMap<>();
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
@@ -59,6 +72,20 @@ final class PostgresSnapshot implements Source.Snapshot {
     }
     definitions = session.text(reader.query("definitions.sql", Map.of()));
     end(session);
+    scope.spawn("giving way", this::keepGivingWay);
+  }
+
+  /**
+   * A piece is read only as fast as the replica takes it, which may be not at all. The source's
+   * DDL, and the writers that queue behind it, must not wait for that.
+   */
+  private void keepGivingWay() throws SQLException, InterruptedException {
+    while (true) {
+      Thread.sleep(GIVE_WAY_MILLIS);
+      synchronized (present) {
+        present.call(GIVE_WAY, (Object) readers.stream().mapToInt(Integer::intValue).toArray());
+      }
+    }
   }
 
   private Storage storage(Session session, Table table) throws SQLException {
@@ -233,6 +260,8 @@ final class PostgresSnapshot implements Source.Snapshot {
     Session session = idle.poll();
     if (session == null) {
       session = database.open(scope, "copy");
+      session.execute(UNATTENDED);
+      readers.add(session.backendPid());
     }
     session.execute(export.begin());
     return session;
