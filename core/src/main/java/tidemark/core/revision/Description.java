@@ -1,6 +1,5 @@
 package tidemark.core.revision;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import tidemark.core.routing.PartitionHash;
@@ -51,9 +50,7 @@ public record Description(
   private static List<?> routing(Table table) {
     return List.of(
         table.key().stream().map(key -> table.columns().get(key.position()).number()).toList(),
-        Arrays.stream(PartitionHash.hashedColumns(table))
-            .mapToObj(position -> table.columns().get(position).number())
-            .toList());
+        PartitionHash.basis(table));
   }
 
   private static List<?> storedComputed(Table table) {

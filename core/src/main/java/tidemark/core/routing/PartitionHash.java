@@ -2,6 +2,7 @@ package tidemark.core.routing;
 
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Tuple;
@@ -39,6 +40,14 @@ public final class PartitionHash {
           column(row, positions[i], types[i]) + 0x49a0f4dd15e5a8e3L + (hash << 54) + (hash >>> 7);
     }
     return (int) Long.remainderUnsigned(hash, modulus);
+  }
+
+  /** What the hash depends on. Two shapes of a table that agree in this route each row alike. */
+  public static List<?> basis(Table table) {
+    return Arrays.stream(hashedColumns(table))
+        .mapToObj(table.columns()::get)
+        .map(column -> List.of(column.number(), INTEGERS.contains(column.typeOid())))
+        .toList();
   }
 
   /** The positions of the columns that the hash is taken of, in its order. */

@@ -98,3 +98,7 @@ ALTER TABLE born ADD twice int GENERATED ALWAYS AS (k * 2) STORED
 CREATE UNLOGGED TABLE lasting (k int PRIMARY KEY); INSERT INTO lasting VALUES (1); ALTER TABLE lasting SET LOGGED
 -- follow: a type is dropped with its columns
 DROP TYPE mood CASCADE; UPDATE t SET v = 8
+-- follow: a table with an integer key
+CREATE TABLE coded (k int PRIMARY KEY, v text); INSERT INTO coded SELECT k, 'none' FROM generate_series(1, 40) k
+-- copy: its key becomes text, which is hashed to other shards
+ALTER TABLE coded ALTER k TYPE text; UPDATE coded SET v = 'no number'
