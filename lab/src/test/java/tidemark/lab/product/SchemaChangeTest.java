@@ -334,7 +334,7 @@ class SchemaChangeTest {
 
   @SideBySide
   @Test
-  void anOrdinaryUserCanChangeTablesButNotForgeANotice() {
+  void anOrdinaryUserCanChangeTablesButNotForgeANotice() throws SQLException {
     try (Replication replication = Replication.of(SCHEMA)) {
       replication.catchUp();
       Database source = replication.source();
@@ -345,6 +345,13 @@ class SchemaChangeTest {
               "TABLE %s.secret", "SELECT %s.signature()", "SELECT %s.announce('Close', '{}')")) {
         assertThat(Replication.refusal(source, "SET ROLE developer; " + probe.formatted(footprint)))
             .isEqualTo("42501");
+      }
+      try (Connection connection = source.connect();
+          Statement statement = connection.createStatement()) {
+        statement.execute(
+            "SET ROLE developer; SET debug_print_plan = on; SET client_min_messages = log");
+        statement.execute("CREATE TEMP TABLE prying (k int); ALTER TABLE prying ALTER k TYPE int8");
+        assertThat((Object) statement.getWarnings()).as("plans show the secret").isNull();
       }
       replication.assertSameAfter(
           "SET ROLE developer; CREATE TABLE own (k int); INSERT INTO own VALUES (1); UPDATE own SET k = 2",

@@ -37,12 +37,13 @@ CREATE FUNCTION {name}.recopy(oid, int8) RETURNS pg_lsn LANGUAGE plpgsql SECURIT
   SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on SET lock_timeout = '200ms'
   AS {recopy};
 
+-- Anyone can turn on debug_print_plan, and the plans have the secret in them. So no message may reach the client.
 CREATE FUNCTION {name}.watch() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
-  SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on
+  SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on SET client_min_messages = error
   AS {watch};
 
 CREATE FUNCTION {name}.unpublish() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
-  SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on
+  SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on SET client_min_messages = error
   AS {unpublish};
 
 -- The source's own statements queue behind a wait for the second lock, so that wait is short. The first
