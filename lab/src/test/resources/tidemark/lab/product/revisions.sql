@@ -102,3 +102,5 @@ DROP TYPE mood CASCADE; UPDATE t SET v = 8
 CREATE TABLE coded (k int PRIMARY KEY, v text); INSERT INTO coded SELECT k, 'none' FROM generate_series(1, 40) k
 -- copy: its key becomes text, which is hashed to other shards
 ALTER TABLE coded ALTER k TYPE text; UPDATE coded SET v = 'no number'
+-- follow: an enum takes the name of the table that it replaces
+DROP TABLE lasting; CREATE TYPE lasting AS ENUM ('yes'); ALTER TABLE coded ADD l lasting DEFAULT 'yes'

@@ -115,6 +115,9 @@ public final class Barriers {
     long number = before.number() + 1;
     Migration migration = new Migration(session, behindHead, new Retirement(commit, number));
     Difference difference = migration.plan(before.catalog(), revision.applyTo(before.catalog()));
+    if (!behindHead && Views.holdsNameOfNewType(session, difference)) {
+      show(session, revision, commit);
+    }
     try {
       String revert = migration.run(difference, revisions.shown().catalog(), revision.fills());
       if (!revert.isEmpty() || !difference.after().equals(before.catalog())) {
@@ -125,7 +128,7 @@ public final class Barriers {
     }
   }
 
-  private void show(Session session, Revision end, Lsn commit) throws SQLException {
+  private void show(Session session, Revision revision, Lsn commit) throws SQLException {
     Revisions revisions = new Revisions(session);
     Optional<Difference> difference = revisions.unshown();
     if (difference.isPresent()) {
@@ -133,7 +136,7 @@ public final class Barriers {
         new Migration(session, behindHead, new Retirement(commit, 0)).show(difference.get());
         revisions.markShown();
       } catch (SQLException e) {
-        throw explain(session, e, end, difference.get());
+        throw explain(session, e, revision, difference.get());
       }
     }
   }

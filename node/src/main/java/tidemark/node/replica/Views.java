@@ -13,6 +13,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Parent;
 import tidemark.core.schema.Table;
+import tidemark.core.schema.Type;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 
@@ -46,6 +47,19 @@ final class Views {
     changed = difference.views();
     before = viewsOf(difference.before());
     after = viewsOf(difference.after());
+  }
+
+  /**
+   * Whether a type is about to be made under the name of a view, whose table the same transaction
+   * has dropped or renamed. The views then cannot wait for that transaction's end.
+   */
+  static boolean holdsNameOfNewType(Session session, Difference difference) throws SQLException {
+    List<Type> added = new ArrayList<>(difference.after().types());
+    added.removeAll(Set.copyOf(difference.before().types()));
+    return !added.isEmpty()
+        && session.holds(
+            "SELECT EXISTS (SELECT FROM unnest(?::text[]) name JOIN pg_class ON oid = to_regclass(name) WHERE relkind = 'v')",
+            (Object) added.stream().filter(Type::own).map(Type::name).toArray(String[]::new));
   }
 
   /**
