@@ -269,6 +269,13 @@ class SchemaChangeTest {
           () ->
               assertThat(replication.replica().rows(indexes))
                   .containsExactlyInAnyOrder("btree (k) WHERE (k > 5)", "btree (w, k)"));
+
+      // The old version does not fit the index, and is kept at least until this is published.
+      replication.assertSameAfter(
+          "ALTER TABLE t ADD d int DEFAULT 0", "UPDATE t SET d = 1; CREATE INDEX ON t ((1 / d))");
+      String dividing =
+          "SELECT FROM pg_index WHERE indisvalid AND pg_get_indexdef(indexrelid) ~ '1 / d'";
+      eventually(() -> assertThat(replication.replica().rows(dividing)).hasSize(2));
     }
   }
 

@@ -1,6 +1,9 @@
 package tidemark.node.replica;
 
+import com.google.common.collect.Sets;
 import java.sql.SQLException;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import tidemark.core.schema.Table;
@@ -12,6 +15,7 @@ import tidemark.node.task.Scope;
  */
 public final class IndexBuilder {
   private static final long PAUSE_MILLIS = 500;
+  private static final long RETRY_MILLIS = 2000;
 
   private final Session session;
 
@@ -22,17 +26,21 @@ public final class IndexBuilder {
 
   public void run() throws SQLException, InterruptedException {
     Revisions revisions = new Revisions(session);
-    Set<Table> done = Set.of();
-    for (long seen = -1; ; Thread.sleep(PAUSE_MILLIS)) {
+    Set<Table> known = Set.of();
+    Set<Table> due = new LinkedHashSet<>();
+    for (long seen = -1; ; Thread.sleep(due.isEmpty() ? PAUSE_MILLIS : RETRY_MILLIS)) {
       Optional<Revisions.Entry> latest = revisions.latestAfter(seen);
       if (latest.isPresent()) {
-        for (Table table : latest.get().catalog().tables()) {
-          if (!done.contains(table)) {
-            new Indexes(session, table).reconcile();
-          }
-        }
-        done = Set.copyOf(latest.get().catalog().tables());
+        Set<Table> tables = Set.copyOf(latest.get().catalog().tables());
+        due.addAll(Sets.difference(tables, known));
+        due.retainAll(tables);
+        known = tables;
         seen = latest.get().number();
+      }
+      for (Table table : List.copyOf(due)) {
+        if (new Indexes(session, table).reconcile()) {
+          due.remove(table);
+        }
       }
     }
   }

@@ -18,7 +18,17 @@ import tidemark.node.postgres.Session;
 final class Indexes {
   private static final Logger LOG = LoggerFactory.getLogger(Indexes.class);
 
+  /** The index's expression fails on it, or it is too long. */
+  private static final String UNFIT_VALUE = "22...|54000";
+
   private record Built(String name, String definition, boolean valid) {}
+
+  private enum Outcome {
+    BUILT,
+    LEFT_OUT,
+    /** An old version, which the source no longer has, does not fit. It is collected in time. */
+    TOO_EARLY
+  }
 
   private final Session session;
   private final Layout layout;
@@ -33,14 +43,18 @@ final class Indexes {
     for (String storage : List.of(layout.current(), layout.undo())) {
       for (String definition : missing(storage)) {
         session.execute("SAVEPOINT building");
-        boolean built = create("", storage, definition);
+        boolean built = create("", storage, definition) == Outcome.BUILT;
         session.execute(built ? "RELEASE building" : "ROLLBACK TO building; RELEASE building");
       }
     }
   }
 
-  /** Outside any transaction. It waits for old readers, and holds up no one. */
-  void reconcile() throws SQLException {
+  /**
+   * Outside any transaction. It waits for old readers, and holds up no one. Returns false if it has
+   * to be called again later.
+   */
+  boolean reconcile() throws SQLException {
+    boolean complete = true;
     for (String storage : List.of(layout.current(), layout.undo())) {
       Set<String> wanted = new HashSet<>(layout.table().indexes());
       for (Built index : built(storage)) {
@@ -49,9 +63,10 @@ final class Indexes {
         }
       }
       for (String definition : missing(storage)) {
-        create("CONCURRENTLY", storage, definition);
+        complete &= create("CONCURRENTLY", storage, definition) != Outcome.TOO_EARLY;
       }
     }
+    return complete;
   }
 
   private Set<String> missing(String storage) throws SQLException {
@@ -69,14 +84,17 @@ final class Indexes {
         storage);
   }
 
-  /** Returns whether it could be. */
-  private boolean create(String how, String storage, String definition) throws SQLException {
+  private Outcome create(String how, String storage, String definition) throws SQLException {
     try {
       session.execute(layout.index(how, storage, definition));
-      return true;
+      return Outcome.BUILT;
     } catch (SQLException e) {
+      if (storage.equals(layout.undo())
+          && Objects.toString(e.getSQLState(), "").matches(UNFIT_VALUE)) {
+        return Outcome.TOO_EARLY;
+      }
       leaveOut(layout.table(), definition, e);
-      return false;
+      return Outcome.LEFT_OUT;
     }
   }
 
