@@ -1,6 +1,7 @@
 package tidemark.lab.product;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.lab.product.Replication.PATIENCE;
 import static tidemark.lab.product.Replication.contents;
 import static tidemark.lab.product.Replication.eventually;
@@ -148,7 +149,10 @@ class PromotionTest {
                   source,
                   Servers.newDatabase(),
                   cluster ->
-                      cluster.shape(Shape.parse(shape)).set("exclude", "[\"public.secret\"]"));
+                      cluster
+                          .shape(Shape.parse(shape))
+                          .set("tls.dir", "certs")
+                          .set("exclude", "[\"public.secret\"]"));
           Trading trading = trade(replication)) {
         LocalCluster cluster = replication.cluster();
         int queued;
@@ -200,6 +204,12 @@ class PromotionTest {
       Optional<Report> report = Optional.empty();
       while (report.isEmpty()) {
         report = promoteUntilANewStep(front, reached);
+        if (reached.stream()
+            .noneMatch(step -> step.startsWith("constraint public.customers_email_key"))) {
+          assertThat(refusal(front, "UPDATE customers SET email = email WHERE id = 10"))
+              .as("a write before the unique index is there")
+              .matches("40001|55000");
+        }
       }
 
       assertThat(reached).hasSizeGreaterThan(100);
@@ -235,7 +245,9 @@ class PromotionTest {
       try (Trading trading = new Trading(source, heads)) {
         trading.awaitSeen();
         site.copiesOf(1).get(0).postgres().kill();
+        trading.awaitCommitted(20);
         trading.awaitSeen();
+        assertRefusedWithOnlyTheStaleCopy(site, cluster);
 
         Report report = promote(cluster);
 
@@ -348,6 +360,22 @@ class PromotionTest {
         assertThat(spare.rows("TABLE b")).containsExactly("2");
       }
     }
+  }
+
+  private static void assertRefusedWithOnlyTheStaleCopy(Site site, LocalCluster cluster) {
+    Site.Server stale = site.copiesOf(1).get(0);
+    List<DatabaseUri> left =
+        site.servers().stream()
+            .filter(server -> !server.equals(site.copiesOf(1).get(1)))
+            .map(server -> DatabaseUri.parse(server.database().uri()))
+            .toList();
+    cluster.node("run").kill();
+    stale.postgres().restart();
+    try (Scope scope = new Scope()) {
+      assertThatThrownBy(() -> new Promotion(scope, left, news -> {}).run(Basis.withoutQueues()))
+          .hasMessageContaining("the copies that answer reach only");
+    }
+    stale.postgres().kill();
   }
 
   private static String script(String name) {
