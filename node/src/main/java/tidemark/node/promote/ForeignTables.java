@@ -2,8 +2,10 @@ package tidemark.node.promote;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import tidemark.core.routing.PartitionHash;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
@@ -25,6 +27,11 @@ record ForeignTables(Session session, Spread spread) implements Home {
     List<String> columns = new ArrayList<>();
     for (Column column : relation.columns()) {
       columns.addAll(declare(column, table));
+      if (!column.generated().isEmpty() && routesRows(column, table)) {
+        steps.note(
+            "An insert through the head has to give the generated column %s.%s: it picks the shard."
+                .formatted(relation.name(), column.name()));
+      }
     }
     Optional<Integer> only = spread.onlyShard(table);
     Column any =
@@ -57,9 +64,20 @@ record ForeignTables(Session session, Spread spread) implements Home {
 
   @Override
   public List<String> declare(Column column, Table member) throws SQLException {
+    if (routesRows(column, member)) {
+      return List.of(column.plain());
+    }
     return column.virtual() && !Conversion.hasVirtualColumns(session)
         ? List.of()
         : List.of(column.declaration());
+  }
+
+  /** A row is routed before its generated columns are worked out, so such a one cannot be generated. */
+  private boolean routesRows(Column column, Table table) {
+    return spread.onlyShard(table).isEmpty()
+        && Arrays.stream(PartitionHash.hashedColumns(table))
+            .mapToObj(position -> Sql.name(table.columns().get(position).name()))
+            .anyMatch(name -> name.equals(column.name()) || name.equals(Sql.name(column.name())));
   }
 
   @Override
