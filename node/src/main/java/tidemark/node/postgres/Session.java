@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.postgresql.PGConnection;
+import org.postgresql.PGStatement;
 import org.postgresql.copy.CopyManager;
 import tidemark.core.Problem;
 
@@ -26,6 +27,8 @@ public record Session(Connection connection) {
   public void execute(String script) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
+      // The server would keep each until our next collection, and look at all of them at every DDL.
+      statement.unwrap(PGStatement.class).setPrepareThreshold(0);
       statement.execute(script);
     }
   }
