@@ -48,6 +48,8 @@ final class Conversion {
   }
 
   void plan() throws SQLException {
+    steps.require(
+        Phase.OPEN, "the end of vouching", "UPDATE tidemark.promotion SET trusted = false");
     add(Stage.FOUNDATION);
     tables.setAsideIncomplete();
     List<List<Relation>> families = outline.families();

@@ -30,6 +30,12 @@ record Definitions(List<Item> items) {
 
   /** A column; {@code generated} is its expression. */
   record Column(String name, String type, boolean notNull, String generated, boolean virtual) {
+    String unquoted() {
+      return name.startsWith("\"")
+          ? name.substring(1, name.length() - 1).replace("\"\"", "\"")
+          : name;
+    }
+
     String plain() {
       return name + " " + type;
     }

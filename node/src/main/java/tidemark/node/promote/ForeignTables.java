@@ -72,12 +72,13 @@ record ForeignTables(Session session, Spread spread) implements Home {
         : List.of(column.declaration());
   }
 
-  /** A row is routed before its generated columns are worked out, so such a one cannot be generated. */
+  /**
+   * A row is routed before its generated columns are worked out, so such a one cannot be generated.
+   */
   private boolean routesRows(Column column, Table table) {
     return spread.onlyShard(table).isEmpty()
         && Arrays.stream(PartitionHash.hashedColumns(table))
-            .mapToObj(position -> Sql.name(table.columns().get(position).name()))
-            .anyMatch(name -> name.equals(column.name()) || name.equals(Sql.name(column.name())));
+            .anyMatch(position -> table.columns().get(position).name().equals(column.unquoted()));
   }
 
   @Override

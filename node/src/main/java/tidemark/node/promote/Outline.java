@@ -79,7 +79,7 @@ final class Outline {
     for (Column column : columns) {
       merged.add(
           defined.columns().stream()
-              .filter(each -> bare(each.name()).equals(bare(column.name())))
+              .filter(each -> each.unquoted().equals(column.unquoted()))
               .findAny()
               .map(
                   each ->

@@ -24,6 +24,9 @@ import tidemark.node.task.Scope;
 
 /** One database of the site, copy or head, as it describes itself. */
 final class Server {
+  /** Every plan that a session keeps makes each of its DDL commands slower. */
+  private static final Map<String, String> UNPREPARED = Map.of("prepareThreshold", "0");
+
   private static final String HEAD = "head";
   private static final Pattern SHARD = Pattern.compile("shard (\\d+) of (\\d+)");
 
@@ -67,7 +70,8 @@ final class Server {
   /** Empty if Tidemark has made nothing of the database. */
   static Optional<Server> open(Scope scope, DatabaseUri uri, Progress progress)
       throws SQLException {
-    Session session = new Database("replica", uri).open(scope, "promote").impatient(SILENCE);
+    Session session =
+        new Database("replica", uri).open(scope, "promote", UNPREPARED).impatient(SILENCE);
     // So that a long statement does not outlive us, and keep the next promotion waiting.
     session.execute(
         "SET client_min_messages = error; DO $$ BEGIN SET client_connection_check_interval = '1s';"

@@ -85,20 +85,20 @@ final class StepRunner {
     long started = System.nanoTime();
     if (step.clear().isEmpty()) {
       // Whoever wants the table queues up behind us, so we let them pass from time to time.
-      session.execute("BEGIN; SET LOCAL lock_timeout = '%s'".formatted(urgent ? "0" : "500ms"));
-      session.execute(step.sql());
+      session.execute(
+          "BEGIN; SET LOCAL lock_timeout = '%s';\n%s"
+              .formatted(urgent ? "0" : "500ms", step.sql()));
     } else {
       session.execute(step.clear());
       session.execute(step.sql());
       session.execute("BEGIN");
     }
-    markDone(step, (System.nanoTime() - started) / 1e9);
-    session.execute("COMMIT");
+    commit(step, (System.nanoTime() - started) / 1e9);
   }
 
-  private void markDone(Step step, double seconds) throws SQLException {
+  private void commit(Step step, double seconds) throws SQLException {
     session.call(
-        "UPDATE tidemark.promotion_step SET done = true, failure = NULL, seconds = ? WHERE number = ?",
+        "UPDATE tidemark.promotion_step SET done = true, failure = NULL, seconds = ? WHERE number = ?; COMMIT",
         seconds,
         step.number());
   }
@@ -114,7 +114,8 @@ final class StepRunner {
           "Remove the cause, and run \"tidemark promote\" again: it goes on from there.");
     }
     if (state.equals(ALREADY_THERE)) {
-      markDone(step, 0);
+      session.execute("BEGIN");
+      commit(step, 0);
       return true;
     }
     session.execute(step.clear());

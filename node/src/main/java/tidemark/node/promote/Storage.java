@@ -2,7 +2,9 @@ package tidemark.node.promote;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Table;
@@ -27,8 +29,9 @@ record Storage(Session session, Spread spread) implements Home {
                 Sql.literal(table.schema()),
                 Sql.literal(table.name())));
     List<Column> imitated = new ArrayList<>();
+    Map<String, Stored> columns = stored(table);
     for (Column column : relation.columns()) {
-      Optional<Stored> stored = stored(column, table);
+      Optional<Stored> stored = Optional.ofNullable(columns.get(column.unquoted()));
       if (stored.filter(each -> !column.type().startsWith(each.type())).isPresent()) {
         steps.note(
             "Column %s.%s keeps the type %s, which it was given above the final LSN."
@@ -60,7 +63,7 @@ record Storage(Session session, Spread spread) implements Home {
 
   @Override
   public List<String> declare(Column column, Table member) throws SQLException {
-    Optional<Stored> stored = stored(column, member);
+    Optional<Stored> stored = Optional.ofNullable(stored(member).get(column.unquoted()));
     if (stored.isEmpty()) {
       return Conversion.hasVirtualColumns(session) ? List.of(column.declaration()) : List.of();
     }
@@ -77,14 +80,14 @@ record Storage(Session session, Spread spread) implements Home {
         .formatted(layout.versions(), layout.apply(), layout.object("write"));
   }
 
-  /** Empty if the storage does not have the column. */
-  private Optional<Stored> stored(Column column, Table table) throws SQLException {
-    return session.first(
-        "SELECT format_type(atttypid, atttypmod), attgenerated <> '' FROM pg_attribute"
-            + " WHERE attrelid = ?::regclass AND attname = (parse_ident(?))[1]",
-        row -> new Stored(row.getString(1), row.getBoolean(2)),
-        new Layout(table).current(),
-        column.name());
+  /** By name. A virtual column is not among them. */
+  private Map<String, Stored> stored(Table table) throws SQLException {
+    Map<String, Stored> columns = new HashMap<>();
+    session.list(
+        "SELECT attname, format_type(atttypid, atttypmod), attgenerated <> '' FROM pg_attribute WHERE attrelid = ?::regclass",
+        row -> columns.put(row.getString(1), new Stored(row.getString(2), row.getBoolean(3))),
+        new Layout(table).current());
+    return columns;
   }
 
   /** Triggers fire in the order of their names, and generated columns are computed last. */

@@ -14,18 +14,17 @@ CREATE FUNCTION tidemark.vouch(kind text, target text, called text) RETURNS void
 DECLARE
   tables oid[];
 BEGIN
-  IF NOT current_setting('is_superuser')::bool OR NOT (SELECT trusted FROM tidemark.promotion)
-     OR EXISTS (SELECT FROM tidemark.promotion_step WHERE phase = 'OPEN' AND done) THEN
+  IF NOT current_setting('is_superuser')::bool OR NOT (SELECT trusted FROM tidemark.promotion) THEN
     EXECUTE format('ALTER %s %s VALIDATE CONSTRAINT %I', kind, target, called);
   ELSIF kind = 'DOMAIN' THEN
     UPDATE pg_constraint SET convalidated = true WHERE contypid = target::regtype AND conname = called AND contype = 'c';
   ELSE
-    WITH RECURSIVE tree(oid) AS (SELECT target::regclass::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = tree.oid),
-    vouched AS (
-      UPDATE pg_constraint SET convalidated = true
-      WHERE conrelid IN (SELECT oid FROM tree) AND conname = called AND contype = 'c'
-        AND (conrelid = target::regclass OR coninhcount > 0) RETURNING conrelid)
-    SELECT array_agg(conrelid) INTO tables FROM vouched;
+    tables := ARRAY[target::regclass];
+    IF (SELECT relhassubclass FROM pg_class WHERE oid = tables[1]) THEN
+      tables := ARRAY(WITH RECURSIVE tree(oid) AS (SELECT tables[1] UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = tree.oid) TABLE tree);
+    END IF;
+    UPDATE pg_constraint SET convalidated = true
+    WHERE conrelid = ANY (tables) AND conname = called AND contype = 'c' AND (conrelid = tables[1] OR coninhcount > 0);
     UPDATE pg_class SET relchecks = relchecks WHERE oid = ANY (tables); -- Sessions read the checks anew.
   END IF;
 END $$;
