@@ -38,6 +38,7 @@ public final class Postgres implements AutoCloseable {
 
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Duration FLUSH_DELAY = Duration.ofMillis(100);
+  private static final String NO_PID = "999999999";
   private static final int STATUS_LINE = 7;
 
   private final Scratch scratch;
@@ -246,8 +247,21 @@ public final class Postgres implements AutoCloseable {
    * waits until it accepts connections.
    */
   public void restart() {
-    server.restart();
+    startAgain();
     awaitStatus("ready");
+  }
+
+  /** A killed server's file names its pid, and none would start if another process had that now. */
+  private void startAgain() {
+    server.kill();
+    try {
+      if (Files.exists(pidFile())) {
+        Files.writeString(pidFile(), Files.readString(pidFile()).replaceFirst("^\\d+", NO_PID));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    server.restart();
   }
 
   /** The cost so far, with all backends. */
@@ -295,7 +309,7 @@ public final class Postgres implements AutoCloseable {
         server.resume();
       } else if (Files.exists(pidFile()) && !Scratch.exiting()) {
         // Only its successor frees the shared memory of a killed server.
-        server.restart();
+        startAgain();
         awaitStatus("starting", "ready");
       }
     }
