@@ -2,7 +2,8 @@ package tidemark.lab.scenario;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -81,22 +82,32 @@ final class Batches {
     sheet.atMost("worst lag after its commit", worst / 1000, 10, "s");
   }
 
-  /** If a slow machine has staged nothing by then, the load stops, which keeps the batch open. */
+  /**
+   * If a slow machine is not done in time, the load stops, which keeps the batch open. That is seen
+   * to on a thread of its own, since there each look at the replica can take seconds.
+   */
   private static void awaitMidStream(Run run, Runnable whileOpen) {
     Batch batch = run.scale().batch();
     double late = batch.at() + 0.6 * batch.open() - (double) run.scale().warmUp().toSeconds();
-    BooleanSupplier isStaged = () -> run.stage().stagedBytes() > 0;
-    run.await("chunks to be staged", () -> run.now() > late || isStaged.getAsBoolean());
-    boolean holding = run.now() > late;
-    run.sheet().atMost("times the load was stopped for it to be staged", holding ? 1 : 0, 0, "");
-    if (holding) {
-      run.source().loaded().stopLoad();
-      run.event("the load waits for the replica");
-    }
-    run.await("chunks to be staged", isStaged);
+    CompletableFuture<Boolean> isLate = new CompletableFuture<>();
+    CompletableFuture<Void> held =
+        isLate
+            .completeOnTimeout(true, (long) (1000 * (late - run.now())), TimeUnit.MILLISECONDS)
+            .thenAcceptAsync(
+                hold -> {
+                  if (hold) {
+                    run.source().loaded().stopLoad();
+                  }
+                },
+                task -> new Thread(task).start());
+    run.await("chunks to be staged", () -> run.stage().stagedBytes() > 0);
     run.event("the batch's first chunks are staged");
     whileOpen.run();
-    if (holding) {
+    isLate.complete(false);
+    held.join();
+    run.sheet()
+        .atMost("times the load was stopped for it to be staged", isLate.join() ? 1 : 0, 0, "");
+    if (isLate.join()) {
       run.source().startLoad();
     }
   }

@@ -102,6 +102,7 @@ class ScenarioTest {
       // On a small machine, nothing else would be heard for a long time.
       System.out.printf(
           "%s, in %.0f s%n", played.report().verdict(), (double) (System.nanoTime() - began) / 1e9);
+      System.out.print(played.report().passed() ? "" : played.output());
       return played;
     } finally {
       ROOM.release(share);
