@@ -1,0 +1,37 @@
+# A first copy that can be resumed
+
+## The problem
+A snapshot dies with the connection that holds it, so any crash of Tidemark or of the source started the copy over. Reading the
+remaining pages from a second snapshot is wrong: an update moves a row between pages, so it is missed or doubled.
+
+## Options
+Only the last was built; the others were reasoned about.
+
+| | What it costs |
+|---|---|
+| Key ranges, each with its own LSN, below which workers skip its changes | Workers must order keys as the source's collation does. A key update between two ranges has no old row to take its TOAST values from. Tables without a key have no ranges |
+| One unit for each channel | Each reads the whole table to find its share, and a table on one channel is one unit. Key updates as above |
+| Bring the old rows forward from the log, then go on | The log names rows by key and not by page, so it cannot tell "not copied yet" from "missing". The source keeps its log all the while |
+| **Ask the new snapshot which copied rows are unchanged** | One more scan of the finished pages on each side. Chosen |
+
+## The choice
+A row version never moves while its table keeps its file. So a row that the new snapshot sees, and whose `xmin` is below the old
+snapshot's oldest running transaction, is the very row that was copied from that `ctid`.
+
+1. Each copied row carries its `ctid`, as a negative `_tm_from`. A piece commits together with the set of its places.
+2. A new attempt makes a new slot and snapshot. For each finished piece it asks for the places of the unchanged rows, and deletes the
+   others from the replica, in one pass over each table.
+3. It reads the changed rows of those pieces, and all rows of the rest.
+
+Everything is then at one LSN. Capture and the workers know nothing of it, and keys, TOAST values and the log play no part. Each
+shard keeps its own record, so they may be cut off at different pieces. Indexes that were built stay, since rows go before others come.
+
+What would make it wrong is checked. A table's *stamp* (file, columns, enum labels, the source's timeline) must be the same, and is
+compared with the present after every piece. The source must still have the last attempt's slot, or it may be an older disk image,
+which gives out the same ids again. An image from the moment at which a slot was being made passes that check; it is then caught
+only if it has an old row where there was none.
+
+## What went wrong
+- A table that was truncated ten times a second ended every attempt at a rebuild (`RebuildTest`). Now a small table that is altered
+  is closed, and copied again through the queues. One of more than 8 pieces still ends the attempt, and only it starts again.
+- A copy that is built from a peer is parallel and shows its progress, but is not resumed: its `_tm_from` is in use.
