@@ -78,10 +78,6 @@ public record Workload(
         readers);
   }
 
-  public Workload withReaders(Readers other) {
-    return new Workload(seed, rate, transactions, tables, batches, other);
-  }
-
   /**
    * The entries of {@code [plan]} that put each batch on its channels. One channel is always left
    * for the other tables, if there are two.

@@ -18,8 +18,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.parallel.Isolated;
 import tidemark.core.log.Lsn;
 
+@Isolated
 class ScenarioTest {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final long SEED = Long.getLong("scenario.seed", 1);
