@@ -36,6 +36,12 @@ public final class QueueWriter implements AutoCloseable {
   private static final long TINY_BYTES = 64 << 10;
 
   /**
+   * A stall leaves thousands of small frames. Sent all at once on a busy machine, they time out in
+   * the client's own queue, and are sent again behind themselves until the heap is full.
+   */
+  private static final int WINDOW_FRAMES = 256;
+
+  /**
    * What all writers of one attempt share.
    *
    * @param background runs the slow steps
@@ -174,7 +180,8 @@ public final class QueueWriter implements AutoCloseable {
 
   private boolean hasRoom() {
     return unacknowledged.isEmpty()
-        || unacknowledged.getLast().end().bytes() - durable.bytes() < shared.windowBytes();
+        || (unacknowledged.size() < WINDOW_FRAMES
+            && unacknowledged.getLast().end().bytes() - durable.bytes() < shared.windowBytes());
   }
 
   private void answered(int code, long sentNanos) {
