@@ -65,6 +65,8 @@ were under way on it**, until the client's own timeout, so the goal of 0.5 s is 
 - Moving readers after a fixed 200 ms fed on itself on 2 cores: each move has every reader connect and plan again, and short-lived
   backends took half of PostgreSQL's time. The limit is now three times the slowest recent wait (`Patience`).
 - A lost head's transactions stayed open on the copies, and within minutes their dead rows had slowed the site down. Raising the fence now ends them.
+- On 2 starved cores, `crash random` once stood still with capture's heap full. In another such run, 122,000 writes of small frames
+  were waiting in the queue client's own thread: they timed out there, and were sent again. The window is now bounded in frames too.
 - A copy counted as alive while *any* channel took frames, so one with a blocked channel was never given up.
 - The "refusal of 21 s" that the lab's checker once reported was probably its own. Its last comparison gives up on a long read after
   1, 2, 4 and 8 s, with no other reader running, and that was timed as an outage. This is from reading the code; it is no longer timed.
