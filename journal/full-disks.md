@@ -29,12 +29,19 @@ failure here. The node does that by itself, in the same process. Until 32 MB are
 - **Retrying the write** would need the entry log, the journal and RocksDB each to be right after a partial one. Two are not.
 - **A ballast file**, released on trouble, goes to the program that is still filling the disk. It was not built.
 
-One case still ends the process, with exit code 1 and nothing lost: the disk fills again between the opening of the storage's two
-indexes. Nothing can then close the first.
+On a `tmpfs` that was kept at zero bytes for 10 s, coordination's files included, the replica had caught up 1.5 to 2.7 s after there
+was room again with one node (three trials), and 1.5 to 3.3 s with three nodes all on that disk (six trials).
+
+One case remains: a journal record that is cut short inside a new ledger's key, 24 bytes for each ledger, is replayed with a wrong key.
 
 ## What went wrong on the way
 - We first blamed starting on a full disk, and restarted the storage when there was room. The stopped one still held its index, and
   each try leaked a cache.
 - Filling a `tmpfs` never reproduced the loss. Releasing the journal is itself a write, of 16 bytes, and must succeed where the larger
   one failed. A limit on the size of files (`prlimit`) does that every time.
+- Restarting in the process was the hard part, and a `tmpfs` that was filled and freed dozens of times showed it. The disk filled
+  again between the opening of the two indexes, and the first stayed locked (`Indexes`). A failing bookie closed its index under a
+  running read, which crashed the process. And ZooKeeper, forbidden to exit, carried on without the snapshot that it could not write.
+  In one trial before these were mended, a node failed every start after the disk was free again. The cause was not logged. A failed
+  bookie's leftover thread could then release its successor's journal, which is mended too, and about 100 failures since have not repeated it.
 - The first test of the cache passed without the mending: reading ahead had found the good copy. The product does not read ahead.

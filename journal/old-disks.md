@@ -22,11 +22,11 @@ also fails that way with only `WaryPeer` switched off.
 **Coordination** (`WaryPeer`, `Testimony`). Until it has synced with a leader once, a member leaves an election only
 when a majority without itself is known to have nothing newer than the candidate.
 
-**Queues** (`Repair`, `LedgerCopy`). Before it answers, a node fences all its ledgers and puts the open ones into
-BookKeeper's limbo, where it never denies an entry. It leaves limbo when it has fetched all that the others have.
-Afterwards it fills the holes in its closed ledgers, and takes on those that are short of a copy. Writers change ledgers
-when a node comes or goes (`RollCall`), but not in the six seconds after one falls silent, when ZooKeeper may be busy with
-the same loss. BookKeeper's auto-recovery only moves copies to a spare node, and three nodes have none.
+**Queues** (`Repair`, `LedgerCopy`). Before it answers, a node puts its open ledgers into BookKeeper's limbo, where it takes entries
+but never denies one, and fences those that coordination does not list as open. Writers change ledgers when a node comes or goes
+(`RollCall`). Once a ledger is closed, the node fetches all that the others have and leaves limbo; if no writer closes it, the node
+fences it first. Afterwards it fills the holes in its other ledgers, and takes on those that are short of a copy. BookKeeper's
+auto-recovery only moves copies to a spare node, and three nodes have none.
 Replace the next disk only after the log says "queue: this node has caught up".
 
 **One copy.** Queues that are empty, or end before what the replica has applied, stop capture with an error. Its hint,
@@ -38,16 +38,8 @@ gone for good is started with an empty data directory. Five nodes should need fo
 is the very case that this guards against, so it stays.
 
 ## Measured
-Worst lag in ms, with three nodes that are both queue and coordination nodes, 40 channels and 300 transactions a second.
-One run on 4 cores of a machine at a load average above 110; without a fault the worst lag was 114 ms.
-
-| | Killed | Started again | Paused (28 s, 10 s) | Resumed |
-|---|---|---|---|---|
-| Each trial | 249, 214, 233 | 687, 772, 841 | 784, 309 | 593, 576 |
-
-A node's return costs more than its loss, probably because all 41 writers change ledgers at once. A change that is under
-way when a coordination node fails waits for ZooKeeper, whose clients took 2 to 5 s to find a server again. With a node
-paused, a new capture process took 0.7 and 3.7 s from reaching the gate to following the log.
+What a node's loss and return cost is in [a lost queue node](lost-queue-node.md). With a node paused, a new capture process took 0.7 and
+3.7 s from reaching the gate to following the log.
 
 ## What cannot be detected
 - Two bad disks at once, or a second before the first has caught up. An empty disk counts as one. Capture then stops
@@ -58,9 +50,9 @@ paused, a new capture process took 0.7 and 3.7 s from reaching the gate to follo
   next capture attempt's check.
 
 ## What went wrong on the way
-- The client's version 2 protocol has no case for limbo's error code. `LimboStorage` sends a failed read instead.
+- The client's version 2 protocol has no case for limbo's error code. `Storage` sends a failed read instead.
 - A node that came back from a long pause stayed unregistered for 20 s, BookKeeper's default wait before it retries.
   Pausing a second node in that time stalled the two-copy ledgers for as long as the pause lasted, 10 s.
 - Recovery that read 16 entries at a time waited out a paused node's 5 s timeout: the client asks no further node once
   it has heard from one about any entry of the batch. It reads one at a time again.
-- The bound on what piles up for a paused node (128 MB) comes from reading the client. No test reaches it.
+- The bound on what piles up for a paused node (96 MB) comes from reading the client. No test reaches it.

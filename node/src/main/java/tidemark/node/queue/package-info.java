@@ -6,6 +6,9 @@
  * old one is large or has failed. The chain, kept in ZooKeeper, says at which frame each begins.
  * Whatever an old ledger holds beyond the start of the next is ignored.
  *
+ * <p>No frame waits for ZooKeeper, which may be busy with the loss of the same machine as a queue
+ * node. A writer changes ledgers by writing to both for a while, and its marks tell the readers.
+ *
  * <p>A new capture attempt first writes its number into the chain and then fences the last ledger.
  * From then on its predecessor can neither append to that ledger nor add another.
  *
