@@ -56,7 +56,6 @@ public final class CoordinationServer {
       // Otherwise a member that has waited long for the others repeats its vote once a minute.
       System.setProperty(FastLeaderElection.MAX_NOTIFICATION_INTERVAL, "800");
       GuardedPeer.start(scope, settings, WaryPeer::new);
-      syncSnapshots(files);
     } else {
       CountDownLatch started = new CountDownLatch(1);
       scope.keep(
@@ -81,6 +80,7 @@ public final class CoordinationServer {
   private static void keepPurging(Path files) throws IOException, InterruptedException {
     while (true) {
       Thread.sleep(PURGE_MILLIS);
+      syncSnapshots(files);
       OldFiles.purge(files);
     }
   }
@@ -95,7 +95,7 @@ public final class CoordinationServer {
     }
   }
 
-  /** ZooKeeper does not sync its first snapshot, and after a power loss cannot start without it. */
+  /** A lone server syncs no snapshot, and after a power loss cannot start without one. */
   private static void syncSnapshots(Path folder) throws IOException {
     try (var snapshots = Files.newDirectoryStream(folder, "snapshot.*")) {
       for (Path snapshot : snapshots) {

@@ -1,8 +1,11 @@
 package tidemark.node.cluster;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
@@ -26,6 +29,17 @@ final class WaryPeer extends GuardedPeer {
 
   WaryPeer(CompletableFuture<Void> started) throws SaslException {
     super(started);
+  }
+
+  @Override
+  public void setTxnFactory(FileTxnSnapLog stock) {
+    try {
+      super.setTxnFactory(
+          new SyncedSnapshots(
+              stock.getDataLogDir().getParentFile(), stock.getSnapDir().getParentFile()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
