@@ -29,3 +29,16 @@ by taking the whole heap. Tracking native memory showed the rest: up to 148 MB o
 but was kept by the C library. Now a channel that others overtake parks its frames in a nameless file (`Backlog`), capture stops at
 64 MB in memory, and the JVM trims the native heap. Such a channel also sends again, to a new ledger, within a second, where it waited
 out a timeout of 5 s. If all queues stall, nothing is parked or sent again: the disk may be the cause, or load.
+
+## Measured
+On 4 cores of a machine with a load average of 150 to 220, one run each.
+
+| `scenario failover --size small --seed 1 --variant queue-` | `kill` | `pause` | `cut` | `rolling` | `old-disk` | `empty-disk` |
+|---|---|---|---|---|---|---|
+| Worst lag (goal 0.5 s) | 0.30 | 0.37 | 0.24 | **0.51** | 0.43 | **0.62** |
+
+Earlier runs of `rolling` with the same design gave 0.4 to 2.0 s; one of the worst shared its cores with a test run, and another, of 1.9 s, was not explained.
+
+In `scenario stall --variant queue --size full --rate 5000 --stretch 10`, capture stayed at 449 to 454 MB resident from the 90th second of
+the stall to the 300th, and took 638 MB while catching up. That run was stopped before its last comparison. Neither it nor
+`throttle disk` has been repeated at the bank's load.
