@@ -52,4 +52,9 @@ record WholeTransfers(BankTruth exact) implements Truth {
   public String probe() {
     return exact.probe();
   }
+
+  @Override
+  public boolean trustsLsn() {
+    return false;
+  }
 }

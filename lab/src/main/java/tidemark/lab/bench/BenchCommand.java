@@ -54,8 +54,8 @@ public final class BenchCommand implements Callable<Integer> {
   private Map<String, Result> follow() {
     Map<String, Result> results = new LinkedHashMap<>();
     results.put("tidemark", options.source == Source.POSTGRES ? fromBank() : fromGenerator());
-    if (options.runs(Peer.NATIVE)) {
-      results.put("native", nativeSubscription());
+    for (Peer peer : options.peersToRun()) {
+      results.put(name(peer), peer == Peer.PHYSICAL ? physicalStandby() : subscriptions(peer));
     }
     return results;
   }
@@ -69,7 +69,7 @@ public final class BenchCommand implements Callable<Integer> {
         options.settings.forEach(cluster::set);
         results.put("tidemark", trial.tidemark(stage, cluster));
       }
-      if (options.runs(Peer.NATIVE)) {
+      if (options.peersToRun().contains(Peer.NATIVE)) {
         try (Stage stage = new Stage(options.version(), Site.Layout.ONE_SERVER)) {
           results.put("native", trial.subscription(stage));
         }
@@ -109,19 +109,42 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private Result nativeSubscription() {
+  private Result subscriptions(Peer peer) {
     BankLoad load = options.bankLoad();
+    try (Stage stage = new Stage(options.version(), Site.Layout.ONE_SERVER)) {
+      Bank bank = stage.openBank(load);
+      Replicator replicator =
+          peer == Peer.FILTERED
+              ? Subscriptions.filtered(bank.database(), stage.replica(), load.accounts())
+              : Subscriptions.one(bank.database(), stage.replica(), load.accounts());
+      return peer(peer, stage, bank, replicator);
+    }
+  }
+
+  private Result physicalStandby() {
+    try (Stage stage = new Stage(options.version())) {
+      Bank bank = stage.openBank(options.bankLoad());
+      PhysicalStandby standby = PhysicalStandby.start(stage.bankServer(), bank.database());
+      stage.adoptReplica(standby.server(), bank.database().name());
+      return peer(Peer.PHYSICAL, stage, bank, standby);
+    }
+  }
+
+  private Result peer(Peer peer, Stage stage, Bank bank, Replicator replicator) {
     Readers usual = Readers.DEFAULT;
     // Its LSN moves within a transaction, so reads are single statements.
     Readers readers =
         new Readers(usual.connections(), usual.perSecond(), usual.mix(), 0, usual.scanTime());
-    try (Stage stage = new Stage(options.version(), Site.Layout.ONE_SERVER)) {
-      Bank bank = stage.openBank(load);
-      try (Replicator peer = Subscription.start(bank.database(), stage.replica(), load.accounts());
-          Checker checker = Checker.start(stage.replica().uri(), bank.truthWithoutLsn(), readers)) {
-        return new Trial("native", stage, peer, checker).run(options.phases());
-      }
+    TornReads torn = new TornReads(bank.truthWithoutLsn());
+    try (replicator;
+        Checker checker = Checker.start(stage.replica().uri(), torn, readers)) {
+      Result result = new Trial(name(peer), stage, replicator, checker).run(options.phases());
+      return result.with(torn.report());
     }
+  }
+
+  private static String name(Peer peer) {
+    return peer.name().toLowerCase(Locale.ROOT);
   }
 
   private BenchReport.Setup setup() {

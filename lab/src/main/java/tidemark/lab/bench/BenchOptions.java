@@ -3,6 +3,7 @@ package tidemark.lab.bench;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -25,6 +26,8 @@ final class BenchOptions {
 
   enum Peer {
     NATIVE,
+    FILTERED,
+    PHYSICAL,
     NONE
   }
 
@@ -116,7 +119,9 @@ final class BenchOptions {
       names = "--peers",
       split = ",",
       paramLabel = "PEER",
-      description = "What to run after Tidemark: native (default with postgres) or none.")
+      description =
+          "What to run after Tidemark: native (one subscription; default with postgres), filtered"
+              + " (four, with row filters), physical (a standby), or none.")
   Set<Peer> peers = EnumSet.noneOf(Peer.class);
 
   @Option(names = "--postgres", paramLabel = "MAJOR", description = "15 or 18 (default).")
@@ -132,6 +137,9 @@ final class BenchOptions {
     require(
         !phases.contains(Phase.COPY) || (phases.size() == 1 && source == Source.POSTGRES),
         "the copy phase runs by itself, and needs --source postgres");
+    require(
+        !phases.contains(Phase.COPY) || peersToRun().stream().allMatch(Peer.NATIVE::equals),
+        "the copy phase has no peer but native");
     require(warmUp >= 0, "--warm-up cannot be negative");
     require(channels >= 1, "--channels must be at least 1");
     require(rate.stream().allMatch(each -> each > 0), "--rate must be above 0");
@@ -142,17 +150,17 @@ final class BenchOptions {
       require(
           keys == BankLoad.Keys.SKEWED || workload.equals("bank"), "--keys is for the bank only");
       generatorWorkload();
-      require(!runs(Peer.NATIVE), "--peers needs --source postgres");
+      require(peersToRun().isEmpty(), "--peers needs --source postgres");
     }
     require(layout().shards() <= channels, "--shards must be at most --channels");
     Shape.parse(cluster);
     version();
   }
 
-  boolean runs(Peer peer) {
-    return peers.isEmpty()
-        ? source == Source.POSTGRES && peer == Peer.NATIVE
-        : peers.contains(peer);
+  List<Peer> peersToRun() {
+    return peers.isEmpty() && source == Source.POSTGRES
+        ? List.of(Peer.NATIVE)
+        : peers.stream().filter(peer -> peer != Peer.NONE).sorted().toList();
   }
 
   Site.Layout layout() {

@@ -45,7 +45,17 @@ record BenchReport(
       long readsChecked,
       long readsRefused,
       long violations,
-      List<Violation> violationDetails) {}
+      List<Violation> violationDetails,
+      Torn torn) {
+
+    Result with(Torn counted) {
+      return new Result(
+          lag, drain, copy, readsChecked, readsRefused, violations, violationDetails, counted);
+    }
+  }
+
+  /** For peers only: every read of Tidemark is held against the source's exact state. */
+  record Torn(long lookUps, long lookUpsTorn, long audits, long auditsTorn) {}
 
   record Lag(
       double seconds,

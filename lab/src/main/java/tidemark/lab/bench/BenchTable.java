@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Function;
 import tidemark.lab.bench.BenchReport.Cost;
 import tidemark.lab.bench.BenchReport.Result;
+import tidemark.lab.bench.BenchReport.Torn;
 
 /** The report for people: a row for each figure and a column for each replicator. */
 final class BenchTable {
@@ -90,6 +91,10 @@ final class BenchTable {
     row("checked", "%,d", Result::readsChecked);
     row("refused", "%,d", Result::readsRefused);
     row("violations", "%,d", Result::violations);
+    if (results.stream().anyMatch(result -> result.torn() != null)) {
+      torn("look-ups torn", torn -> share(torn.lookUpsTorn(), torn.lookUps()));
+      torn("audits torn", torn -> share(torn.auditsTorn(), torn.audits()));
+    }
     byName.forEach(
         (name, result) ->
             result
@@ -97,6 +102,14 @@ final class BenchTable {
                 .forEach(
                     each ->
                         text.append("%s: %s: %s%n".formatted(name, each.kind(), each.detail()))));
+  }
+
+  private void torn(String label, Function<Torn, String> share) {
+    row(label, "%s", result -> Optional.ofNullable(result.torn()).map(share).orElse("-"));
+  }
+
+  private static String share(long part, long whole) {
+    return part + " of " + whole;
   }
 
   private void costs(Function<Result, Map<String, Cost>> phase) {

@@ -23,16 +23,33 @@ final class Stage implements AutoCloseable {
   private final Postgres.Version version;
   private final List<Postgres> servers = new ArrayList<>();
   private final Deque<Runnable> closers = new ArrayDeque<>();
-  private final Site site;
+  private Site site;
+  private Database replica;
+  private Supplier<Usage> replicaUsage;
+  private Postgres bankServer;
   private LoadedSource source;
   private Supplier<Usage> sourceUsage;
 
+  /** For a replica that is made from the source, and so comes after it. */
+  Stage(Postgres.Version version) {
+    this.version = version;
+  }
+
   /** The stage is of no use until it has been given a source. */
   Stage(Postgres.Version version, Site.Layout layout) {
-    this.version = version;
+    this(version);
     site = Site.start(layout, () -> startServer(version, layout.shards() * layout.copies()));
     closers.push(site::close);
     site.servers().forEach(server -> servers.add(server.postgres()));
+    replica = site.heads().get(0).database();
+    replicaUsage = site::usage;
+  }
+
+  void adoptReplica(Postgres server, String database) {
+    closers.push(server::close);
+    servers.add(server);
+    replica = server.database(database);
+    replicaUsage = server::usage;
   }
 
   Bank openBank(BankLoad load) {
@@ -41,6 +58,7 @@ final class Stage implements AutoCloseable {
     servers.add(server);
     Bank bank = Bank.open(server.createDatabase("bank"), load);
     closers.push(bank::close);
+    bankServer = server;
     source = bank;
     sourceUsage = server::usage;
     return bank;
@@ -73,13 +91,17 @@ final class Stage implements AutoCloseable {
     return source;
   }
 
+  Postgres bankServer() {
+    return bankServer;
+  }
+
   Site site() {
     return site;
   }
 
   /** For a peer, whose site is one server. */
   Database replica() {
-    return site.heads().get(0).database();
+    return replica;
   }
 
   Usage sourceUsage() {
@@ -87,7 +109,7 @@ final class Stage implements AutoCloseable {
   }
 
   Usage replicaUsage() {
-    return site.usage();
+    return replicaUsage.get();
   }
 
   /** So that a phase does not pay for writing out what came before it. */

@@ -77,7 +77,8 @@ final class Trial {
         checks.readsChecked(),
         checks.readsRefused() - refusedAtStart,
         checks.violations(),
-        checks.details());
+        checks.details(),
+        null);
   }
 
   private Lag lag(Phases phases) {

@@ -32,7 +32,7 @@ public final class Checker implements AutoCloseable {
   private final String replicaUri;
   private final Truth truth;
   private final Readers readers;
-  private final Findings findings = new Findings();
+  private final Findings findings;
   private final Set<CompletableFuture<?>> verdicts = ConcurrentHashMap.newKeySet();
   private final List<Thread> threads = new ArrayList<>();
   private final List<Outsider> outsiders = new ArrayList<>();
@@ -42,6 +42,7 @@ public final class Checker implements AutoCloseable {
     this.replicaUri = replicaUri;
     this.truth = truth;
     this.readers = readers;
+    findings = new Findings(truth.trustsLsn());
   }
 
   /** The replica need not be readable yet. The URI may list several heads, as libpq's do. */

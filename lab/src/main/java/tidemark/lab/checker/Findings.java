@@ -11,6 +11,7 @@ final class Findings {
   private static final int DETAILS_KEPT = 20;
 
   private final List<Violation> details = new ArrayList<>();
+  private final boolean trustsLsn;
   private Lsn highest = Lsn.ZERO;
   private boolean everAnswered;
   private long checked;
@@ -20,6 +21,14 @@ final class Findings {
   private boolean refusing;
   private long refusingSinceNanos;
   private long longestRefusalNanos;
+
+  Findings() {
+    this(true);
+  }
+
+  Findings(boolean trustsLsn) {
+    this.trustsLsn = trustsLsn;
+  }
 
   synchronized Lsn highest() {
     return highest;
@@ -33,7 +42,7 @@ final class Findings {
    * @param floor what {@link #highest} was before the read began
    */
   synchronized void answered(Lsn lsn, Lsn floor, long beganNanos) {
-    if (!lsn.covers(floor)) {
+    if (trustsLsn && !lsn.covers(floor)) {
       violated(Kind.WENT_BACKWARD, "a read saw %s after another had seen %s".formatted(lsn, floor));
     }
     highest = highest.max(lsn);

@@ -20,15 +20,27 @@ class BenchTest {
       "bench --json --seed 5 --rate 200 --seconds 2 --warm-up 0 --backlog 1000 --channels 8 --size 0.001";
 
   @Test
-  void runsTidemarkAndANativeSubscriptionOnTheSameBacklog() throws IOException {
-    try (LabRun bench = LabRun.of(TINY + " --source postgres --postgres 15 --cluster run")) {
+  void runsTidemarkAndItsPeersOnTheSameBacklog() throws IOException {
+    String options = " --source postgres --postgres 15 --cluster run";
+    try (LabRun bench = LabRun.of(TINY + options + " --peers native,filtered,physical")) {
       JsonNode report = bench.json();
 
       assertThat(report.at("/setup/seed").asInt()).isEqualTo(5);
       assertComplete(report.at("/results/tidemark"), "source", "run", "replica", "bench");
       assertComplete(report.at("/results/native"), "source", "replica", "bench");
-      assertThat(report.at("/results/native/drain/rows"))
-          .isEqualTo(report.at("/results/tidemark/drain/rows"));
+      assertComplete(report.at("/results/physical"), "source", "replica", "bench");
+      JsonNode filtered = report.at("/results/filtered");
+      assertMeasured(filtered, "source", "replica", "bench");
+      // Its reads may be torn, but nothing else may be wrong, and in the end it equals the source.
+      assertThat(filtered.at("/torn/look_ups").asLong()).isPositive();
+      assertThat(filtered.get("violations").asLong())
+          .as("%s", filtered)
+          .isEqualTo(
+              filtered.at("/torn/look_ups_torn").asLong(-1)
+                  + filtered.at("/torn/audits_torn").asLong(-1));
+      assertThat(report.get("results"))
+          .extracting(result -> result.at("/drain/rows"))
+          .containsOnly(report.at("/results/tidemark/drain/rows"));
     }
   }
 
@@ -89,6 +101,10 @@ class BenchTest {
 
   private static void assertComplete(JsonNode result, String... roles) {
     assertThat(result.get("violations").asLong()).as("%s", result).isZero();
+    assertMeasured(result, roles);
+  }
+
+  private static void assertMeasured(JsonNode result, String... roles) {
     assertThat(result.at("/lag/never_seen").asInt(-1)).isZero();
     assertThat(result.at("/lag/seconds_above_1s").isNumber()).isTrue();
     assertThat(result.at("/lag/grows").isBoolean()).isTrue();

@@ -1,0 +1,94 @@
+package tidemark.lab.bench;
+
+import java.time.Duration;
+import java.util.Map;
+import tidemark.core.ProblemException;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Usage;
+import tidemark.lab.rig.Wait;
+
+/**
+ * An asynchronous hot standby. It has a slot and sends feedback, so that replay neither waits for
+ * readers nor cancels them; for that, the source keeps old rows while the standby is behind.
+ */
+final class PhysicalStandby implements Replicator {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  /**
+   * It is read just after the snapshot is taken, so it flatters a little and cannot judge reads.
+   */
+  private static final String LSN_FUNCTION =
+      """
+      CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql
+      RETURN pg_last_wal_replay_lsn()""";
+
+  private final Database source;
+  private final Postgres server;
+
+  private PhysicalStandby(Database source, Postgres server) {
+    this.source = source;
+    this.server = server;
+  }
+
+  /** Restarts the primary, to copy its folder. */
+  static PhysicalStandby start(Postgres primary, Database source) {
+    source.execute(
+        "CREATE SCHEMA tidemark",
+        LSN_FUNCTION,
+        "SELECT pg_create_physical_replication_slot('physical', true)");
+    primary.stop();
+    Postgres server =
+        primary.startStandby(
+            Map.of(
+                "primary_conninfo", source.uri(),
+                "primary_slot_name", "physical",
+                "hot_standby_feedback", "on",
+                "wal_receiver_status_interval", "1s"));
+    primary.restart();
+    return new PhysicalStandby(source, server);
+  }
+
+  Postgres server() {
+    return server;
+  }
+
+  @Override
+  public void stopCapture() {
+    alterSystem("SET primary_conninfo = ''");
+    String active = "SELECT active FROM pg_replication_slots WHERE slot_name = 'physical'";
+    if (!Wait.until(PATIENCE, () -> source.value(active).equals("f"))) {
+      throw new ProblemException("the standby does not stop receiving", logTails(), "");
+    }
+  }
+
+  @Override
+  public void startCapture() {
+    alterSystem("RESET primary_conninfo");
+  }
+
+  @Override
+  public void requireHealthy() {
+    if (!server.isAlive()) {
+      throw new ProblemException("the standby has ended", logTails(), "");
+    }
+  }
+
+  @Override
+  public String logTails() {
+    return server.log();
+  }
+
+  @Override
+  public Map<String, Usage> usageByRole() {
+    return Map.of();
+  }
+
+  /** Its server is the stage's replica, and goes with the stage. */
+  @Override
+  public void close() {}
+
+  private void alterSystem(String change) {
+    server.database("postgres").execute("ALTER SYSTEM " + change, "SELECT pg_reload_conf()");
+  }
+}

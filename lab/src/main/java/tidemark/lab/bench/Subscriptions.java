@@ -1,0 +1,143 @@
+package tidemark.lab.bench;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import tidemark.core.ProblemException;
+import tidemark.lab.bank.Bank;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Usage;
+import tidemark.lab.rig.Wait;
+
+/**
+ * Native subscriptions to the bank, set up for speed: binary transfer, and commits that do not wait
+ * for fsync, which is safe because the source keeps its log until they are flushed.
+ */
+final class Subscriptions implements Replicator {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final int FILTERS = 4;
+
+  /**
+   * Lets the same probe time every replicator. The origin moves just before its commit is visible
+   * and belongs to no snapshot, so this flatters a subscription a little and cannot judge reads.
+   */
+  private static final String LSN_FUNCTION =
+      """
+      CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE plpgsql STABLE AS $$
+      BEGIN
+        RETURN (%s);
+      END $$""";
+
+  private static final String ORIGIN =
+      "SELECT coalesce(max(remote_lsn), '0/0') FROM pg_replication_origin_status";
+
+  /**
+   * A transfer that a filter leaves out does not move that origin; only a keepalive tells of it. A
+   * worker that stops forgets its keepalives, and then this steps back.
+   */
+  private static final String SLOWEST =
+      "SELECT min(greatest(remote_lsn, latest_end_lsn, '0/0')) FROM pg_stat_subscription"
+          + " LEFT JOIN pg_replication_origin_status ON external_id = 'pg_' || subid";
+
+  private static final String ACCOUNTS_SHARE =
+      "accounts WHERE (id %1$s), postings WHERE (account_id %1$s), holds WHERE (account_id %1$s)";
+
+  private final Database source;
+  private final Database replica;
+  private final List<String> names;
+
+  private Subscriptions(Database source, Database replica, int count) {
+    this.source = source;
+    this.replica = replica;
+    names = IntStream.range(0, count).mapToObj(i -> "native_" + i).toList();
+  }
+
+  /** One, which keeps transactions whole. The bank must not have made a transfer yet. */
+  static Subscriptions one(Database source, Database replica, int accounts) {
+    Bank.createTables(replica, accounts);
+    return start(source, replica, List.of("accounts, postings, holds"), ORIGIN);
+  }
+
+  /** Four that share out the accounts, and so commit the two sides of a transfer apart. */
+  static Subscriptions filtered(Database source, Database replica, int accounts) {
+    Bank.createTables(replica, accounts);
+    List<String> shares =
+        IntStream.range(0, FILTERS)
+            .mapToObj(i -> ACCOUNTS_SHARE.formatted("% " + FILTERS + " = " + i))
+            .toList();
+    return start(source, replica, shares, SLOWEST);
+  }
+
+  private static Subscriptions start(
+      Database source, Database replica, List<String> shares, String lsnQuery) {
+    Subscriptions all = new Subscriptions(source, replica, shares.size());
+    replica.execute("CREATE SCHEMA tidemark", LSN_FUNCTION.formatted(lsnQuery));
+    for (int i = 0; i < shares.size(); i++) {
+      String name = all.names.get(i);
+      source.execute("CREATE PUBLICATION %s FOR TABLE %s".formatted(name, shares.get(i)));
+      replica.execute(
+          "CREATE SUBSCRIPTION %1$s CONNECTION '%2$s' PUBLICATION %1$s"
+                  .formatted(name, source.uri())
+              + " WITH (copy_data = false, binary = true, synchronous_commit = off)");
+    }
+    all.awaitSlots("active");
+    return all;
+  }
+
+  @Override
+  public void stopCapture() {
+    alterAll("DISABLE");
+    awaitSlots("NOT active");
+  }
+
+  @Override
+  public void startCapture() {
+    alterAll("ENABLE");
+  }
+
+  @Override
+  public void requireHealthy() {
+    String errors = "SELECT sum(apply_error_count) FROM pg_stat_subscription_stats";
+    if (!replica.value(errors).equals("0")) {
+      throw new ProblemException("a native subscription has failed to apply", "", "");
+    }
+  }
+
+  @Override
+  public void settle() {
+    await(
+        replica,
+        "SELECT bool_and(backend_xid IS NULL)"
+            + " FROM pg_stat_subscription JOIN pg_stat_activity USING (pid)");
+  }
+
+  @Override
+  public Map<String, Usage> usageByRole() {
+    return Map.of();
+  }
+
+  /** They go with their servers. */
+  @Override
+  public void close() {}
+
+  private void alterAll(String action) {
+    replica.execute(
+        names.stream()
+            .map(name -> "ALTER SUBSCRIPTION " + name + " " + action)
+            .toArray(String[]::new));
+  }
+
+  private void awaitSlots(String condition) {
+    await(
+        source,
+        "SELECT bool_and(%s) FROM pg_replication_slots WHERE slot_name ~ '^native_'"
+            .formatted(condition));
+  }
+
+  private static void await(Database database, String query) {
+    if (!Wait.until(PATIENCE, () -> database.value(query).equals("t"))) {
+      throw new ProblemException("a native subscription is stuck", "Never true: " + query, "");
+    }
+  }
+}

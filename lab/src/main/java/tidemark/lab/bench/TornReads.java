@@ -1,0 +1,67 @@
+package tidemark.lab.bench;
+
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+import tidemark.core.log.Lsn;
+import tidemark.lab.bench.BenchReport.Torn;
+import tidemark.lab.checker.Read;
+import tidemark.lab.checker.Truth;
+import tidemark.lab.workload.ReadKind;
+
+/**
+ * Counts a peer's wrong answers. Audits of the books are kept apart from look-ups of one transfer,
+ * since any torn transfer spoils an audit, while a look-up has to hit it.
+ */
+final class TornReads implements Truth {
+  private record Tally(LongAdder reads, LongAdder wrong) {
+    Tally() {
+      this(new LongAdder(), new LongAdder());
+    }
+  }
+
+  private final Truth truth;
+  private final Tally lookUps = new Tally();
+  private final Tally audits = new Tally();
+
+  TornReads(Truth truth) {
+    this.truth = truth;
+  }
+
+  Torn report() {
+    return new Torn(
+        lookUps.reads().sum(), lookUps.wrong().sum(), audits.reads().sum(), audits.wrong().sum());
+  }
+
+  @Override
+  public Read choose(ReadKind kind, Lsn near, RandomGenerator random) {
+    Read read = truth.choose(kind, near, random);
+    Tally tally = kind == ReadKind.WHOLE_TABLE ? audits : lookUps;
+    return new Read(
+        read.queries(),
+        (lsn, answers) ->
+            read.judge()
+                .verdict(lsn, answers)
+                .thenApply(
+                    wrong -> {
+                      tally.reads().increment();
+                      wrong.ifPresent(why -> tally.wrong().increment());
+                      return wrong;
+                    }));
+  }
+
+  @Override
+  public List<Read> everything() {
+    return truth.everything();
+  }
+
+  @Override
+  public String probe() {
+    return truth.probe();
+  }
+
+  @Override
+  public boolean trustsLsn() {
+    return truth.trustsLsn();
+  }
+}
