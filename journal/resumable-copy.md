@@ -31,6 +31,27 @@ compared with the present after every piece. The source must still have the last
 which gives out the same ids again. An image from the moment at which a slot was being made passes that check; it is then caught
 only if it has an old row where there was none.
 
+## Speed
+`./tidemark bench --source postgres --phases copy`: 50 million rows, 32 cores, PostgreSQL 18, both databases on one disk. In seconds:
+
+| | Rows | Indexes | Until readable |
+|---|---|---|---|
+| First version, 8 connections | 35.0 | 35.0 | 76.3 |
+| With 16 connections and 1 GB for sorting | 32.2 | 40.4 | 78.7 |
+| With the indexes made before the rows | 83.6 | | 95.8 |
+| **Now** | 40.0 | 17.9 | **62.0** |
+| Now, again from the same source | 20.6 | 11.1 | not recorded |
+| Native subscription | | | **93.7** |
+
+**The goal of twice the subscription's speed is not shown:** the one complete pair gives 1.5. The second run would have met it, but
+the script that repeated the pair failed before the subscription's turn. Why the two differ is not known; the first follows the
+writing of the source, on a machine that has just started. Each line is a single run.
+
+Samples of the replica's sessions found loading about as often waiting for the disk as running, so more connections do not help. Two
+changes halved the time for the indexes, and were not measured apart. Pages are read just behind the load (`Wake`), so that marking
+their rows as committed does not write and log them again. And each index asks only for its share of the parallel workers, since the
+small tables seemed to take them all. The node that copied peaked at 376 MB.
+
 ## What went wrong
 - A table that was truncated ten times a second ended every attempt at a rebuild (`RebuildTest`). Now a small table that is altered
   is closed, and copied again through the queues. One of more than 8 pieces still ends the attempt, and only it starts again.
