@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -76,7 +77,11 @@ class SchemaChangeTest {
   @EnumSource
   void everyKindOfChangeIsFollowed(Pairing pairing) throws IOException {
     List<String> story = story("revisions.sql");
-    try (Postgres server = Postgres.start(pairing.from, Map.of("shared_buffers", "32MB"))) {
+    Map<String, String> settings = new HashMap<>(Map.of("shared_buffers", "32MB"));
+    if (pairing == Pairing.NEW_TO_OLD_SHARDS) {
+      settings.put("debug_logical_replication_streaming", "immediate");
+    }
+    try (Postgres server = Postgres.start(pairing.from, settings)) {
       Database source = server.createDatabase("source");
       source.execute(story.get(0));
       try (Pairing.Running running = pairing.start(source)) {
