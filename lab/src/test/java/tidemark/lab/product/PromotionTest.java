@@ -226,6 +226,8 @@ class PromotionTest {
   @Test
   void shardsEndAtOneLsnAndAreWritableThroughTheHead() throws SQLException {
     Database source = Trading.shop(Servers.newDatabase());
+    source.execute(
+        "CREATE TABLE doubled (a int, k int GENERATED ALWAYS AS (a * 2) STORED PRIMARY KEY)");
     try (Site site =
             Site.start(
                 Site.Layout.of(2, 2),
@@ -265,6 +267,7 @@ class PromotionTest {
             .allMatch(what -> what.matches("constraint .*_fkey.*|.* public.(spending|top)"));
         assertThat(refusal(heads.get(1 - heads.indexOf(head)), "TABLE counter")).isEqualTo("40001");
         assertWritable(head);
+        assertThat(head.rows("INSERT INTO doubled VALUES (1, 2) RETURNING k")).containsExactly("2");
         assertThat(refusal(head, "UPDATE orders SET id = id + 1000000")).isEqualTo("23514");
         assertThat(
                 refusal(
@@ -300,7 +303,10 @@ class PromotionTest {
       try (Connection blocker = holdCounter(first)) {
         source.execute(story.get(4));
         eventually(
-            () -> assertThat(storedTables(first)).anyMatch(name -> name.contains("newcomer")));
+            () ->
+                assertThat(storedTables(first))
+                    .as(replication.cluster()::logTails)
+                    .anyMatch(name -> name.contains("newcomer")));
         awaitStored(first, "renamed", "extra = 'last'");
 
         Report report = promote(replication.cluster(), "--source-lost", "--replica=" + front.uri());

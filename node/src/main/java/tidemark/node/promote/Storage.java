@@ -32,7 +32,7 @@ record Storage(Session session, Spread spread) implements Home {
     Map<String, Stored> columns = stored(table);
     for (Column column : relation.columns()) {
       Optional<Stored> stored = Optional.ofNullable(columns.get(column.unquoted()));
-      if (stored.filter(each -> !column.type().startsWith(each.type())).isPresent()) {
+      if (stored.isPresent() && !isOfType(column, stored.get())) {
         steps.note(
             "Column %s.%s keeps the type %s, which it was given above the final LSN."
                 .formatted(relation.name(), column.name(), stored.get().type()));
@@ -78,6 +78,15 @@ record Storage(Session session, Spread spread) implements Home {
     Layout layout = new Layout(table);
     return "DROP TABLE %s CASCADE; DROP FUNCTION %s; DROP TYPE %s"
         .formatted(layout.versions(), layout.apply(), layout.object("write"));
+  }
+
+  /** A source may spell a type in another way than this server does. */
+  private boolean isOfType(Column column, Stored stored) throws SQLException {
+    return column.type().startsWith(stored.type())
+        || session.holds(
+            "SELECT format_type(to_regtype(?), NULL) = ?",
+            column.type().replaceFirst(" COLLATE .*", ""),
+            stored.type());
   }
 
   /** By name. A virtual column is not among them. */
