@@ -21,6 +21,8 @@ Three traps, each with a test:
   published table would be, but other people's `FOR ALL TABLES` would send them to subscribers that lack it. The notice names its own
   savepoint, which it finds in `pg_locks`.
 - **Anyone may call `pg_logical_emit_message`**, and a notice holds SQL for the replica. Notices are signed with a secret.
+  It lay in a sequence at first, which made `pg_dump` fail for every ordinary user, and now lies in a user mapping. It also leaked through
+  `debug_print_plan`, until the triggers were made silent.
 - **Under `REPEATABLE READ` the trigger reads old catalogs.** `outdated.sql` notices that, and the table is closed.
 
 The trigger also keeps the publication in step, so that no statement fails: it gives a table a replica identity, and before `SET UNLOGGED`

@@ -31,6 +31,7 @@ class DestroyTest {
       UNION SELECT 'function ' || oid::regproc FROM pg_proc WHERE oid >= 16384
       UNION SELECT 'schema ' || nspname FROM pg_namespace WHERE oid >= 16384
       UNION SELECT 'sequence ' || oid::regclass FROM pg_class WHERE relkind = 'S'
+      UNION SELECT 'foreign-data wrapper ' || fdwname FROM pg_foreign_data_wrapper
       UNION SELECT 'type ' || typname FROM pg_type WHERE oid >= 16384
       UNION SELECT concat_ws(' ', 'relation', relname, relreplident, relacl) FROM pg_class WHERE oid >= 16384
       ORDER BY 1

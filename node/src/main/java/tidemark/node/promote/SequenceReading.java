@@ -30,7 +30,7 @@ public record SequenceReading(Lsn lsn, Map<Integer, Value> values) {
         source.texts(
             """
             SELECT format('SELECT %s, last_value, is_called FROM %s', oid::int4, oid::regclass) FROM pg_class
-            WHERE CASE WHEN relkind = 'S' AND relpersistence <> 't' AND relnamespace::regnamespace::text !~ '^tidemark_'
+            WHERE CASE WHEN relkind = 'S' AND relpersistence <> 't'
                        THEN has_sequence_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE') END
             """);
     Map<Integer, Value> read = new TreeMap<>();

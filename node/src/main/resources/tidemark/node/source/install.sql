@@ -5,17 +5,21 @@ CREATE SCHEMA {name};
 COMMENT ON SCHEMA {name} IS {purpose};
 GRANT USAGE ON SCHEMA {name} TO PUBLIC;
 
--- Anyone can write a message into the log, so ours are signed with a secret. It is kept in a sequence:
--- a table would be picked up by other people's publications, and anyone can read a function.
-CREATE SEQUENCE {name}.secret;
-SELECT setval('{name}.secret', 1 + ('x' || right(md5(gen_random_uuid()::text), 15))::bit(60)::int8);
-DO $$ BEGIN -- Default privileges may have granted it.
-  EXECUTE (SELECT 'REVOKE ALL ON {name}.secret FROM ' || string_agg(DISTINCT coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'), ', ')
-           FROM pg_class, aclexplode(array_append(relacl, makeaclitem(0, relowner, 'SELECT', false)))
-           WHERE oid = '{name}.secret'::regclass AND grantee <> relowner);
+-- Anyone can write a message into the log, so ours are signed with a secret. It is kept in a user mapping.
+-- Anyone can read a function, and a table or sequence that they cannot read makes their pg_dump fail.
+-- The wrapper connects to nothing. Its validator is there so that it is dropped with the schema.
+CREATE FUNCTION {name}.anchor(text[], oid) RETURNS void LANGUAGE plpgsql AS 'BEGIN END';
+CREATE FOREIGN DATA WRAPPER {name} VALIDATOR {name}.anchor;
+CREATE SERVER {name} FOREIGN DATA WRAPPER {name};
+DO $$ BEGIN
+  EXECUTE format('CREATE USER MAPPING FOR PUBLIC SERVER {name} OPTIONS (secret %L)', left(md5(gen_random_uuid()::text), 20));
 END $$;
-CREATE FUNCTION {name}.signature() RETURNS text LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-  AS $$ SELECT '{name}_' || last_value FROM {name}.secret $$;
+CREATE FUNCTION {name}.signature() RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  -- A database that was restored from an ordinary user's dump has no secret.
+  RETURN concat('{name}_', (SELECT split_part(umoptions[1], '=', 2) FROM pg_user_mapping
+                            JOIN pg_foreign_server s ON s.oid = umserver WHERE srvname = '{name}' AND umuser = 0));
+END $$;
 CREATE FUNCTION {name}.notes() RETURNS text LANGUAGE sql STABLE AS $$ SELECT pg_catalog.concat('tidemark.', {name}.signature()) $$;
 
 CREATE FUNCTION {name}.ancestors(oid) RETURNS oid[] LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
