@@ -17,7 +17,7 @@ import tidemark.node.postgres.Sql;
 
 /** Reads from the source's system catalogs what is to be replicated. */
 final class SourceCatalog {
-  private static final String ALL = "NULL::oid[]";
+  private static final String ALL = "ARRAY(SELECT oid FROM pg_class WHERE relkind IN ('r', 'p'))";
 
   private final Map<String, String> queries = new HashMap<>();
 

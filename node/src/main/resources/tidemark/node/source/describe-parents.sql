@@ -1,7 +1,7 @@
 -- Each partitioned table, and each table that others inherit from, as the JSON of a Parent record.
 WITH RECURSIVE parents AS (
   SELECT * FROM ({selected}) c
-  WHERE ({among} IS NULL OR oid = ANY ({among})) AND relpersistence = 'p' AND (relkind = 'p' OR relkind = 'r' AND EXISTS (
+  WHERE oid = ANY ({among}) AND relpersistence = 'p' AND (relkind = 'p' OR relkind = 'r' AND EXISTS (
     SELECT FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid WHERE inhparent = c.oid AND child.relpersistence <> 't'))
 ), below(parent, member) AS (
   SELECT oid, oid FROM parents

@@ -30,5 +30,5 @@ SELECT json_build_object(
     WHERE indrelid = t.oid AND indisvalid AND indexrelid IS DISTINCT FROM t.key_index),
   'writes', pg_stat_get_tuples_inserted(t.oid) + pg_stat_get_tuples_updated(t.oid) + pg_stat_get_tuples_deleted(t.oid))
 FROM ({tables}) t
-WHERE {among} IS NULL OR t.oid = ANY ({among})
+WHERE t.oid = ANY ({among})
 ORDER BY t.nspname, t.relname

@@ -46,7 +46,7 @@ BEGIN
   ), named(oid) AS (
     SELECT coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = objid), objid) FROM shaping WHERE classid = 'pg_class'::regclass
     UNION SELECT found[1]::oid FROM regexp_matches(_noted, ' (?:relation|CAST|COMPUTED):(\d+)', 'g') found
-    UNION SELECT oid FROM pg_class WHERE relnamespace IN (TABLE schemas) AND relkind IN ('r', 'p')
+    UNION SELECT oid FROM pg_class WHERE EXISTS (TABLE schemas) AND relnamespace IN (TABLE schemas) AND relkind IN ('r', 'p')
   ), reached(oid) AS (
     -- A command does not say which partitions or typed tables it went through, or whose index it dropped. Its locks do.
     SELECT oid FROM named
@@ -59,7 +59,7 @@ BEGIN
                WHERE coalesce(relkind IN ('r', 'p', 'f') AND relpersistence <> 't', true)),
          ARRAY(SELECT objid FROM shaping WHERE classid = 'pg_type'::regclass AND command_tag ~ '^ALTER'
                UNION SELECT reltype FROM named JOIN pg_class USING (oid) WHERE relkind = 'c' AND tg_tag !~ '^CREATE'
-               UNION SELECT oid FROM pg_type WHERE typnamespace IN (TABLE schemas)
+               UNION SELECT oid FROM pg_type WHERE EXISTS (TABLE schemas) AND typnamespace IN (TABLE schemas)
                UNION SELECT d.objid FROM shaping s JOIN pg_depend d ON (refclassid, refobjid) = (s.classid, s.objid)
                      WHERE command_tag = 'ALTER EXTENSION' AND d.classid = 'pg_type'::regclass AND deptype = 'e'),
          _noted ~ ' [a-z]' OR EXISTS (SELECT FROM commands WHERE command_tag <> 'REFRESH MATERIALIZED VIEW'),
