@@ -6,6 +6,7 @@ import static tidemark.lab.product.Replication.eventually;
 import static tidemark.lab.product.Replication.refusal;
 
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -22,10 +23,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.lab.rig.Child;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
 
 /**
@@ -73,6 +77,15 @@ class RevisionsUnderLoadTest {
           "UPDATE total SET credited = credited + 20000; ALTER TABLE accounts ALTER balance TYPE int8 USING balance + 1",
           "UPDATE total SET entered = 5; CREATE TABLE next (amount int, pad text); INSERT INTO next VALUES (5); DROP TABLE entries; ALTER TABLE next RENAME TO entries",
           "UPDATE total SET entered = entered * 2; ALTER TABLE entries ALTER amount TYPE int USING amount * 2");
+
+  private static final String RETRYABLE = "40001|57P01";
+
+  /** A digest of each table's current rows on a copy. */
+  private static final String HELD =
+      """
+      SELECT md5(query_to_xml(format('SELECT to_jsonb(t) - ''{_tm_from, _tm_to}''::text[] FROM %s t ORDER BY 1', oid::regclass), true, false, '')::text)
+      FROM pg_class WHERE relnamespace = 'tidemark_data'::regnamespace AND relname ~ '^current_' AND relkind = 'r' ORDER BY relname
+      """;
 
   private static final List<String> AUDITS =
       List.of(
@@ -202,6 +215,60 @@ class RevisionsUnderLoadTest {
     }
   }
 
+  /** Each revision meets a crash of some server, which stays away if it has a spare. In step. */
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0, 100ms", "2, 2, 2, 16MB"})
+  void revisionsSurviveTheLossOfAReplicaServer(int shards, int copies, int heads, String skew) {
+    Random random = new Random(Long.getLong("revisions.seed", 1));
+    try (Postgres server = Site.smallServer();
+        Site site = Site.start(new Site.Layout(shards, copies, heads, false), Site::smallServer)) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      List<Database> fronts =
+          (heads == 0 ? site.copies() : site.heads()).stream().map(Site.Server::database).toList();
+      LocalCluster.Builder cluster = Replication.usual(LocalCluster.between(source.uri(), site));
+      try (Replication replication =
+          new Replication(
+              source, fronts.get(0), cluster.set("apply.skew", '"' + skew + '"').start())) {
+        replication.catchUp();
+        try (Books books = new Books(replication, fronts, RETRYABLE + "|08...|57P0[23]")) {
+          for (String revision : REVISIONS) {
+            awaitFollowing(replication);
+            Postgres victim = site.servers().get(random.nextInt(site.servers().size())).postgres();
+            source.execute("BEGIN; " + revision + "; COMMIT");
+            Wait.sleep(Duration.ofMillis(random.nextInt(200)));
+            victim.kill();
+            if (copies > 1) {
+              AUDITS.forEach(books::awaitProgress);
+            }
+            victim.restart();
+            AUDITS.forEach(books::awaitProgress);
+          }
+        }
+        awaitFollowing(replication);
+        replication.catchUp();
+        // Whichever copies were read last, the others must hold the same.
+        for (int shard = 0; copies > 1 && shard < shards; shard++) {
+          List<Site.Server> both = site.copiesOf(shard);
+          eventually(
+              () ->
+                  assertThat(both.get(0).database().rows(HELD))
+                      .hasSize(3)
+                      .isEqualTo(both.get(1).database().rows(HELD)));
+        }
+      }
+    }
+  }
+
+  private static void awaitFollowing(Replication replication) {
+    eventually(
+        () ->
+            assertThat(replication.cluster().status().path("copies").findValuesAsText("state"))
+                .as(replication.cluster()::logTails)
+                .containsOnly("following"));
+  }
+
   /** Makes transfers on the source, and runs each audit on the replica, until it is closed. */
   private static final class Books implements AutoCloseable {
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -211,8 +278,18 @@ class RevisionsUnderLoadTest {
     private final List<CompletableFuture<Void>> work = new ArrayList<>();
     private final Replication replication;
 
+    private final List<Database> fronts;
+    private final String retryable;
+
     Books(Replication replication) {
+      this(replication, List.of(replication.replica()), RETRYABLE);
+    }
+
+    /** After a failure, a reader turns to the next of {@code fronts}. */
+    Books(Replication replication, List<Database> fronts, String retryable) {
       this.replication = replication;
+      this.fronts = fronts;
+      this.retryable = retryable;
       work.add(CompletableFuture.runAsync(this::write, threads));
       AUDITS.forEach(audit -> work.add(CompletableFuture.runAsync(() -> audit(audit), threads)));
     }
@@ -246,11 +323,11 @@ class RevisionsUnderLoadTest {
     }
 
     private void audit(String audit) {
-      while (!closed.get()) {
-        try (Connection connection = replication.replica().connect();
-            Statement statement = connection.createStatement()) {
+      for (int attempt = 0; !closed.get(); attempt++) {
+        try (Connection connection = fronts.get(attempt % fronts.size()).connect();
+            PreparedStatement statement = connection.prepareStatement(audit)) {
           while (!closed.get()) {
-            try (ResultSet books = statement.executeQuery(audit)) {
+            try (ResultSet books = statement.executeQuery()) {
               assertThat(books.next() && books.getBoolean(2)).as(audit).isTrue();
               assertThat(books.getLong(1))
                   .as("the transfers seen")
@@ -260,7 +337,7 @@ class RevisionsUnderLoadTest {
             Wait.sleep(Duration.ofMillis(20));
           }
         } catch (SQLException e) {
-          assertThat(e.getSQLState()).as("a read failed: %s", e).matches("40001|57P01");
+          assertThat(e.getSQLState()).as("a read failed: %s", e).matches(retryable);
           Wait.sleep(Duration.ofMillis(20));
         }
       }

@@ -354,19 +354,23 @@ class SchemaChangeTest {
       source.execute("CREATE ROLE developer", "GRANT CREATE ON SCHEMA public TO developer");
       for (String probe :
           List.of(
-              "TABLE pg_user_mapping", "SELECT %s.signature()", "SELECT %s.announce('Close', '{}')")) {
+              "TABLE pg_user_mapping",
+              "SELECT %s.signature()",
+              "SELECT %s.announce('Close', '{}')")) {
         assertThat(Replication.refusal(source, "SET ROLE developer; " + probe.formatted(footprint)))
             .isEqualTo("42501");
       }
-      assertThat(source.rows("SELECT FROM pg_class WHERE relnamespace = '%s'::regnamespace".formatted(footprint)))
+      assertThat(
+              source.rows(
+                  "SELECT FROM pg_class WHERE relnamespace = '%s'::regnamespace"
+                      .formatted(footprint)))
           .as("a relation that the user cannot read would make their pg_dump fail")
           .isEmpty();
       try (Connection connection = source.connect();
           Statement statement = connection.createStatement()) {
         statement.execute("SET ROLE developer");
         assertThat(count(connection, "pg_user_mappings WHERE umoptions IS NOT NULL")).isZero();
-        statement.execute(
-            "SET debug_print_plan = on; SET client_min_messages = log");
+        statement.execute("SET debug_print_plan = on; SET client_min_messages = log");
         statement.execute("CREATE TEMP TABLE prying (k int); ALTER TABLE prying ALTER k TYPE int8");
         assertThat((Object) statement.getWarnings()).as("plans show the secret").isNull();
       }
