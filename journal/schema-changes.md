@@ -63,3 +63,8 @@ name, and the old name refuses with 40001 until then.
 - Widening with a rewrite (`int` to `bigint`), and any change to the columns of a keyless table, hold all channels while the replica
   rewrites or indexes that table.
 - Between the two commits of `DETACH PARTITION CONCURRENTLY`, the source's parent no longer shows the partition and the replica's does.
+
+## What a command costs the source
+Among 2,000 tables, `ADD COLUMN` took 155 ms (0.2 ms without Tidemark), since each query in the trigger first worked out the whole
+selection. Judging each relation by itself made that about 20 ms. Among 20 and 180 tables, where each command also prints the definitions,
+it took 30 to 40 ms before that change. All on PostgreSQL 18, on a machine that was busy with other work.

@@ -172,6 +172,9 @@ final class Resync {
         snapshot.read(described, stretch, Source.Snapshot.NO_HORIZON, parser);
       }
       parser.finish();
+      notes.resync(
+          "copying %s again: all %,d rows are sent, and it opens once they cannot be lost. With one copy of the queues, every site must have them first"
+              .formatted(name, rows));
       awaitRead(last);
       while (!release
           .advance(pacer.lowestMark().lsn(), pacer.durable().consistent())
