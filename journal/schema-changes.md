@@ -58,11 +58,12 @@ name, and the old name refuses with 40001 until then.
   not track that; lanes now discard their plans.
 - That test also showed that key updates with an unchanged TOAST value go one after another across channels, at about 100 a second on a
   busy machine.
+- `DETACH PARTITION CONCURRENTLY` hides the partition in a first transaction that fires no event at its end, so the replica's parent went
+  on showing it. The trigger at the command's start now closes the parent, which is then described without it.
 
 ## Left as it is
 - Widening with a rewrite (`int` to `bigint`), and any change to the columns of a keyless table, hold all channels while the replica
   rewrites or indexes that table.
-- Between the two commits of `DETACH PARTITION CONCURRENTLY`, the source's parent no longer shows the partition and the replica's does.
 
 ## What a command costs the source
 Among 2,000 tables, `ADD COLUMN` took 155 ms (0.2 ms without Tidemark), since each query in the trigger first worked out the whole

@@ -56,9 +56,9 @@ final class NoticeReader {
     } else if (notice instanceof Notice.Piece piece) {
       into.atCommit(() -> load(piece, into));
     } else if (notice instanceof Revision.Open open) {
-      into.atCommit(() -> open(open, event.at(), into));
+      into.atCommit(() -> open(open, nameOf(event), into));
     } else {
-      raise((Revision) notice, savepoint, event.at().bits(), into);
+      raise((Revision) notice, savepoint, nameOf(event), into);
     }
   }
 
@@ -84,11 +84,11 @@ final class NoticeReader {
   }
 
   /** Each worker judges by the token whether a later revision has overtaken this copy. */
-  private void open(Revision.Open open, Lsn at, Transaction into) {
+  private void open(Revision.Open open, long name, Transaction into) {
     Tuple token = Tuple.of(List.of(Optional.of(Long.toString(open.token()))));
     Change replay = new Change(Change.Kind.REPLAY, open.table(), 0, open.snapshot().bits(), token);
     IntStream.range(0, subject.plan().channels()).forEach(channel -> into.add(channel, replay));
-    raise(open, 0, at.bits(), into);
+    raise(open, 0, name, into);
   }
 
   /** The first channel of each shard carries the revision. The others only have to wait. */
@@ -99,5 +99,12 @@ final class NoticeReader {
       into.add(channel, new Change(Change.Kind.BARRIER, 0, savepoint, name, carried));
     }
     into.draft().add(savepoint, revision);
+  }
+
+  /**
+   * Its last byte: where it ends, a TRUNCATE could begin, and would be taken for the same barrier.
+   */
+  private static long nameOf(Event.Notice event) {
+    return event.at().bits() - 1;
   }
 }

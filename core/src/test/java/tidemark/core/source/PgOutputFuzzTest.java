@@ -146,6 +146,9 @@ class PgOutputFuzzTest {
   }
 
   private static void checkIsRight(Change change, int channel, List<byte[]> session, String seed) {
+    if (change.kind() == Change.Kind.BARRIER) {
+      return; // It holds no row.
+    }
     Tuple row = change.row();
     assertThat(row.columns()).as(seed).isEqualTo(3);
     assertThat(row.hasValue(0)).as(seed).isTrue();

@@ -116,6 +116,9 @@ class SchemaChangeTest {
           .source()
           .execute(step.startsWith("-- follow alone") ? step : "BEGIN; " + step + "; COMMIT");
       replication.catchUp();
+      if (step.contains("CONCURRENTLY")) {
+        replication.awaitOpen();
+      }
       if (step.startsWith("-- follow")) {
         assertAlike(replication, step);
         assertThat(copies(replication)).as(step).isEqualTo(copied);
@@ -246,6 +249,44 @@ class SchemaChangeTest {
         assertThatThrownBy(() -> count(idle, "t"))
             .isInstanceOfSatisfying(
                 SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("40001"));
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aPartitionLeavesWhenItsDetachingBeginsAndAnOldSnapshotCannotHideDdl() throws SQLException {
+    try (Postgres server = Postgres.start(Postgres.Version.V15, Map.of("shared_buffers", "32MB"))) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          SCHEMA,
+          "CREATE TABLE whole (k int PRIMARY KEY) PARTITION BY LIST (k); CREATE TABLE one PARTITION OF whole FOR VALUES IN (1)",
+          "CREATE TABLE two PARTITION OF whole FOR VALUES IN (2); INSERT INTO whole VALUES (1), (2)");
+      try (Connection connection = source.connect();
+          Statement old = connection.createStatement()) {
+        old.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM whole");
+        try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+          replication.catchUp();
+          // It waits for the old snapshot, and is interrupted between its two transactions.
+          source.execute("ALTER DATABASE source SET lock_timeout = '500ms'");
+          assertThat(
+                  Replication.refusal(
+                      source, "ALTER TABLE whole DETACH PARTITION one CONCURRENTLY"))
+              .isEqualTo("55P03");
+          source.execute("ALTER DATABASE source RESET lock_timeout");
+          replication.awaitOpen();
+          assertThat(replication.replica().rows("TABLE whole"))
+              .isEqualTo(source.rows("TABLE whole"))
+              .containsExactly("2");
+
+          assertThatThrownBy(
+                  () ->
+                      old.execute(
+                          "CREATE TEMP TABLE fine (); ALTER TABLE t ALTER v TYPE int USING -v"))
+              .hasMessageContaining("before Tidemark was installed");
+          old.execute("ROLLBACK");
+          replication.assertSameAfter("ALTER TABLE whole DETACH PARTITION one FINALIZE");
+        }
       }
     }
   }

@@ -77,7 +77,10 @@ final class Dispatcher {
         if (!group.isEmpty()) {
           boolean patient = group.get(0).strikes > 1;
           patientTurns += patient ? 1 : 0;
-          if (channels.stream().anyMatch(channel -> isReady(channel, now))) {
+          // This lane may be long about it, so another has to look after the rest, and those that
+          // rest.
+          if (untilRested(now) < Long.MAX_VALUE
+              || channels.stream().anyMatch(channel -> isReady(channel, now))) {
             work.signal();
           }
           // The shorter the transactions, the sooner a page's dead rows make room for updates.

@@ -1,7 +1,12 @@
 -- Begins to copy the closed relation $1 again under the token $2, and describes it afresh for that.
 #variable_conflict use_column
 DECLARE
-  _locked oid[] := ARRAY(SELECT oid FROM pg_class WHERE oid = ANY ($1 || {name}.ancestors($1)) AND relkind IN ('r', 'p'));
+  _leaving oid[] := ARRAY(
+    WITH RECURSIVE below(oid) AS (
+      SELECT inhrelid FROM pg_inherits WHERE inhdetachpending AND $1 = ANY (inhparent || {name}.ancestors(inhparent))
+      UNION SELECT inhrelid FROM below JOIN pg_inherits ON inhparent = oid)
+    TABLE below);
+  _locked oid[] := ARRAY(SELECT oid FROM pg_class WHERE oid = ANY ($1 || {name}.ancestors($1) || _leaving) AND relkind IN ('r', 'p'));
   _each oid;
   _refusal record;
 BEGIN

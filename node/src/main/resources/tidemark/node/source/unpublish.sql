@@ -10,6 +10,15 @@ DECLARE
 BEGIN
   GET DIAGNOSTICS _text = PG_CONTEXT;
   _text := coalesce(substring(_text FROM '\n(.*)'), current_query());
+  -- The first of this command's two transactions hides the partition, and ends without any event. So its
+  -- parents are closed in that one, and recopy.sql then describes them without it.
+  IF _text ~* '\mdetach\M.*\mconcurrently\M' THEN
+    PERFORM {name}.announce('Close', json_build_object('tables', array_agg(DISTINCT parent::int4)))
+    FROM pg_class c, unnest(c.oid || {name}.ancestors(c.oid)) parent
+    WHERE relkind = 'p' AND strpos(lower(_text), lower(replace(relname, '"', '""'))) > 0 AND pg_has_role(session_user, relowner, 'MEMBER')
+      AND parent IN (SELECT oid FROM ({selected}) s WHERE relkind = 'p')
+    HAVING count(*) > 0;
+  END IF;
   IF _noted = 'busy' OR _text !~* '\mset\s+(unlogged|expression)\M' THEN
     RETURN;
   END IF;

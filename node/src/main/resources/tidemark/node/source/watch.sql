@@ -67,6 +67,9 @@ BEGIN
   INTO _examined, _types, _lasting, _noted;
   -- A multirange is made by its range's statement.
   _types := _types || ARRAY(SELECT rngtypid FROM pg_range WHERE rngmultitypid = ANY (_types));
+  IF cardinality(_examined || _types) > 0 AND NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = '{name}') THEN
+    RAISE SQLSTATE 'TM003';
+  END IF;
 
   BEGIN
     IF _noted ~ ' publication' OR tg_tag = 'ALTER PUBLICATION' AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '{name}') THEN
@@ -84,6 +87,9 @@ BEGIN
     END LOOP;
   END;
   PERFORM set_config(_notes, '', true);
-EXCEPTION WHEN OTHERS THEN
+EXCEPTION WHEN SQLSTATE 'TM003' THEN
+  -- The one failure that we cause. Such a snapshot cannot see the secret, so its DDL would go unnoticed.
+  RAISE 'could not serialize access: this transaction began before Tidemark was installed' USING ERRCODE = '40001';
+WHEN OTHERS THEN
   PERFORM {name}.announce('Obstacle', json_build_object('detail', format('Tidemark''s event trigger failed in %s: %s.', tg_tag, SQLERRM)));
 END
