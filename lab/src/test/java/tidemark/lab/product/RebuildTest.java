@@ -115,8 +115,8 @@ class RebuildTest {
   @Test
   void aCopyThatIsAheadOfTheGateDoesNotAnswer() {
     Shape shape = Shape.parse("coordination+queue+gate+apply,capture");
-    try (GeneratorProcess generator =
-            GeneratorProcess.start(Workload.load("bank").withSize(0.001));
+    Workload workload = Workload.load("bank").withSize(0.001);
+    try (GeneratorProcess generator = GeneratorProcess.start(workload);
         Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
         LocalCluster cluster = cluster(generator.source().uri(), site).shape(shape).start()) {
       cluster.awaitReadable(PATIENCE);
@@ -131,7 +131,10 @@ class RebuildTest {
       assertThat(Replication.refusal(site.heads().get(0).database(), "TABLE accounts"))
           .isEqualTo("40001");
       cluster.node("capture1").restart();
-      cluster.awaitLsn(beyond, PATIENCE);
+      try (Checker checker =
+          Checker.start(site.uri(), generator.source().truth(), workload.readers())) {
+        assertThat(checker.finish(beyond, PATIENCE).details()).isEmpty();
+      }
     }
   }
 
