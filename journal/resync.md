@@ -30,6 +30,8 @@ A new attempt, or any revision of the table, voids the token, and it starts over
 are unpublished at a time, so other tables' changes do not queue behind a backlog of them.
 
 ## What it costs
+- `tidemark resync` of 5 million rows took 32 s on 16 cores, and meanwhile another table's lag was 13 ms at the median and 204 at worst,
+  against 11 and 21 before ([`Measure.java`](experiments/revisions/Measure.java), one run, an otherwise idle source).
 - The replay holds the consistent LSN for as long as the changes made *during* the copy take to apply.
 - It is not resumable: a capture failover starts that table again.
 - The snapshot waits for the source's open transactions, and needs a free slot and walsender for that long.

@@ -50,13 +50,30 @@ old snapshots are refused.
 **Heads** hold no rows, so they jump straight to the catalog of the LSN that they publish. A shard's view has its columns' digest in its
 name, and the old name refuses with 40001 until then.
 
+## Measured
+From the commit's return until another table's row in the same transaction can be read; 40 channels, one server, 16 cores, an otherwise
+idle source ([`Measure.java`](experiments/revisions/Measure.java), one run). Every table waits this long.
+
+| | Median of 30 | Worst |
+|---|---|---|
+| No revision | 11 ms | 21 ms |
+| `ADD COLUMN`, `DROP COLUMN` on 5 million rows | 97, 89 ms | 186, 114 ms |
+| `CREATE TABLE`; a small `TRUNCATE` | 73; 49 ms | 94; 60 ms |
+| `int` to `bigint` on 5 million rows, once | | **12.3 s** |
+
+On the source, on an overloaded machine, `ADD COLUMN` among 2,000 tables took about 20 ms against 0.2 without the trigger. The replica
+took 26 s for 66 such commands: each barrier reads and writes the whole catalog.
+
 ## What went wrong
 - We first switched the views at each barrier, reasoning that a reader could not tell. `RevisionsUnderLoadTest` could: between the rename
   of a column and the addition of its successor, it got "column does not exist". Views now refuse under their old names, and a last
   barrier shows the transaction's result.
 - A prepared statement kept the OID of a type that a barrier had made anew, and failed with "target type is not an array". PostgreSQL does
   not track that; lanes now discard their plans.
-- That test also showed that key updates with an unchanged TOAST value go one after another across channels, at about 100 a second on a
+- A change of key from `int` to `text` counted as a widening, though its rows hash to other shards. Look-ups by key missed them.
+- The secret could be read with `debug_print_plan`; and kept in a sequence, it made an ordinary user's `pg_dump` fail. It is now in a user
+  mapping, and the triggers send the client nothing.
+- `RevisionsUnderLoadTest` also showed that key updates with an unchanged TOAST value go one after another across channels, at about 100 a second on a
   busy machine.
 - `DETACH PARTITION CONCURRENTLY` hides the partition in a first transaction that fires no event at its end, so the replica's parent went
   on showing it. The trigger at the command's start now closes the parent, which is then described without it.

@@ -7,10 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Isolated;
 import tidemark.lab.LabRun;
 
-@Isolated
 class DemoTest {
   @Test
   void replicatesTheBankAndEndsWithJson() throws IOException {
