@@ -291,6 +291,41 @@ class SchemaChangeTest {
     }
   }
 
+  /** A reader stays with the copies that it began on, though the head has moved to others. */
+  @SideBySide
+  @Test
+  void aSnapshotOnACopyThatLacksTheChangeIsToldToTryAgain() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(SCHEMA);
+    try (Pairing.Running running = Pairing.OLD_TO_NEW_SHARDS.start(source, 2, cluster -> cluster)) {
+      Replication replication = running.replication();
+      replication.catchUp();
+      eventually(
+          () ->
+              assertThat(replication.cluster().status().path("copies").findValuesAsText("state"))
+                  .containsOnly("following"));
+      try (Connection reader = snapshot(replication);
+          Connection blocker = copyOf(reader, running).connect();
+          Statement blocking = blocker.createStatement()) {
+        blocking.execute("BEGIN; LOCK tidemark_data.arrival");
+        replication.assertSameAfter("ALTER TABLE t ADD c int");
+        assertThatThrownBy(() -> count(reader, "t"))
+            .isInstanceOfSatisfying(
+                SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("40001"));
+      }
+    }
+  }
+
+  private static Database copyOf(Connection reader, Pairing.Running running) throws SQLException {
+    count(reader, "witness");
+    String reading =
+        "SELECT FROM pg_locks JOIN pg_class c ON c.oid = relation JOIN pg_stat_activity USING (pid) WHERE application_name = 'tidemark reader' AND relname ~ '^versions_witness'";
+    return running.copies().stream()
+        .filter(copy -> !copy.rows(reading).isEmpty())
+        .findFirst()
+        .orElseThrow();
+  }
+
   @SideBySide
   @Test
   void indexesComeAndGo() {

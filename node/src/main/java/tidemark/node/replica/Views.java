@@ -115,11 +115,14 @@ final class Views {
     after.forEach(
         (id, view) -> {
           Lsn floor = difference.after().isClosed(id) ? Lsn.MAX : since;
-          String readable =
-              floor.equals(Lsn.ZERO)
-                  ? ""
-                  : "AND (SELECT tidemark.readable(%s, %d))\n"
-                      .formatted(Sql.literal(view.schema() + "." + view.name()), floor.bits());
+          String arguments =
+              "(%s, %d)".formatted(Sql.literal(view.schema() + "." + view.name()), floor.bits());
+          String readable = "";
+          if (!floor.equals(Lsn.ZERO)) {
+            readable += "AND (SELECT tidemark.readable" + arguments + ")\n";
+            readable +=
+                shardGuard.isEmpty() ? "" : "AND tidemark.readable_planning" + arguments + "\n";
+          }
           script.add(view.create().apply(readable, shardGuard));
         });
     script.addAll(grants);

@@ -8,4 +8,4 @@ BEGIN
 END $$;
 DROP TABLE IF EXISTS tidemark.definitions, tidemark.serving, tidemark.consistent CASCADE;
 DROP FOREIGN TABLE IF EXISTS tidemark.fence CASCADE;
-DROP FUNCTION IF EXISTS tidemark.guard, tidemark.guard_planning, tidemark.readable, tidemark.uptime, tidemark.refuse_feeding CASCADE
+DROP FUNCTION IF EXISTS tidemark.guard, tidemark.guard_planning, tidemark.readable, tidemark.readable_planning, tidemark.uptime, tidemark.refuse_feeding CASCADE

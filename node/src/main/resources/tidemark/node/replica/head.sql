@@ -63,6 +63,12 @@ BEGIN
   RETURN tidemark.guard();
 END $$;
 
+-- Likewise. An older snapshot may still be on a copy that the head has left, and that lacks the table's new shape.
+CREATE FUNCTION tidemark.readable_planning(name text, since int8) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN tidemark.readable(name, since);
+END $$;
+
 CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
 BEGIN
   PERFORM tidemark.guard();
