@@ -43,9 +43,16 @@ only if it has an old row where there was none.
 | Now, again from the same source | 20.6 | 11.1 | not recorded |
 | Native subscription | | | **93.7** |
 
-**The goal of twice the subscription's speed is not shown:** the one complete pair gives 1.5. The second run would have met it, but
-the script that repeated the pair failed before the subscription's turn. Why the two differ is not known; the first follows the
-writing of the source, on a machine that has just started. Each line is a single run.
+Each line is a single run. The whole command was then run twice on one machine, at `2cf6c81`:
+
+| | Rows | Indexes | Until readable | Native | Ratio |
+|---|---|---|---|---|---|
+| First | 36.4 | 19.8 | 61.7 | 82.7 | 1.34 |
+| Second | 17.9 | 10.0 | 31.6 | 86.9 | 2.75 |
+
+**The goal of twice the subscription's speed is met in only one of three pairs** (1.51, 1.34, 2.75). Both times, the first copy on a machine
+that had just started took twice as long as the next. The fast run here also followed the writing of its source, so that is not the
+cause; what is, is not known. Tidemark always runs first, so the subscription has never been timed on a fresh machine.
 
 Samples of the replica's sessions found loading about as often waiting for the disk as running, so more connections do not help. Two
 changes halved the time for the indexes, and were not measured apart. Pages are read just behind the load (`Wake`), so that marking
