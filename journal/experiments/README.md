@@ -15,3 +15,4 @@ all channels apply as one batch.
 [`large-parts`](large-parts/Trial.java) came later. It asks how fast one server can take a batch's rows; its figures are in
 [Large parts](../large-parts.md).
 [`revisions`](revisions/Measure.java) times [schema changes](../schema-changes.md) and [a resync](../resync.md).
+[`audit`](audit/README.md) is the recorder of [the faults on separate machines](../../docs/faults.md).
