@@ -53,6 +53,8 @@ Each line is a single run. The whole command was then run twice on one machine, 
 **The goal of twice the subscription's speed is met in only one of three pairs** (1.51, 1.34, 2.75). Both times, the first copy on a machine
 that had just started took twice as long as the next. The fast run here also followed the writing of its source, so that is not the
 cause; what is, is not known. Tidemark always runs first, so the subscription has never been timed on a fresh machine.
+Two more runs, on another machine that had been up for hours, took 39.3 and 35.1 s for rows, indexes and analysis. A time limit cut off the
+subscription's turn in both, so they give no ratio.
 
 Samples of the replica's sessions found loading about as often waiting for the disk as running, so more connections do not help. Two
 changes halved the time for the indexes, and were not measured apart. Pages are read just behind the load (`Wake`), so that marking
