@@ -21,14 +21,24 @@ Three traps, each with a test:
   published table would be, but other people's `FOR ALL TABLES` would send them to subscribers that lack it. The notice names its own
   savepoint, which it finds in `pg_locks`.
 - **Anyone may call `pg_logical_emit_message`**, and a notice holds SQL for the replica. Notices are signed with a secret.
-  It lay in a sequence at first, which made `pg_dump` fail for every ordinary user, and now lies in a user mapping. It also leaked through
-  `debug_print_plan`, until the triggers were made silent.
+  [Where that is kept](#the-secret) took three tries.
 - **Under `REPEATABLE READ` the trigger reads old catalogs.** `outdated.sql` notices that, and the table is closed.
 
 The trigger also keeps the publication in step, so that no statement fails: it gives a table a replica identity, and before `SET UNLOGGED`
 another trigger takes the table out.
 
 A rewrite does not say whether it had `USING`. The trigger looks for the word in the statement, and assumes it when it cannot see the text.
+
+### The secret
+| Where | Verdict |
+|---|---|
+| A sequence | Tried first. It made `pg_dump` fail for every ordinary user |
+| A user mapping | Tried second. `pg_read_all_data` reads every catalog. The secret also stood in each notice, for any reader of the log to see, and on the replica |
+| A table with row security; or no secret, and notices as rows of a table | Other people's `FOR ALL TABLES` publishes it, and their subscribers stop. A backup role often has `BYPASSRLS` |
+| A file of our own | Standbys that exist already would lack it after a failover |
+| **Derived from the nonce in `pg_control`** | Chosen. No role reads it without access to the files, and every standby has it. It rests on that file's layout, the same at its end from 15 to 18, so the installation checks that the bytes look random |
+
+The secret now never leaves the source but for capture's memory: a notice carries a keyed hash of its text and its transaction's id.
 
 ## Making the change
 | Option | Verdict |
@@ -71,8 +81,7 @@ took 26 s for 66 such commands: each barrier reads and writes the whole catalog.
 - A prepared statement kept the OID of a type that a barrier had made anew, and failed with "target type is not an array". PostgreSQL does
   not track that; lanes now discard their plans.
 - A change of key from `int` to `text` counted as a widening, though its rows hash to other shards. Look-ups by key missed them.
-- The secret could be read with `debug_print_plan`; and kept in a sequence, it made an ordinary user's `pg_dump` fail. It is now in a user
-  mapping, and the triggers send the client nothing.
+- The secret could be read with `debug_print_plan`, until the triggers were made to send the client nothing.
 - `RevisionsUnderLoadTest` also showed that key updates with an unchanged TOAST value go one after another across channels, at about 100 a second on a
   busy machine.
 - `DETACH PARTITION CONCURRENTLY` hides the partition in a first transaction that fires no event at its end, so the replica's parent went

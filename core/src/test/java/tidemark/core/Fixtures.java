@@ -71,7 +71,6 @@ public final class Fixtures {
     return new Capture.Subject(
         Catalog.of(tables),
         new Plan(Lsn.ZERO, channels, 1, slices),
-        "tidemark",
         TRUNCATES,
         (commit, catalog) -> {});
   }

@@ -38,15 +38,10 @@ public final class Capture {
    * What is read, and how it is split.
    *
    * @param catalog as it was where this attempt begins to read
-   * @param signature the prefix of true notices. It is a secret, since anyone can write a message.
    * @param archive makes each new catalog durable, by its commit LSN, for the attempts to come
    */
   public record Subject(
-      Catalog catalog,
-      Plan plan,
-      String signature,
-      Notice.Codec notices,
-      BiConsumer<Lsn, Catalog> archive) {}
+      Catalog catalog, Plan plan, Notice.Codec notices, BiConsumer<Lsn, Catalog> archive) {}
 
   /**
    * What the queues held when this attempt took them over.

@@ -42,9 +42,6 @@ final class NoticeReader {
    * whole transaction, and would not say that it has been rolled back.
    */
   void notice(Event.Notice event, Transaction into) {
-    if (!event.prefix().equals(subject.signature())) {
-      return;
-    }
     String[] words = event.content().split(" ", 2);
     if (words.length < 2 || !words[0].matches("\\d{1,9}")) {
       throw new CorruptException("a notice from the source", "It names no savepoint.");

@@ -56,7 +56,7 @@ public sealed interface Event {
   /** A column, as a {@link Relation} gives it. */
   record Attribute(String name, int typeOid, int typeModifier) {}
 
-  /** A transactional {@code pg_logical_emit_message}. */
+  /** A transactional {@code pg_logical_emit_message}. Only a signed one may be given to capture. */
   record Notice(Scope scope, Lsn at, String prefix, String content) implements Content {}
 
   record Commit(int xid, Moment commit) implements Event {}

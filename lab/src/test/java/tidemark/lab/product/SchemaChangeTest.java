@@ -18,6 +18,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,12 @@ import tidemark.lab.rig.Postgres;
  * so.
  */
 class SchemaChangeTest {
+  private static final String RELATIONS_THAT_SHOW =
+      """
+      SELECT oid::regclass FROM pg_class WHERE relkind IN ('r', 'm', 'S') AND relpersistence <> 't'
+        AND strpos(query_to_xml(format('SELECT _row::text FROM (TABLE %%s) _row', oid::regclass), true, true, '')::text, '%s') > 0
+      """;
+
   private static final String SCHEMA =
       """
       CREATE TABLE t (k int PRIMARY KEY, v int);
@@ -430,9 +438,7 @@ class SchemaChangeTest {
       source.execute("CREATE ROLE developer", "GRANT CREATE ON SCHEMA public TO developer");
       for (String probe :
           List.of(
-              "TABLE pg_user_mapping",
-              "SELECT %s.signature()",
-              "SELECT %s.announce('Close', '{}')")) {
+              "TABLE pg_user_mapping", "SELECT %s.secret()", "SELECT %s.announce('Close', '{}')")) {
         assertThat(Replication.refusal(source, "SET ROLE developer; " + probe.formatted(footprint)))
             .isEqualTo("42501");
       }
@@ -455,6 +461,44 @@ class SchemaChangeTest {
           "SELECT pg_logical_emit_message(true, '%s', '0 Obstacle {\"detail\": \"forged\"}')"
               .formatted(footprint),
           "SELECT pg_logical_emit_message(false, 'other', '\\xff00'::bytea)");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void whoeverMayReadAndWriteAllDataAndTheLogCannotForgeANotice() {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      replication.catchUp();
+      Database source = replication.source();
+      String footprint = source.value("SELECT pubname FROM pg_publication");
+      String secret = source.value("SELECT %s.secret()".formatted(footprint));
+      source.execute("CREATE ROLE backup BYPASSRLS IN ROLE pg_read_all_data, pg_write_all_data");
+      // Roles belong to a server, and the replica may be in the same one.
+      for (Database database : List.of(source, replication.replica())) {
+        assertThat(database.rows(RELATIONS_THAT_SHOW.formatted(secret))).isEmpty();
+      }
+      for (String probe : List.of("SELECT %s.secret()", "UPDATE pg_proc SET proacl = NULL")) {
+        assertThat(Replication.refusal(source, "SET ROLE backup; " + probe.formatted(footprint)))
+            .isEqualTo("42501");
+      }
+
+      source.execute("SELECT pg_create_logical_replication_slot('spy', 'pgoutput')");
+      replication.assertSameAfter("CREATE TABLE doomed (k int PRIMARY KEY)", "DROP TABLE doomed");
+      String log =
+          source.value(
+              """
+              SELECT string_agg(encode(data, 'escape'), '') FROM pg_logical_slot_get_binary_changes(
+                'spy', NULL, NULL, 'proto_version', '1', 'messages', 'true', 'publication_names', '%s')
+              """
+                  .formatted(footprint));
+      source.execute("SELECT pg_drop_replication_slot('spy')");
+      assertThat(log).doesNotContain(secret);
+      Matcher seen = Pattern.compile(footprint + "_\\w+").matcher(log);
+      assertThat(seen.find()).isTrue();
+      replication.assertSameAfter(
+          "SELECT pg_logical_emit_message(true, '%s', '0 Obstacle {\"detail\": \"forged\"}')"
+              .formatted(seen.group()),
+          "INSERT INTO witness VALUES (1)");
     }
   }
 

@@ -114,7 +114,6 @@ final class Attempt {
             new Capture.Subject(
                 archive.at(marks.lowest().lsn()),
                 setup.plan(),
-                setup.slot().signature(),
                 Notices.CODEC,
                 (commit, catalog) -> keep(archive, commit, catalog)),
             new Capture.Recovered(number, ends, marks),

@@ -76,7 +76,7 @@ final class GeneratorSource implements Source {
     return new Snapshot() {
       @Override
       public Slot slot() {
-        return new Slot(start.system(), "generator", "generator");
+        return new Slot(start.system(), "generator");
       }
 
       @Override

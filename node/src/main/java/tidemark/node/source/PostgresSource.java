@@ -64,7 +64,7 @@ final class PostgresSource implements Source {
     if (!problems.isEmpty()) {
       throw new ConfigException(problems);
     }
-    Slot slot = new Slot(system(session), name, session.text("SELECT " + name + ".signature()"));
+    Slot slot = new Slot(system(session), name);
     return new PostgresSnapshot(scope, database, catalog, slot, export);
   }
 

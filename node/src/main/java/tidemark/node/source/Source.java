@@ -9,6 +9,7 @@ import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.core.source.Event;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.SourceUri;
@@ -24,9 +25,8 @@ public interface Source {
    *
    * @param system tells this source from any other at the same address
    * @param name of the replication slot, and of all else that Tidemark made on the source
-   * @param signature the secret by which notices in its log are known to be ours
    */
-  record Slot(String system, String name, String signature) {}
+  record Slot(String system, String name) {}
 
   /**
    * The rows at an LSN. Every transaction that was open when it was asked for has ended by then.
@@ -108,6 +108,11 @@ public interface Source {
   interface Stream {
     /** Waits for the next replication message. A live source sends one every few seconds. */
     byte[] next() throws IOException, SQLException;
+
+    /** False for a notice that Tidemark's own functions did not write. Anyone can write one. */
+    default boolean admits(Event event) {
+      return !(event instanceof Event.Notice);
+    }
 
     /** Lets the source drop its log up to here, and shows that the reader is alive. */
     void release(Lsn lsn) throws IOException, SQLException;

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.postgresql.copy.CopyDual;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Lsn;
+import tidemark.core.source.Event;
 import tidemark.core.source.PgOutput;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
@@ -24,11 +25,13 @@ final class Walsender implements Source.Stream {
   private static final long BEHIND_MICROS = 100_000;
 
   private final CopyDual copy;
+  private final Seal seal;
 
   /** The LSN of a keepalive that has not been answered yet; zero if there is none. */
   private long asked;
 
-  private Walsender(CopyDual copy) {
+  private Walsender(Seal seal, CopyDual copy) {
+    this.seal = seal;
     this.copy = copy;
   }
 
@@ -43,6 +46,7 @@ final class Walsender implements Source.Stream {
 
   static Walsender start(Session session, String slot, Lsn from) throws SQLException {
     return new Walsender(
+        Seal.read(session, slot),
         session
             .copy()
             .copyDual(
@@ -62,6 +66,11 @@ final class Walsender implements Source.Stream {
     }
     PgOutput.delayMicros(message).ifPresent(delay -> PacedSockets.behind(delay > BEHIND_MICROS));
     return message;
+  }
+
+  @Override
+  public boolean admits(Event event) {
+    return !(event instanceof Event.Notice notice) || seal.isOn(notice);
   }
 
   @Override

@@ -7,7 +7,6 @@ SELECT coalesce(obj_description(n.oid, 'pg_namespace'), ''),
          UNION ALL SELECT 'event trigger ' || evtname FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid
                    WHERE pronamespace = n.oid
          UNION ALL SELECT 'function ' || oid::regproc FROM pg_proc WHERE pronamespace = n.oid
-         UNION ALL SELECT 'foreign-data wrapper ' || fdwname FROM pg_foreign_data_wrapper WHERE fdwname = name
          UNION ALL SELECT 'schema ' || nspname WHERE n.oid IS NOT NULL
          UNION ALL SELECT 'the replica identity that was given to table ' || c.oid::regclass
                    FROM pg_type JOIN pg_class c ON typname = 'identity_' || c.oid WHERE typnamespace = n.oid)

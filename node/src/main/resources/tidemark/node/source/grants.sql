@@ -28,7 +28,7 @@ BEGIN
   END IF;
   EXECUTE replace({installation}, '@footprint@', footprint);
   EXECUTE format('COMMENT ON SCHEMA %I IS %L', footprint, purpose);
-  EXECUTE format('GRANT EXECUTE ON FUNCTION %1$I.admit, %1$I.withdraw, %1$I.signature, %1$I.announce, %1$I.report, %1$I.recopy TO %2$I',
+  EXECUTE format('GRANT EXECUTE ON FUNCTION %1$I.admit, %1$I.withdraw, %1$I.secret, %1$I.announce, %1$I.report, %1$I.recopy TO %2$I',
     footprint, {role_name});
 END $function$;
 

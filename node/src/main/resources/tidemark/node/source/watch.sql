@@ -88,7 +88,7 @@ BEGIN
   END;
   PERFORM set_config(_notes, '', true);
 EXCEPTION WHEN SQLSTATE 'TM003' THEN
-  -- The one failure that we cause. Such a snapshot cannot see the secret, so its DDL would go unnoticed.
+  -- The one failure that we cause. Such a snapshot cannot see the publication, so its DDL would be misjudged.
   RAISE 'could not serialize access: this transaction began before Tidemark was installed' USING ERRCODE = '40001';
 WHEN OTHERS THEN
   PERFORM {name}.announce('Obstacle', json_build_object('detail', format('Tidemark''s event trigger failed in %s: %s.', tg_tag, SQLERRM)));
