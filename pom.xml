@@ -70,6 +70,8 @@
             <!-- Tests start nodes as child processes, on the test's own class path. -->
             <useManifestOnlyJar>false</useManifestOnlyJar>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <!-- For the tests that run a queue node in their own process. -->
+            <argLine>--add-opens=java.base/java.io=ALL-UNNAMED</argLine>
           </configuration>
         </plugin>
         <plugin>

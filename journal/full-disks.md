@@ -10,7 +10,7 @@ frames: "No such entry" after a restart. And once, on two starved cores with roo
 
 ## What BookKeeper 4.18 does
 An entry is acknowledged from the journal and waits in a cache. Every second a checkpoint moves the cache to the entry log and
-releases the journal. Reading the source showed four ways for that to go wrong.
+releases the journal. Reading the source showed five ways for that to go wrong.
 
 | | Mended by | Fails without that |
 |---|---|---|
@@ -18,8 +18,9 @@ releases the journal. Reading the source showed four ways for that to go wrong.
 | After a write that failed half way, the entry log has lost count of its position, and later entries get wrong addresses. Compaction can cause that too | The same fuse, on the log | From reading only |
 | The journal has no checksums and is extended ahead, so a record that was cut short is replayed with zeros for its end. It was never acknowledged, but a ledger's recovery cannot get past it | `Storage` checks the entry's own checksum on replay | `FullDiskTest` ("Entry digest does not match") |
 | **A thread that stalls while adding to the cache**, for as long as a checkpoint takes, leaves its entry's name on bytes that are then reused. The next checkpoint but one stores them over the good copy | `LockedCache` | `StorageTest` ("Found entry 3, should have found entry 1") |
+| A record that is cut short inside a new ledger's key is replayed with a wrong key. The node then refuses that ledger's entries and its fence for good, or fails every start if its index has the true key | `JournalKeys` completes the record before the replay: all our ledgers have the same key | `TornKeyTest` (unauthorized access; a node that stops) |
 
-The first fits the lost frames and the last the unreadable one, which a client sees as "Error while reading ledger". The disks of
+The first fits the lost frames and the fourth the unreadable one, which a client sees as "Error while reading ledger". The disks of
 those two incidents were not kept, so that is a match of symptoms.
 
 ## The choice
@@ -31,8 +32,6 @@ failure here. The node does that by itself, in the same process. Until 32 MB are
 
 On a `tmpfs` that was kept at zero bytes for 10 s, coordination's files included, the replica had caught up 1.5 to 2.7 s after there
 was room again with one node (three trials), and 1.5 to 3.3 s with three nodes all on that disk (six trials).
-
-One case remains: a journal record that is cut short inside a new ledger's key, 24 bytes for each ledger, is replayed with a wrong key.
 
 ## What went wrong on the way
 - We first blamed starting on a full disk, and restarted the storage when there was room. The stopped one still held its index, and

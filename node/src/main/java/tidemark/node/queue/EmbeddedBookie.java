@@ -7,6 +7,7 @@ import java.util.Map;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.BookieResources;
+import org.apache.bookkeeper.bookie.Journal;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.LegacyCookieValidation;
 import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
@@ -34,7 +35,7 @@ final class EmbeddedBookie {
   private final ByteBufAllocator allocator;
   private final LedgerDirsManager folders;
   private final Storage storage = new Storage();
-  private final Bookie bookie;
+  private final BookieImpl bookie;
   private volatile boolean closing;
 
   /** Opens the storage. */
@@ -90,6 +91,9 @@ final class EmbeddedBookie {
 
   /** Replays the journal, registers, and then listens. */
   void start() throws Exception {
+    for (Journal journal : bookie.getJournals()) {
+      JournalKeys.mend(journal);
+    }
     bookie.start();
     check();
     BookieServer server =

@@ -99,6 +99,11 @@ public final class Ledgers implements AutoCloseable {
     return client().openLedger(ledger, DIGEST, NO_PASSWORD);
   }
 
+  /** What a queue node asks of whoever writes to a ledger. It is the same for all of ours. */
+  static byte[] key() throws GeneralSecurityException {
+    return DigestManager.generateMasterKey(NO_PASSWORD);
+  }
+
   static DigestManager digest(long ledger) throws GeneralSecurityException {
     return DigestManager.instantiate(
         ledger,
