@@ -27,9 +27,9 @@ Everything is then at one LSN. Capture and the workers know nothing of it, and k
 shard keeps its own record, so they may be cut off at different pieces. Indexes that were built stay, since rows go before others come.
 
 What would make it wrong is checked. A table's *stamp* (file, columns, enum labels, the source's timeline) must be the same, and is
-compared with the present after every piece. The source must still have the last attempt's slot, or it may be an older disk image,
-which gives out the same ids again. An image from the moment at which a slot was being made passes that check; it is then caught
-only if it has an old row where there was none.
+compared with the present after every piece. The source must still have the slot that the newest piece came with, or the footprint
+of a later attempt; otherwise it may be an older disk image, which gives out the same ids again. At first any footprint without a slot was
+taken for a later attempt's, and so was an image from while the slot was being made. Now each piece names its slot.
 
 ## Speed
 `./tidemark bench --source postgres --phases copy`: 50 million rows, 32 cores, PostgreSQL 18, both databases on one disk. In seconds:

@@ -1,4 +1,4 @@
-# A restarted source has to show that its log is ours
+# A source has to show that its log is ours
 
 ## The problem
 Capture resumes at an LSN, and checked only the cluster's id and that the slot was not ahead. A standby that is promoted while behind,
@@ -15,19 +15,32 @@ and PostgreSQL streams from wherever it is asked. The replica would keep what th
   Our last commit must be there, with its time, and no commit below our position may be younger than all that we have read.
 
 ## The choice
-All but the third and fourth, and only when the server's start time or timeline has changed: a failover of capture pays nothing.
-The result is noted in ZooKeeper before anything is streamed (`Admission`). The checks run on the connection that will stream.
+All but the third and fourth, on every new connection. A server that was set back along with its memory has the start time that it had,
+so nothing short of its log can be trusted. Whatever streams was connected before the checks, and cannot outlive a later restore.
+
+**The proof is in the marks.** A mark carries the time of the last commit below it, and is durable with it. `Landmarks` makes that time
+move with every commit, by a microsecond if the clock has not. Reading from the slot to the highest mark must then count out the very same
+time: less, and a commit is lost; more, and there is one that we never saw. The count needs a start, so the slot is confirmed only up to
+just before a commit that kept its own time. A quiet source would then keep its log for ever, so the last commit is also noted in
+ZooKeeper once a second (`Admission`), and what is noted may be released. That holds the slot back by about 100 ms more under load.
 
 The position that counts is the highest anywhere, not the gate: one queue may be ahead of the others, and copies are ahead of
-queues that were rebuilt. The last commit comes from the copies, which know it exactly, and from a note made every 5 s in case they are
-away. If the note is lost with the data directory, the timeline is taken to be the one on which the slot stands.
+queues that were rebuilt. The copies are asked only then, or after a restart of the source, so that one that hangs delays no takeover.
+If the note is lost with the data directory, the timeline is taken to be the one on which the slot stands.
 
-A transaction with nothing for us is sent if it was streamed early and otherwise not, so only commits with a change that
-counts are relied on. The copies cannot tell the difference, so capture notes any other commit at once.
+A transaction with nothing for us is sent if it was streamed early and otherwise not, so only commits with a surviving change count.
 
-The price is that after a restart the source decodes from the slot's `restart_lsn` twice. What is left open: an image that is less than
-5 s older than the last commit read, restored while no copy that has that commit answers, with no commit of its own below our position.
-Nor is a server that is rolled back together with its memory noticed, once its log has passed ours. `tidemark verify` finds both.
+**It is nearly free.** Starting a stream is what costs, since the source decodes from the slot's `restart_lsn`. So the check keeps its
+messages, and capture goes on with the same stream (`Rereading`). Only beyond 16 MB does the source decode twice.
+
+## What cannot be closed
+- **A restore in the middle of a connection that survives it.** A server set back with its memory sends bytes that we have already
+  acknowledged, and so as a rule cannot go on with our TCP stream. If less was lost than fits in its send window, TCP may splice the two
+  histories. The protocol has no checksum over the stream, so that is noticed only if the splice breaks a message, or TLS.
+- **Three losses at once:** the data directory is gone, the source is set back with its clock, and its new log has a commit that ends at
+  the very LSN of the copies' last. The copies know only an upper bound of that commit's time.
+
+`tidemark verify` finds both.
 
 ## Shutting down
 A walsender keeps the server up until its client has all the log. A throttled reader does not read, yet it reports that it is alive,
@@ -35,6 +48,8 @@ so no timeout ends it. The connection that watches the source is ended by the sh
 stream. It is renewed every minute, because a smart shutdown waits for every session.
 
 ## What went wrong
+- The first version checked only after a restart of the source, and took the last commit from the copies and from a note every 5 s. It
+  missed a server set back with its memory, and a young image while the copies were away. `SourceFaultsTest` has both.
 - Another cluster at the address was a configuration error, which ended the process, and with it `status`.
 - The test that removes the data directory of a forked, sharded replica found that heads refused any rebuilt queues: they knew
   their replicator by the queues' id.

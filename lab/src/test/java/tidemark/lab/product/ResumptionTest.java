@@ -232,6 +232,43 @@ class ResumptionTest {
     }
   }
 
+  /** The image has all of that attempt's footprint but the slot, and not the update. */
+  @SideBySide
+  @Test
+  void anImageFromWhileTheSlotWasBeingMadeIsCopiedAnew() throws SQLException {
+    try (Postgres server = Postgres.start()) {
+      Database source = server.createDatabase("source");
+      source.execute(TABLES);
+      Database replica = Servers.newDatabase();
+      replica.execute(TURNSTILE);
+      allow(replica, 0, 1);
+      Disk disk = new Disk(server.dataFolder());
+      try (Connection open = source.connect();
+          Statement holdsUpTheSlot = open.createStatement()) {
+        holdsUpTheSlot.execute("BEGIN; SELECT pg_current_xact_id()");
+        try (Replication replication = Replication.between(source, replica)) {
+          eventually(() -> assertThat(source.rows("TABLE pg_replication_slots")).hasSize(1));
+          server.pause();
+          disk.keepImage();
+          server.resume();
+          source.execute("UPDATE b_keyed SET v = 1 WHERE u = 1");
+          holdsUpTheSlot.execute("COMMIT");
+          awaitStopped(replica);
+          replication.run().kill();
+          server.halt();
+          disk.restoreImage();
+          server.restart();
+          source.execute("UPDATE b_keyed SET v = 2 WHERE u = 1", "UPDATE a_keyless SET v = 1");
+          IntStream.range(0, 20).forEach(i -> source.execute("UPDATE z_last SET k = k"));
+          allow(replica, -100, 100);
+          replication.run().restart();
+
+          replication.assertSame();
+        }
+      }
+    }
+  }
+
   private static void assertProgressIsShown(Replication replication) {
     eventually(
         () -> {

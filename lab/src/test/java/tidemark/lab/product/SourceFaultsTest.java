@@ -253,6 +253,54 @@ class SourceFaultsTest {
     }
   }
 
+  /** It has the start time that it had, as it would have if its memory had been restored too. */
+  @SideBySide
+  @Test
+  void aSourceThatIsSetBackWithoutARestartStopsIt() {
+    String sameStart =
+        """
+        ALTER FUNCTION pg_postmaster_start_time RENAME TO true_start_time;
+        CREATE FUNCTION pg_catalog.pg_postmaster_start_time() RETURNS timestamptz RETURN 'epoch'::timestamptz;
+        """;
+    try (Postgres server = Postgres.start();
+        Replication replication =
+            Pairing.NEW_TO_OLD.start(create(server, sameStart + TABLE)).replication()) {
+      replication.catchUp();
+      keepImage(server);
+      replication.assertSameAfter("SELECT pg_switch_wal()", "INSERT INTO t VALUES (2)");
+      replication.run().pause();
+      restoreImage(server);
+      overtake(replication.source());
+      replication.run().resume();
+      assertStoppedAt(replication, "is no longer in it", "1", "2");
+    }
+  }
+
+  /** Capture is gone before it can note the commit, and only the queues know of it. */
+  @SideBySide
+  @Test
+  void anImageThatLacksOnlyTheLastCommitStopsItWhileTheReplicaIsAway() {
+    try (Postgres server = Postgres.start();
+        Postgres replica = Postgres.start();
+        Replication replication =
+            Replication.between(create(server, TABLE), replica.createDatabase("replica"))) {
+      replication.catchUp();
+      keepImage(server);
+      replication.source().execute("SELECT pg_switch_wal()");
+      eventually(
+          () -> assertThat(replication.source().rows("SELECT active" + OURS)).containsExactly("t"));
+      replication.source().execute("INSERT INTO t VALUES (2)");
+      Wait.until(Replication.PATIENCE, () -> replication.replica().rows("TABLE t").size() == 2);
+      replication.run().kill();
+      replica.stop();
+      restoreImage(server);
+      overtake(replication.source());
+      restartAndAwait(replication, "is no longer in it");
+      replica.restart();
+      assertStoppedAt(replication, "is no longer in it", "1", "2");
+    }
+  }
+
   @SideBySide
   @Test
   void anotherClusterAndASlotThatIsAheadOrInvalidStopIt() {
@@ -319,6 +367,18 @@ class SourceFaultsTest {
     Database source = server.createDatabase(NAME);
     source.execute(schema);
     return source;
+  }
+
+  private static void keepImage(Postgres server) {
+    server.stop();
+    new Disk(server.dataFolder()).keepImage();
+    server.restart();
+  }
+
+  private static void restoreImage(Postgres server) {
+    server.halt();
+    new Disk(server.dataFolder()).restoreImage();
+    server.restart();
   }
 
   private static Lsn released(Database source) {

@@ -74,8 +74,7 @@ public final class CaptureRole {
                   new Archive(coordinator, setup),
                   leadership.nextEpoch());
           attempt.report(scope, config, self);
-          Lineage lineage =
-              new Lineage(config, setup, coordinator, leadership, attempt.highestMark());
+          Lineage lineage = new Lineage(config, setup, coordinator, leadership, attempt);
           new Reader(source, setup, attempt.pacer(), lineage, notes)
               .start(scope, config.queue().copies() > 1);
           Resync resync = new Resync(config, source, setup.slot(), attempt.pacer(), notes);

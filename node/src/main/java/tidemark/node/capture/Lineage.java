@@ -2,6 +2,7 @@ package tidemark.node.capture;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -22,92 +23,125 @@ import tidemark.node.source.Landmarks;
 import tidemark.node.source.Source;
 import tidemark.node.source.Trail;
 import tidemark.node.task.Scope;
-import tidemark.node.task.Signal;
 import tidemark.node.task.Task;
 
 /**
  * Remembers whose log the queues hold. An LSN alone does not say: after a failover or a restore,
- * the source has other transactions at LSNs that we have passed. So no other incarnation of the
- * source is read until it has shown that its log continues ours, and ZooKeeper has noted it.
+ * the source has other transactions at LSNs that we have passed. So nothing is taken from a new
+ * connection until it has shown that its log continues ours.
+ *
+ * <p>The proof is the time in the highest mark, which {@link Landmarks} must count out again. So
+ * the slot is held back to where that can be done: before a commit that kept its own time, unless
+ * the last commit has been noted in ZooKeeper.
  */
 final class Lineage {
-  private static final long NOTE_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long NOTE_MILLIS = 1000;
+  private static final long REFUSAL_NANOS = Duration.ofMinutes(1).toNanos();
 
-  private record Refusal(Source.Incarnation incarnation, ProblemException reason) {}
+  private record Refusal(Source.Incarnation incarnation, ProblemException reason, long nanos) {
+    boolean holdsFor(Source.Incarnation now) {
+      return incarnation.equals(now) && System.nanoTime() - nanos < REFUSAL_NANOS;
+    }
+  }
 
   private final Config config;
   private final Setup setup;
   private final Leadership leadership;
+  private final Moment resume;
   private final Moment queued;
   private final Landmarks landmarks;
-  private final Signal urgent = new Signal();
-  private volatile Lsn doubtful;
-  private Optional<Admission> noted;
+  private volatile Optional<Admission> noted;
 
-  /** Asking again would have the source decode the same log, for the same answer. */
-  private volatile Optional<Refusal> refusal = Optional.empty();
+  /** Asking again at once would have the source decode the same log, for the same answer. */
+  private Optional<Refusal> refusal = Optional.empty();
 
-  /** {@code queued} is the highest mark of any queue. */
-  Lineage(Config config, Setup setup, Coordinator coordinator, Leadership leadership, Moment queued)
+  private Optional<Trail.Landmark> awaited = Optional.empty();
+  private Lsn releasable = Lsn.ZERO;
+
+  Lineage(
+      Config config, Setup setup, Coordinator coordinator, Leadership leadership, Attempt attempt)
       throws Exception {
     this.config = config;
     this.setup = setup;
     this.leadership = leadership;
-    this.queued = queued;
+    resume = attempt.pacer().lowestMark();
+    queued = attempt.highestMark();
     noted = Admission.read(coordinator);
-    doubtful = noted.map(Admission::doubtful).orElse(Lsn.ZERO);
-    Trail.Landmark none = new Trail.Landmark(setup.start(), Moment.ZERO);
-    landmarks = new Landmarks(noted.map(Admission::landmark).orElse(none));
+    landmarks = new Landmarks(resume);
   }
 
-  /** Returns if this log may be read. */
+  /** Returns if this log may be read. Nothing has been read in this attempt yet. */
   synchronized void admit(Scope scope, Source.Log log) throws Exception {
     Source.Incarnation now = log.incarnation();
-    if (noted.map(Admission::incarnation).equals(Optional.of(now))) {
-      return;
-    } else if (refusal.isPresent() && refusal.get().incarnation().equals(now)) {
+    if (refusal.isPresent() && refusal.get().holdsFor(now)) {
       throw refusal.get().reason();
     }
+    Optional<Source.Incarnation> before = noted.map(Admission::incarnation);
+    // A copy that hangs must not slow down every takeover, and mostly the queues know as much.
+    boolean ask = !before.equals(Optional.of(now)) || !queued.lsn().covers(noted.get().copied());
+    Trail.Copies copies = copies(ask ? extents(scope) : List.of());
     try {
-      log.checkContinues(trail(scope));
+      log.checkContinues(new Trail(before, landmark(), queued, copies), resume.lsn());
     } catch (ProblemException e) {
-      refusal = Optional.of(new Refusal(now, e));
+      refusal = Optional.of(new Refusal(now, e, System.nanoTime()));
       throw e;
     }
-    note(now);
+    note(now, noted.map(Admission::copied).orElse(Lsn.ZERO).max(copies.furthest()));
   }
 
-  void see(Event event) {
-    if (!landmarks.see(event) && event instanceof Event.Commit commit) {
-      // The copies are about to take it for their last commit, which it must not be taken for.
-      doubtful = doubtful.max(commit.commit().lsn());
-      urgent.raise();
+  /** Returns the event as capture is to see it. For the reader's thread. */
+  Event see(Event event) {
+    return landmarks.see(event);
+  }
+
+  /** How much of the log up to the gate the next check can do without. For the reader's thread. */
+  Lsn releasable(Moment gate) {
+    if (gate.micros() <= notedLandmark().commit().micros()) {
+      releasable = gate.lsn();
+    } else if (awaited.isEmpty() || gate.covers(awaited.get().commit())) {
+      releasable = releasable.max(awaited.map(Trail.Landmark::after).orElse(Lsn.ZERO));
+      awaited = landmarks.latestPunctual();
     }
+    return releasable;
   }
 
-  /** For the day when the copies, which know a later commit, are behind or away. */
+  /** Without this, the slot of a source that has gone quiet would stay before its last commit. */
   void keepNoting() throws Exception {
     while (true) {
-      urgent.await(NOTE_NANOS);
+      Thread.sleep(NOTE_MILLIS);
       synchronized (this) {
         if (noted.isPresent()) {
-          note(noted.get().incarnation());
+          note(noted.get().incarnation(), noted.get().copied());
         }
       }
     }
   }
 
-  private void note(Source.Incarnation incarnation) throws Exception {
-    Lsn upTo = doubtful; // Read first, so that the landmark is no older than it should be.
-    Admission next = new Admission(incarnation, landmarks.latest(), upTo);
+  private void note(Source.Incarnation incarnation, Lsn copied) throws Exception {
+    Admission next = new Admission(incarnation, landmark(), copied);
     if (!noted.equals(Optional.of(next))) {
       next.write(leadership);
       noted = Optional.of(next);
     }
   }
 
-  /** The copies count too: they are ahead of queues that have been rebuilt. */
-  private Trail trail(Scope parent) throws Exception {
+  private Trail.Landmark landmark() {
+    Trail.Landmark known = notedLandmark();
+    return landmarks.latest().filter(seen -> !known.commit().covers(seen.commit())).orElse(known);
+  }
+
+  private Trail.Landmark notedLandmark() {
+    return noted.map(Admission::landmark).orElse(Trail.Landmark.at(setup.start()));
+  }
+
+  private Trail.Copies copies(Collection<Extent> extents) {
+    return new Trail.Copies(
+        setup.plans().get(0).since(),
+        extents.stream().map(Extent::lastCommit).reduce(Moment.ZERO, Moment::max),
+        extents.stream().map(Extent::furthest).reduce(Lsn.ZERO, Lsn::max));
+  }
+
+  private Collection<Extent> extents(Scope parent) throws Exception {
     Queue<Extent> extents = new ConcurrentLinkedQueue<>();
     try (Scope scope = parent.own(new Scope())) {
       List<Task> questions =
@@ -116,15 +150,7 @@ final class Lineage {
               .toList();
       scope.runAll("extent", questions.size(), questions);
     }
-    Trail.Landmark landmark = landmarks.latest();
-    Lsn furthest = queued.lsn();
-    for (Extent extent : extents) {
-      furthest = furthest.max(extent.furthest());
-      if (!doubtful.max(landmark.commit().lsn()).covers(extent.lastCommit().lsn())) {
-        landmark = new Trail.Landmark(landmark.after(), extent.lastCommit());
-      }
-    }
-    return new Trail(noted.map(Admission::incarnation), landmark, queued, furthest);
+    return extents;
   }
 
   private Optional<Extent> extent(Scope scope, Copy copy) {

@@ -11,6 +11,7 @@ import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.capture.Release;
 import tidemark.core.log.LargeValue;
+import tidemark.core.log.Lsn;
 import tidemark.core.source.Event;
 import tidemark.core.source.Fragmenter;
 import tidemark.core.source.PgOutput;
@@ -106,8 +107,7 @@ final class Reader {
   /** Returns whether reading may go on at once. */
   private boolean feed(byte[] message, PgOutput decoder, Source.Stream stream, Release release)
       throws IOException, SQLException, InterruptedException {
-    Optional<Event> event = decoder.decode(message).filter(stream::admits);
-    event.ifPresent(lineage::see);
+    Optional<Event> event = decoder.decode(message).map(lineage::see).filter(stream::admits);
     boolean free = true;
     if (message.length >= LargeValue.LEAST_BYTES && event.orElse(null) instanceof Event.Row row) {
       feed(new Fragmenter(row), stream, release);
@@ -146,7 +146,8 @@ final class Reader {
     long now = System.nanoTime();
     if (asked || now - lastReleaseNanos > RELEASE_NANOS) {
       lastReleaseNanos = now;
-      stream.release(release.advance(pacer.lowestMark().lsn(), pacer.durable().consistent()));
+      Lsn gate = lineage.releasable(pacer.lowestMark());
+      stream.release(release.advance(gate, pacer.durable().consistent()));
     }
   }
 

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Table;
@@ -29,9 +30,10 @@ public final class Pieces {
   /**
    * The snapshot that a piece was last read from.
    *
+   * @param slot the name of the one that the snapshot came with
    * @param rows how many the piece had then, on all shards together
    */
-  public record Done(String stamp, Lsn lsn, long horizon, long rows) {}
+  public record Done(String stamp, String slot, Lsn lsn, long horizon, long rows) {}
 
   private final Loader loader;
 
@@ -55,6 +57,7 @@ public final class Pieces {
   private static Done done(ResultSet row) throws SQLException {
     return new Done(
         row.getString("stamp"),
+        row.getString("slot"),
         new Lsn(row.getLong("lsn")),
         row.getLong("horizon"),
         row.getLong("rows"));
@@ -76,11 +79,12 @@ public final class Pieces {
   /** Commits the load, together with the record of what the piece now holds. */
   public void finish(Loader.Load load, Name name, Done done, BitSet places) throws SQLException {
     load.finish(
-        "INSERT INTO tidemark_data.piece VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT (source_table, piece) DO UPDATE"
-            + " SET (lsn, horizon, rows, places) = (excluded.lsn, excluded.horizon, excluded.rows, excluded.places)",
+        "INSERT INTO tidemark_data.piece VALUES (?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (source_table, piece) DO UPDATE"
+            + " SET (slot, lsn, horizon, rows, places) = (excluded.slot, excluded.lsn, excluded.horizon, excluded.rows, excluded.places)",
         name.table().id(),
         name.piece(),
         done.stamp(),
+        done.slot(),
         done.lsn().bits(),
         done.horizon(),
         done.rows(),
@@ -115,10 +119,10 @@ public final class Pieces {
     loader.call("DELETE FROM tidemark_data.piece WHERE source_table = ?", table.id());
   }
 
-  /** The LSN of the latest snapshot that any piece is from; zero if there is none. */
-  public Lsn newest() throws SQLException {
-    String query = "SELECT coalesce(max(lsn), 0) FROM tidemark_data.piece";
-    return new Lsn(Long.parseLong(loader.fenced(session -> session.text(query))));
+  /** One of the pieces that are from the latest snapshot. */
+  public Optional<Done> newest() throws SQLException {
+    String query = "SELECT * FROM tidemark_data.piece WHERE piece >= 0 ORDER BY lsn DESC LIMIT 1";
+    return loader.fenced(session -> session.first(query, Pieces::done));
   }
 
   public void forgetAllBut(Set<Integer> tables) throws SQLException {

@@ -11,10 +11,10 @@ import tidemark.node.source.Trail;
  * Capture's word, kept in ZooKeeper, that this incarnation of the source has the log that the
  * queues hold. Rows may be taken from no other.
  *
- * @param landmark a recent commit, which the next incarnation has to show
- * @param doubtful the last commit that was read, but need not be sent again
+ * @param landmark a recent commit, which the next connection has to show
+ * @param copied how far the copies had come when they were last asked
  */
-public record Admission(Source.Incarnation incarnation, Trail.Landmark landmark, Lsn doubtful) {
+public record Admission(Source.Incarnation incarnation, Trail.Landmark landmark, Lsn copied) {
   private static final String PATH = "/admission";
 
   public static Optional<Admission> read(Coordinator coordinator) throws Exception {

@@ -32,6 +32,7 @@ import tidemark.node.config.Copy;
 import tidemark.node.postgres.Database;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.Loader;
+import tidemark.node.replica.Pieces;
 import tidemark.node.replica.Revisions;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
@@ -111,7 +112,7 @@ public final class Preparation {
       targets.add(0, new Target(copy.shard(), target, begun));
       loaders.put(copy.shard(), new Loader(scope, copy, begun.attempt()));
     }
-    forgetLostPast(scope, id, loaders.values());
+    forgetLostPast(scope, loaders.values());
     notes.obstacle("creating the slot, which waits for the source's open transactions to end");
     LOG.info("creating a replication slot on {}", config.source());
     Source.Snapshot snapshot =
@@ -139,12 +140,13 @@ public final class Preparation {
   }
 
   /** A restored source gives out the ids and places of the rows that it has lost a second time. */
-  private void forgetLostPast(Scope scope, String id, Collection<Loader> loaders)
-      throws SQLException {
+  private void forgetLostPast(Scope scope, Collection<Loader> loaders) throws SQLException {
     for (Loader loader : loaders) {
-      Lsn newest = loader.pieces().newest();
-      if (!newest.equals(Lsn.ZERO) && !source.remembers(scope, id, newest)) {
-        LOG.warn("the source has no trace of the copy that was begun at {}; starting over", newest);
+      Optional<Pieces.Done> newest = loader.pieces().newest();
+      if (newest.isPresent() && !source.remembers(scope, newest.get().slot(), newest.get().lsn())) {
+        LOG.warn(
+            "the source has no trace of the copy that was begun at {}; starting over",
+            newest.get().lsn());
         loader.pieces().forgetAllBut(Set.of());
       }
     }

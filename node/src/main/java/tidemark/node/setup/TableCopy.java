@@ -233,7 +233,11 @@ final class TableCopy {
       for (Target target : group.getValue()) {
         Pieces.Done done =
             new Pieces.Done(
-                target.stamp(), snapshot.lsn(), snapshot.horizon(), kept + dealer.rows());
+                target.stamp(),
+                snapshot.slot().name(),
+                snapshot.lsn(),
+                snapshot.horizon(),
+                kept + dealer.rows());
         target.loader().pieces().finish(loads.get(target.shard()), name, done, places);
       }
       meter.copied(dealer.rows(), whole ? snapshot.size(table(), piece) : 0);

@@ -134,20 +134,21 @@ public final class Footprint {
   }
 
   /**
-   * A disk image from before the LSN has no footprint, or one with an older slot. One without a
-   * slot is that of a later attempt, which asked this before it began and was then cut short.
+   * Whether the slot that was made at this LSN is here, or the footprint of a later attempt, which
+   * asked this before it began. An image from before the slot was finished has neither.
    */
-  static boolean reaches(Session session, String replicator, Lsn lsn) throws SQLException {
-    for (Matcher name : all(session)) {
-      if (name.group(1).equals(replicator)
-          && !session.holds(
-              "SELECT confirmed_flush_lsn < ?::pg_lsn FROM pg_replication_slots WHERE slot_name = ?",
-              lsn.toString(),
-              name.group())) {
-        return true;
-      }
+  static boolean reaches(Session session, String slot, Lsn lsn) throws SQLException {
+    Matcher made = NAME.matcher(slot);
+    if (!made.matches()) {
+      return false;
     }
-    return false;
+    return all(session).stream()
+            .filter(name -> name.group(1).equals(made.group(1)))
+            .anyMatch(name -> Integer.parseInt(name.group(2)) > Integer.parseInt(made.group(2)))
+        || session.holds(
+            "SELECT confirmed_flush_lsn = ?::pg_lsn FROM pg_replication_slots WHERE slot_name = ?",
+            lsn.toString(),
+            slot);
   }
 
   static void removeEarlier(Session session, String replicator, int attempt) throws SQLException {

@@ -47,7 +47,7 @@ final class GeneratorSource implements Source {
   }
 
   @Override
-  public boolean remembers(Scope scope, String replicator, Lsn snapshot) {
+  public boolean remembers(Scope scope, String slot, Lsn snapshot) {
     return true;
   }
 
@@ -156,7 +156,7 @@ final class GeneratorSource implements Source {
       }
 
       @Override
-      public void checkContinues(Trail trail) {
+      public void checkContinues(Trail trail, Lsn resume) {
         // A generator's log follows from its seed, which is part of its identity.
       }
 

@@ -1,43 +1,76 @@
 package tidemark.node.source;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
 import tidemark.core.source.Event;
 
 /**
- * Picks from a stream the commits that any later stream of the same log will hold too: those with a
- * change that counts. One without is sent only if the source happened to stream it early.
+ * Gives each commit a time by which a mark can later prove which commits lie below it.
+ *
+ * <p>That time is the commit's own, or a microsecond after the last if the clock has not moved on.
+ * So it changes with every commit, and comes out the same whenever the same log is read. Only
+ * commits with a change count: one without is sent only if the source happened to stream it early.
  */
 public final class Landmarks {
+  /** For each open transaction with a change, the oldest savepoint that has one. */
+  private final Map<Integer, Integer> changed = new HashMap<>();
+
+  private Event.Scope lastChange = new Event.Scope(0, -1);
+  private Moment counted;
   private Lsn after;
-  private boolean changed;
-  private int xid;
-  private volatile Trail.Landmark latest;
+  private volatile Optional<Trail.Landmark> latest = Optional.empty();
+  private volatile Optional<Trail.Landmark> latestPunctual = Optional.empty();
 
-  public Landmarks(Trail.Landmark earlier) {
-    latest = earlier;
-    after = earlier.after();
+  /** Commits up to {@code start} are repeats, and are not counted. */
+  public Landmarks(Moment start) {
+    counted = start;
+    after = start.lsn();
   }
 
-  /** Returns whether the event is such a commit. For one thread only. */
-  public boolean see(Event event) {
-    boolean found = false;
-    if (event instanceof Event.Commit commit) {
-      found = changed && xid == commit.xid();
-      // A stream that starts again repeats commits.
-      if (found && !latest.commit().covers(commit.commit())) {
-        latest = new Trail.Landmark(after, commit.commit());
+  /** Returns the event as capture is to see it. For one thread only. */
+  public Event see(Event event) {
+    if (event instanceof Event.Content content) {
+      if (!content.scope().equals(lastChange) && !(content instanceof Event.Relation)) {
+        lastChange = content.scope();
+        changed.merge(lastChange.xid(), lastChange.savepoint(), Math::min);
       }
-      after = commit.commit().lsn();
+    } else if (event instanceof Event.Abort abort) {
+      lastChange = new Event.Scope(0, -1);
+      changed.computeIfPresent(
+          abort.scope().xid(), (xid, oldest) -> oldest < abort.scope().savepoint() ? oldest : null);
+    } else if (event instanceof Event.Commit commit) {
+      lastChange = new Event.Scope(0, -1);
+      return count(commit, changed.remove(commit.xid()) != null);
     }
-    changed = false;
-    if (event instanceof Event.Content content && !(content instanceof Event.Relation)) {
-      changed = true;
-      xid = content.scope().xid();
-    }
-    return found;
+    return event;
   }
 
-  public Trail.Landmark latest() {
+  private Event count(Event.Commit event, boolean counts) {
+    Moment commit = event.commit();
+    if (after.covers(commit.lsn())) {
+      return event;
+    }
+    boolean punctual = counts && commit.micros() > counted.micros();
+    if (counts) {
+      counted = punctual ? commit : new Moment(commit.lsn(), counted.micros() + 1);
+      latest = Optional.of(new Trail.Landmark(after, counted, commit.micros()));
+      latestPunctual = punctual ? latest : latestPunctual;
+    }
+    after = commit.lsn();
+    return punctual ? event : new Event.Commit(event.xid(), new Moment(after, counted.micros()));
+  }
+
+  public Optional<Trail.Landmark> latest() {
     return latest;
+  }
+
+  /**
+   * The last commit that kept its own time. From there the count needs nothing that came before.
+   */
+  public Optional<Trail.Landmark> latestPunctual() {
+    return latestPunctual;
   }
 }

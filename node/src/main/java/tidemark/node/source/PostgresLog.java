@@ -1,18 +1,16 @@
 package tidemark.node.source;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
-import tidemark.core.source.Event;
-import tidemark.core.source.PgOutput;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.task.Scope;
 
 /**
- * A PostgreSQL server's log. It is examined on the connection that will stream it, since the next
- * connection to the same address may reach another server.
+ * A PostgreSQL server's log. The next connection to the same address may reach another server, or
+ * this one set back, so whatever streams the log was connected before it was examined.
  */
 final class PostgresLog implements Source.Log {
   private static final String STARTED = "SELECT pg_postmaster_start_time()::text";
@@ -22,16 +20,19 @@ final class PostgresLog implements Source.Log {
   private final Scope scope;
   private final Database database;
   private final Source.Slot slot;
+  private final Scope examining;
   private final Session session;
   private final Lsn flushed;
   private final Timelines timelines;
   private final Source.Incarnation incarnation;
+  private Optional<Rereading> reread = Optional.empty();
 
   PostgresLog(Scope scope, Database database, Source.Slot slot) throws SQLException {
     this.scope = scope;
     this.database = database;
     this.slot = slot;
-    session = Walsender.connect(scope, database);
+    examining = scope.own(new Scope());
+    session = Walsender.connect(examining, database);
     SlotProblems.checkSystem(slot, PostgresSource.system(session));
     if (session.holds("SELECT pg_is_in_recovery()")) {
       throw SlotProblems.standby();
@@ -53,7 +54,7 @@ final class PostgresLog implements Source.Log {
   }
 
   @Override
-  public void checkContinues(Trail trail) throws SQLException {
+  public void checkContinues(Trail trail, Lsn resume) throws IOException, SQLException {
     Timelines.Branch read =
         trail.incarnation().isPresent()
             ? branchOf(trail.incarnation().get())
@@ -63,13 +64,27 @@ final class PostgresLog implements Source.Log {
     }
     checkReaches(trail.furthest());
     // Up to where we have released it, this slot has been read by us, and so has this log.
-    Lsn from = PostgresSource.released(session, slot).max(trail.landmark().after());
-    if (!from.covers(trail.landmark().commit().lsn().max(trail.queued().lsn()))) {
-      try (Scope rereading = scope.own(new Scope())) {
-        Session second = same(Walsender.connect(rereading, database));
-        Footprint.evict(second, slot.name());
-        reread(Walsender.start(second, slot.name(), from), from, trail);
-      }
+    Lsn released = PostgresSource.released(session, slot);
+    if (!released.covers(trail.copies().born())) {
+      throw SlotProblems.restored("Its slot begins before the snapshot that was copied.");
+    }
+    if (!released.max(trail.noted().after()).covers(trail.lastWitness())) {
+      reread(trail, released.max(trail.noted().after().min(resume)), resume);
+    }
+  }
+
+  private void reread(Trail trail, Lsn from, Lsn resume) throws IOException, SQLException {
+    Scope rereading = scope.own(new Scope());
+    Session second = same(Walsender.connect(rereading, database));
+    Footprint.evict(second, slot.name());
+    Walsender stream = Walsender.start(second, slot.name(), from);
+    // The slot's last holder may have moved it meanwhile.
+    Rereading again = new Rereading(stream, from.max(PostgresSource.released(session, slot)));
+    again.check(trail);
+    if (again.hasAllFrom(resume)) {
+      reread = Optional.of(again);
+    } else {
+      rereading.close();
     }
   }
 
@@ -86,46 +101,12 @@ final class PostgresLog implements Source.Log {
     }
   }
 
-  /**
-   * A server that starts from an image of its disk keeps its timeline and its slot, and soon has
-   * all our LSNs again. Only the commits at those LSNs give it away: one of ours is missing, or
-   * there is one that is younger than all that we have read.
-   */
-  private static void reread(Walsender stream, Lsn from, Trail trail) throws SQLException {
-    Moment wanted = trail.landmark().commit();
-    Lsn end = wanted.lsn().max(trail.queued().lsn());
-    boolean found = from.covers(wanted.lsn());
-    Landmarks certain = new Landmarks(trail.landmark());
-    PgOutput decoder = new PgOutput();
-    for (Lsn at = from; !at.covers(end); ) {
-      byte[] message = stream.next();
-      Optional<Event> event = decoder.decode(message);
-      boolean isCertain = event.isPresent() && certain.see(event.get());
-      if (event.orElse(null) instanceof Event.Commit each) {
-        Moment commit = each.commit();
-        at = commit.lsn();
-        found |= at.equals(wanted.lsn()) && commit.micros() <= wanted.micros();
-        if (isCertain
-            && trail.queued().covers(commit)
-            && commit.micros() > trail.queued().micros()) {
-          throw SlotProblems.restored(
-              "It has a commit at %s that was not there when that was read.".formatted(at));
-        }
-      } else if (event.orElse(null) instanceof Event.Keepalive keepalive) {
-        at = keepalive.lsn();
-        stream.release(Lsn.ZERO);
-      }
-      if (PgOutput.wantsReply(message)) {
-        stream.release(Lsn.ZERO);
-      }
-    }
-    if (!found) {
-      throw SlotProblems.restored("The commit at %s is no longer in it.".formatted(wanted));
-    }
-  }
-
   @Override
   public Source.Stream from(Lsn lsn) throws SQLException {
+    if (reread.filter(again -> again.hasAllFrom(lsn)).isPresent()) {
+      examining.close();
+      return reread.get();
+    }
     checkReaches(lsn);
     PostgresSource.released(session, slot);
     Footprint.evict(session, slot.name());

@@ -49,8 +49,8 @@ final class PostgresSource implements Source {
   }
 
   @Override
-  public boolean remembers(Scope scope, String replicator, Lsn snapshot) throws SQLException {
-    return Footprint.reaches(database.open(scope, "check"), replicator, snapshot);
+  public boolean remembers(Scope scope, String slot, Lsn snapshot) throws SQLException {
+    return Footprint.reaches(database.open(scope, "check"), slot, snapshot);
   }
 
   @Override

@@ -74,7 +74,7 @@ public interface Source {
   }
 
   /**
-   * One run of one server. While it stays the same, so does all the log that it has sent.
+   * One run of one server, as far as it knows: it may have been set back along with its memory.
    *
    * @param branched where its timeline begins; two promoted standbys can choose the same number
    */
@@ -84,8 +84,10 @@ public interface Source {
   interface Log {
     Incarnation incarnation();
 
-    /** Fails unless this log goes on from the one that was read before. */
-    void checkContinues(Trail trail) throws IOException, SQLException;
+    /**
+     * Fails unless this log goes on from the one that was read, and is to be from {@code resume}.
+     */
+    void checkContinues(Trail trail, Lsn resume) throws IOException, SQLException;
 
     /** Takes the slot from whoever holds it. Fails if it has been released beyond {@code lsn}. */
     Stream from(Lsn lsn) throws IOException, SQLException;
@@ -123,8 +125,8 @@ public interface Source {
    */
   Inspection inspect(Scope scope, boolean mayHaveSlot) throws IOException, SQLException;
 
-  /** Whether it still has the past that an earlier attempt took a snapshot of at this LSN. */
-  boolean remembers(Scope scope, String replicator, Lsn snapshot) throws SQLException;
+  /** Whether it still has the past that an earlier attempt saw, with this slot, at this LSN. */
+  boolean remembers(Scope scope, String slot, Lsn snapshot) throws SQLException;
 
   /** Makes a slot for this attempt at copying, and removes those of earlier ones. */
   Snapshot snapshot(Scope scope, String replicator, int attempt) throws IOException, SQLException;

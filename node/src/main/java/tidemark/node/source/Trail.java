@@ -8,18 +8,41 @@ import tidemark.core.log.Moment;
  * What is known of the log that has been read, to tell it from another with the same LSNs.
  *
  * @param incarnation who sent the last of it; not known when the queues are new
- * @param landmark a commit that was in it, the later the better
- * @param queued the highest mark of any queue. Its time is that of the latest commit below it.
- * @param furthest nothing above this has reached a queue or a copy
+ * @param noted a commit that was in it, or where the queues began
+ * @param queued the highest mark of any queue. Its time is the one that {@link Landmarks} gave.
  */
 public record Trail(
-    Optional<Source.Incarnation> incarnation, Landmark landmark, Moment queued, Lsn furthest) {
+    Optional<Source.Incarnation> incarnation, Landmark noted, Moment queued, Copies copies) {
 
   /**
    * A commit to be found again.
    *
    * @param after where a stream can start that is to hold it
-   * @param commit its LSN, and its time or that of a later one
+   * @param commit its LSN, and the time that {@link Landmarks} gave it
+   * @param micros its own time
    */
-  public record Landmark(Lsn after, Moment commit) {}
+  public record Landmark(Lsn after, Moment commit, long micros) {
+    /** Stands for no commit: there is nothing to find. */
+    public static Landmark at(Lsn start) {
+      return new Landmark(start, new Moment(start, 0), 0);
+    }
+  }
+
+  /**
+   * What the copies hold. They are ahead of queues that have been rebuilt.
+   *
+   * @param born the LSN of the first copy, where the slot began
+   * @param lastCommit its time may be later than the commit's own
+   */
+  public record Copies(Lsn born, Moment lastCommit, Lsn furthest) {}
+
+  /** Nothing above this has reached a queue or a copy. */
+  Lsn furthest() {
+    return queued.lsn().max(copies.furthest());
+  }
+
+  /** Every commit that can be checked is at or below this. */
+  Lsn lastWitness() {
+    return queued.lsn().max(noted.commit().lsn()).max(copies.lastCommit().lsn());
+  }
 }

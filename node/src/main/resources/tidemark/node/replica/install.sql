@@ -24,7 +24,7 @@ CREATE TABLE tidemark_data.channel (
 
 -- What is done of a copy from the source, until it is whole (see Pieces). A negative "piece" is an index.
 CREATE TABLE tidemark_data.piece (
-  source_table int, piece int, stamp text, lsn int8, horizon int8, rows int8, places bytea, stale int8[],
+  source_table int, piece int, stamp text, slot text, lsn int8, horizon int8, rows int8, places bytea, stale int8[],
   PRIMARY KEY (source_table, piece)
 );
 

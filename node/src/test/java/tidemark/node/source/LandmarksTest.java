@@ -1,0 +1,53 @@
+package tidemark.node.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.source.Event;
+
+class LandmarksTest {
+  private final Landmarks landmarks = new Landmarks(new Moment(new Lsn(10), 100));
+
+  @Test
+  void everyCommitMovesTheTimeThoughTheClockStepsBack() {
+    assertThat(changeAndCommit(20, 500)).isEqualTo(500);
+    assertThat(changeAndCommit(30, 400)).isEqualTo(501);
+    assertThat(changeAndCommit(40, 501)).isEqualTo(502);
+    assertThat(landmarks.latest())
+        .contains(new Trail.Landmark(new Lsn(30), new Moment(new Lsn(40), 502), 501));
+    assertThat(landmarks.latestPunctual().orElseThrow().after()).isEqualTo(new Lsn(10));
+  }
+
+  @Test
+  void aRepeatedCommitIsNotCountedAgain() {
+    changeAndCommit(10, 100);
+    assertThat(changeAndCommit(20, 90)).isEqualTo(101);
+  }
+
+  @Test
+  void aCommitCountsOnlyIfAChangeHasSurvived() {
+    change(1, 2);
+    change(2, 0);
+    change(2, 3);
+    landmarks.see(new Event.Abort(new Event.Scope(1, 1)));
+    landmarks.see(new Event.Abort(new Event.Scope(2, 3)));
+    assertThat(commit(1, 20, 200)).isEqualTo(100);
+    assertThat(commit(2, 30, 300)).isEqualTo(300);
+  }
+
+  private long changeAndCommit(int lsn, long micros) {
+    change(lsn, 0);
+    return commit(lsn, lsn, micros);
+  }
+
+  private void change(int xid, int savepoint) {
+    landmarks.see(new Event.Notice(new Event.Scope(xid, savepoint), Lsn.ZERO, "", ""));
+  }
+
+  private long commit(int xid, long lsn, long micros) {
+    Event seen = landmarks.see(new Event.Commit(xid, new Moment(new Lsn(lsn), micros)));
+    return ((Event.Commit) seen).commit().micros();
+  }
+}
