@@ -21,6 +21,7 @@ import tidemark.node.config.DatabaseUri;
 import tidemark.node.replica.HeadLayout;
 import tidemark.node.replica.HeadSession;
 import tidemark.node.replica.ProbeSession;
+import tidemark.node.replica.Revisions;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -45,7 +46,6 @@ final class HeadKeeper {
 
   private static final long RENEW_NANOS = Duration.ofMillis(250).toNanos();
   private static final long POLL_NANOS = Duration.ofMillis(20).toNanos();
-  private static final long STAND_BY_MILLIS = 100;
 
   /** Stored before the turn begins, so no head has a later one than this. */
   record Turn(int head, long epoch) {}
@@ -54,6 +54,7 @@ final class HeadKeeper {
   private final SiteState site;
   private final List<DatabaseUri> heads;
   private final HeadLayout layout;
+  private final SpareHeads spares;
   private final String turnPath;
   private OptionalInt next = OptionalInt.empty();
 
@@ -72,15 +73,14 @@ final class HeadKeeper {
             setup.id(),
             setup.queues(),
             term.config().apply().evictAfter());
+    spares = new SpareHeads(site, layout);
     turnPath = "/turns/" + HexFormat.of().formatHex(site.site().name().getBytes(UTF_8));
     leasedNanos = term.leadership().predecessorsAssuredNanos();
   }
 
   void start(Scope scope) {
     scope.keep(new Retry("the head of " + site.site().name(), site::headFailed), this::takeTurn);
-    for (DatabaseUri head : heads.size() > 1 ? heads : List.<DatabaseUri>of()) {
-      scope.keep(new Retry("the spare head " + head), inner -> keepSpare(inner, head));
-    }
+    spares.start(scope);
   }
 
   /** A new gate starts with the head that readers are on; after a failure, it tries the next. */
@@ -162,26 +162,16 @@ final class HeadKeeper {
     for (int shard = 0; shard < choosers.size(); shard++) {
       publisher.hint(shard, choosers.get(shard).choose());
     }
-    boolean hasTables = session.follow(site.catalogs().at(publisher.lowestHint().lsn()));
-    if (!site.canShow(publisher.lowestHint())) {
-      site.closingIn(publisher.lowestHint());
+    Moment reached = spares.limit(publisher.lowestHint());
+    Revisions.Entry revision = site.catalogs().at(reached.lsn());
+    boolean hasTables =
+        session.follow(revision) && spares.have(revision, reached, publisher.consistent());
+    if (!site.canShow(reached)) {
+      site.closingIn(reached);
       term.hub().placer().wakeAll();
     } else if (hasTables && publisher.isDue()) {
-      publisher.published(session.publish(publisher.lowestHint()));
+      publisher.published(session.publish(reached));
     }
     term.hub().published(site, publisher.consistent());
-  }
-
-  private void keepSpare(Scope scope, DatabaseUri head) throws SQLException, InterruptedException {
-    HeadSession session = new HeadSession(scope, head, layout);
-    for (long told = 0; ; Thread.sleep(STAND_BY_MILLIS)) {
-      long epoch = site.epoch();
-      if (epoch != told) {
-        session.standBy(epoch);
-        told = epoch;
-      }
-      session.follow(site.catalogs().at(site.consistent().lsn()));
-      session.ping();
-    }
   }
 }

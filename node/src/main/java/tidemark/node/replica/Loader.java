@@ -33,6 +33,9 @@ public final class Loader {
   /** What a server has to spare with its default settings. */
   private static final int INDEX_WORKERS = 7;
 
+  private static final String RETIRED_SCHEMAS =
+      "SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace WHERE nspname ~ '^tidemark_retired_'";
+
   /** A {@code COPY} in progress. */
   public final class Load {
     private final Session session;
@@ -106,12 +109,15 @@ public final class Loader {
     execute(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
             + " AND application_name = 'tidemark reader' AND pg_has_role(usesysid, 'USAGE')");
+    // A shard has no view under the table's name: that would answer with a part of the rows.
+    Catalog shown = copy.behindHead() ? Catalog.EMPTY : catalog;
+    Views views = new Views(new Difference(Catalog.EMPTY, shown, Set.of()));
+    executeEach(fenced(views::clear));
     String leftovers =
         Sql.template(
             Loader.class, "leftovers.sql", Map.of("kept", Arrays.toString(keptIds.toArray())));
-    for (String drop : texts(leftovers)) {
-      execute(drop);
-    }
+    executeEach(texts(leftovers));
+    executeEach(texts(RETIRED_SCHEMAS));
     if (kept.stream().noneMatch(Table::mayUseOwnTypes)) {
       createTypes(catalog);
     }
@@ -121,22 +127,21 @@ public final class Loader {
           (keptIds.contains(table.id()) ? "" : layout.create())
               + (copy.behindHead() ? layout.shardView(catalog, since) : ""));
     }
-    // A shard has no view under the table's name: that would answer with a part of the rows.
-    if (!copy.behindHead()) {
-      for (String view :
-          new Views(new Difference(Catalog.EMPTY, catalog, Set.of())).create(since, "")) {
-        execute(view);
-      }
-    }
+    executeEach(views.replace(since));
+    executeEach(texts(RETIRED_SCHEMAS));
     execute(Revisions.begin(catalog, since));
     execute("CREATE TEXT SEARCH CONFIGURATION " + HeadLayout.DOOR + " (COPY = simple)");
   }
 
   private void createTypes(Catalog catalog) throws SQLException {
     if (attempt > 1) {
-      // The source's types may have changed since an earlier attempt made them.
-      for (String type : texts(Sql.template(Loader.class, "own-types.sql", Map.of()))) {
-        execute("DROP TYPE IF EXISTS " + type + " CASCADE");
+      // The source's types may have changed since an earlier attempt made them. The views that
+      // refuse readers meanwhile would go with the old ones, so those are only moved aside.
+      List<String> types = texts(Sql.template(Loader.class, "own-types.sql", Map.of()));
+      for (int i = 0; i < types.size(); i++) {
+        Steps steps = new Steps();
+        new Retirement(Lsn.ZERO, 0).retire("TYPE", i, List.of(types.get(i)), steps);
+        execute(steps.forward());
       }
     }
     for (Type type : catalog.types()) {
@@ -220,6 +225,13 @@ public final class Loader {
 
   private List<String> texts(String query) throws SQLException {
     return fenced(session -> session.texts(query));
+  }
+
+  /** Each in a transaction of its own: one for thousands of tables would run out of locks. */
+  private void executeEach(List<String> scripts) throws SQLException {
+    for (String script : scripts) {
+      execute(script);
+    }
   }
 
   void execute(String script) throws SQLException {

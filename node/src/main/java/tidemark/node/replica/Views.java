@@ -74,9 +74,39 @@ final class Views {
     vacate(session);
     session.execute("ROLLBACK TO trial; RELEASE trial");
     for (View old : before.values()) {
-      session.execute(
-          session.text(Sql.template(Views.class, "suspend.sql", Map.of()), old.qualified()));
+      session.execute(suspension(session, old.qualified()));
     }
+  }
+
+  /**
+   * For a database that is filled anew. Statements that drop the views that it has, except those
+   * whose names return: they refuse their readers until {@link #replace}.
+   */
+  List<String> clear(Session session) throws SQLException {
+    List<String> script = new ArrayList<>();
+    for (Map.Entry<String, Boolean> old :
+        session.list(
+            Sql.template(Views.class, "old-views.sql", Map.of()),
+            row -> Map.entry(row.getString(1), row.getBoolean(2)),
+            (Object) after.values().stream().map(View::qualified).toArray(String[]::new))) {
+      script.add(old.getValue() ? suspension(session, old.getKey()) : drop(old.getKey()));
+    }
+    return script;
+  }
+
+  /** One statement for each view, which leaves no moment in which its name is unknown. */
+  List<String> replace(Lsn since) {
+    return after.keySet().stream()
+        .map(id -> drop(after.get(id).qualified()) + "; " + create(id, since, ""))
+        .toList();
+  }
+
+  private static String drop(String view) {
+    return "DROP VIEW IF EXISTS " + view + " CASCADE";
+  }
+
+  private static String suspension(Session session, String view) throws SQLException {
+    return session.text(Sql.template(Views.class, "suspend.sql", Map.of()), view);
   }
 
   /** Frees the old names, and the columns that are about to change. */
@@ -112,21 +142,22 @@ final class Views {
    */
   List<String> create(Lsn since, String shardGuard) {
     List<String> script = new ArrayList<>();
-    after.forEach(
-        (id, view) -> {
-          Lsn floor = difference.after().isClosed(id) ? Lsn.MAX : since;
-          String arguments =
-              "(%s, %d)".formatted(Sql.literal(view.schema() + "." + view.name()), floor.bits());
-          String readable = "";
-          if (!floor.equals(Lsn.ZERO)) {
-            readable += "AND (SELECT tidemark.readable" + arguments + ")\n";
-            readable +=
-                shardGuard.isEmpty() ? "" : "AND tidemark.readable_planning" + arguments + "\n";
-          }
-          script.add(view.create().apply(readable, shardGuard));
-        });
+    after.keySet().forEach(id -> script.add(create(id, since, shardGuard)));
     script.addAll(grants);
     return script;
+  }
+
+  private String create(int id, Lsn since, String shardGuard) {
+    View view = after.get(id);
+    Lsn floor = difference.after().isClosed(id) ? Lsn.MAX : since;
+    String arguments =
+        "(%s, %d)".formatted(Sql.literal(view.schema() + "." + view.name()), floor.bits());
+    String readable = "";
+    if (!floor.equals(Lsn.ZERO)) {
+      readable += "AND (SELECT tidemark.readable" + arguments + ")\n";
+      readable += shardGuard.isEmpty() ? "" : "AND tidemark.readable_planning" + arguments + "\n";
+    }
+    return view.create().apply(readable, shardGuard);
   }
 
   private static boolean isExtendedBy(View old, View next, Set<Integer> brokenTypes) {

@@ -1,5 +1,5 @@
 -- The types that a copy has made in a database that was empty, each before those it is built from.
-SELECT y.oid::regtype::text
+SELECT format('%I.%I', nspname, typname)
 FROM pg_type y JOIN pg_namespace n ON n.oid = typnamespace LEFT JOIN pg_class c ON c.oid = typrelid
 WHERE (typtype IN ('e', 'd', 'r') OR relkind = 'c')
   AND nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'tidemark_data')
