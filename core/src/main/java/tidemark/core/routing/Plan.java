@@ -1,5 +1,6 @@
 package tidemark.core.routing;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -39,11 +40,13 @@ public record Plan(Lsn since, int channels, int shards, Map<Integer, List<Intege
         : List.of(chosen.get(Math.floorMod(table.id(), chosen.size())));
   }
 
-  /** The names of the tables that have a slice on the channel. */
-  public List<String> tablesOn(int channel, Catalog catalog) {
-    return catalog.tables().stream()
-        .filter(table -> slicesOf(table).contains(channel))
-        .map(Table::qualifiedName)
-        .toList();
+  /** For each channel, the names of the tables that have a slice on it. */
+  public List<List<String>> tablesByChannel(Catalog catalog) {
+    List<List<String>> names = new ArrayList<>();
+    IntStream.range(0, channels).forEach(channel -> names.add(new ArrayList<>()));
+    for (Table table : catalog.tables()) {
+      slicesOf(table).stream().distinct().forEach(c -> names.get(c).add(table.qualifiedName()));
+    }
+    return names;
   }
 }

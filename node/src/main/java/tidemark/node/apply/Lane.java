@@ -186,16 +186,17 @@ final class Lane {
     if (slow.isEmpty()) {
       return;
     }
-    List<String> blockers =
-        slow.get().reading() ? List.of() : backends.blockers(session.backendPid());
+    Optional<String> known =
+        slow.get().reading() ? Optional.empty() : backends.explain(session.backendPid());
+    known
+        .filter(why -> why.contains(Backends.BLOCKED))
+        .ifPresent(
+            why -> complaint.warn(why, "channel " + slow.get().channels().get(0).id + ": " + why));
     String reason =
-        slow.get().reading()
-            ? "its queue is slow to read"
-            : "the replica is slow to apply its batch";
-    if (!blockers.isEmpty()) {
-      reason = "blocked by a lock held by pid " + String.join(", ", blockers);
-      complaint.warn(reason, "channel " + slow.get().channels().get(0).id + " is " + reason);
-    }
+        known.orElse(
+            slow.get().reading()
+                ? "its queue is slow to read"
+                : "the replica is slow to apply its batch");
     synchronized (this) {
       if (activity.equals(slow)) {
         for (Channel channel : slow.get().channels()) {

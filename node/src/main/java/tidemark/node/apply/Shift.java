@@ -75,7 +75,7 @@ final class Shift implements AutoCloseable {
     Replica replica = new Replica(means.config(), copy, means.setup().queues());
     Handovers handovers = run.own(new Handovers(means.config(), copy));
     Barriers barriers = new Barriers(means.config(), copy);
-    Backends backends = new Backends(run, replica);
+    Backends backends = new Backends(run, replica, barriers);
     backends.endZombies(placement.epoch());
     List<Channel> channels =
         placement.channels().stream()

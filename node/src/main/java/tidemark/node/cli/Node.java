@@ -11,6 +11,7 @@ import tidemark.node.apply.ApplyRole;
 import tidemark.node.capture.CaptureRole;
 import tidemark.node.cluster.CoordinationServer;
 import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.Presence;
 import tidemark.node.cluster.Switchboard;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
@@ -71,6 +72,9 @@ final class Node {
     }
     Coordinator coordinator = servers.own(new Coordinator(config));
     Ledgers ledgers = servers.own(new Ledgers(config, coordinator));
+    if (!config.isAlone()) {
+      Presence.announce(roles, coordinator, self);
+    }
     Switchboard switchboard = new Switchboard();
     for (Member.Role role : self.roles()) {
       switch (role) {

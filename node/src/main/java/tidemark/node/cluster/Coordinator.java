@@ -115,8 +115,13 @@ public final class Coordinator implements AutoCloseable {
 
   public List<String> children(String path) throws Exception {
     client.sync().forPath(ROOT + path);
+    return childrenOfPath(ROOT + path);
+  }
+
+  /** As the server that we are connected to knows them. */
+  public List<String> childrenOfPath(String absolute) throws Exception {
     try {
-      return client.getChildren().forPath(ROOT + path);
+      return client.getChildren().forPath(absolute);
     } catch (KeeperException.NoNodeException e) {
       return List.of();
     }

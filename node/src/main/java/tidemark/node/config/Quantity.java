@@ -2,6 +2,7 @@ package tidemark.node.config;
 
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -40,8 +41,24 @@ public final class Quantity {
                     "It must be a time such as \"1s\", or a distance in the log from \"1B\" up."));
   }
 
+  /** As {@code pg_size_pretty} does. */
   public static String showBytes(long bytes) {
-    return bytes < 10 << 20 ? (bytes >> 10) + " kB" : (bytes >> 20) + " MB";
+    List<String> units = List.of("bytes", "kB", "MB", "GB", "TB");
+    int unit = 0;
+    while (unit < units.size() - 1 && bytes >> (10 * unit) >= 10 << 10) {
+      unit++;
+    }
+    return (bytes >> (10 * unit)) + " " + units.get(unit);
+  }
+
+  public static String showMillis(long millis) {
+    long seconds = millis / 1000;
+    if (seconds < 10) {
+      return seconds == 0 ? millis + " ms" : seconds + "." + millis / 100 % 10 + " s";
+    } else if (seconds < 3600) {
+      return seconds < 120 ? seconds + " s" : seconds / 60 + " min " + seconds % 60 + " s";
+    }
+    return seconds / 3600 + " h " + seconds / 60 % 60 + " min";
   }
 
   private static Optional<Long> parse(String text, Map<String, Long> units) {

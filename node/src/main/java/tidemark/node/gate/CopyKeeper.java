@@ -40,6 +40,9 @@ final class CopyKeeper {
 
   private void failed(String reason) {
     state.failed(reason);
+    if (!state.copy().behindHead()) {
+      site.closed();
+    }
     hub.placer().reconsider();
     site.due().raise();
   }
@@ -97,6 +100,7 @@ final class CopyKeeper {
       announce();
       if (closed && state.mayServe(proof)) {
         session.serve();
+        site.opened();
         closed = false;
         LOG.info("the replica is consistent and open for reading at {}", state.copy().uri());
       }

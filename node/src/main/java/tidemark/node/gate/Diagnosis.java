@@ -1,202 +1,185 @@
 package tidemark.node.gate;
 
-import java.time.Duration;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tail;
 import tidemark.core.schema.Catalog;
-import tidemark.node.cluster.Notes;
+import tidemark.node.cluster.Message;
+import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
+import tidemark.node.monitor.Report;
 import tidemark.node.monitor.Status;
 
-/** Works out how far behind the first site is, what it is waiting for, and why. */
+/**
+ * Makes the status from what the gate knows anyway. It only reads, and when no one asks, it looks
+ * at one LSN of each site a few times a second.
+ */
 final class Diagnosis {
-  private static final long OVERDUE_NANOS = Duration.ofMillis(800).toNanos();
+  private static final long OBSERVE_MILLIS = 200;
 
-  private static final long OBSERVE_MILLIS = 50;
-
+  private final Config config;
   private final Hub hub;
-  private final SiteState site;
+  private final Lookout lookout;
+  private final Map<SiteState, Lag> lags = new LinkedHashMap<>();
+  private final History history = new History();
   private Catalog catalog = Catalog.EMPTY;
   private List<List<String>> tables = List.of();
-  private Moment consistent = Moment.ZERO;
 
-  /** When the consistent LSN last moved, or had nowhere to go. */
-  private long contentNanos = System.nanoTime();
-
-  /** When all that had been read was last published; not known at first. */
-  private OptionalLong caughtUpNanos = OptionalLong.empty();
-
-  Diagnosis(Hub hub) {
+  Diagnosis(Config config, Hub hub, Lookout lookout) {
+    this.config = config;
     this.hub = hub;
-    site = hub.sites().get(0);
+    this.lookout = lookout;
+    hub.sites().forEach(site -> lags.put(site, new Lag(System.nanoTime())));
   }
 
   void keepObserving() throws InterruptedException {
-    while (true) {
+    for (; ; Thread.sleep(OBSERVE_MILLIS)) {
       observe();
-      Thread.sleep(OBSERVE_MILLIS);
     }
   }
 
-  private synchronized void observe() {
-    long now = System.nanoTime();
-    boolean caughtUp =
-        heard().filter(heard -> site.consistent().covers(heard.marks().read())).isPresent();
-    if (caughtUp || !consistent.covers(site.consistent())) {
-      contentNanos = now;
+  private synchronized Upstream observe() {
+    Upstream upstream = Upstream.look(hub.intake(), lookout);
+    long now = upstream.nowNanos();
+    lags.forEach((site, lag) -> lag.look(now, site.consistent(), upstream.end()));
+    SiteState first = hub.sites().get(0);
+    Lsn consistent = first.consistent().lsn();
+    if (history.isDue(now)
+        && !consistent.equals(Lsn.ZERO)
+        && !upstream.gate().equals(Moment.ZERO)) {
+      history.add(
+          upstream
+              .sighting()
+              .map(seen -> new History.Point(seen.askedNanos(), seen.reading().flushed()))
+              .orElse(new History.Point(now, upstream.read().lsn())),
+          new History.Point(now, consistent),
+          lagMillis(first, upstream),
+          queuedBytes());
     }
-    caughtUpNanos = caughtUp ? OptionalLong.of(now) : caughtUpNanos;
-    consistent = site.consistent();
+    return upstream;
   }
 
-  /** Which tables each channel carries, by their present names. */
-  private void nameTables() {
-    Catalog now = site.catalogs().at(consistent.lsn()).catalog();
-    if (tables.isEmpty() || !now.equals(catalog)) {
-      catalog = now;
-      tables =
-          IntStream.range(0, hub.setup().channels())
-              .mapToObj(c -> hub.setup().plan().tablesOn(c, now))
-              .toList();
-    }
+  synchronized Report report() {
+    return new Report(status(0, true), history.samples());
   }
 
-  synchronized Status status(Notes.Page notes) {
-    observe();
+  /** As seen from the site with this number. */
+  synchronized Status status(int number, boolean withChannels) {
+    Upstream upstream = observe();
     nameTables();
-    Optional<Intake.Heard> throttled =
-        hub.intake().lastThrottled().filter(heard -> !isOverdue(heard.atNanos()));
-    Map<Integer, String> queueTroubles = new HashMap<>();
-    heard()
-        .ifPresent(
-            h -> h.marks().troubles().forEach(t -> queueTroubles.put(t.channel(), t.reason())));
+    SiteState site = hub.sites().get(number);
+    List<Status.Site> sites = hub.sites().stream().map(each -> site(each, upstream)).toList();
+    Status.Site own = sites.get(number);
+    Lsn consistent = lags.get(site).consistent().lsn();
     return new Status(
-        consistent.toString(),
-        hub.intake().gate().toString(),
-        lagMillis(),
-        waitingFor(notes, queueTroubles).orElse(null),
+        own.consistentLsn(),
+        upstream.gate().toString(),
+        own.lagMs(),
+        consistent.equals(Lsn.ZERO)
+            ? null
+            : Math.max(0, upstream.sourceLsn().bits() - consistent.bits()),
+        own.waitingFor(),
         hub.sites().stream()
             .flatMap(each -> each.copies().stream())
             .flatMap(copy -> copy.progress().stream())
             .findFirst()
             .orElse(null),
-        throttled.map(heard -> heard.marks().throttle()).orElse(null),
-        notes.warnings(),
+        upstream.throttle().orElse(null),
+        lookout.warnings(),
+        lookout.source(upstream.heard().map(heard -> upstream.read().lsn())),
+        new Status.Queues(queuedBytes(), config.queue().capBytes()),
         hub.intake().heard().map(Intake.Heard::node).orElse(""),
-        IntStream.range(0, tables.size())
-            .mapToObj(channel -> channel(channel, queueTroubles))
-            .toList(),
-        hub.sites().stream().map(Diagnosis::site).toList(),
-        hub.sites().stream()
-            .flatMap(each -> each.copies().stream().map(copy -> copy(each, copy)))
-            .toList());
+        withChannels ? channels(site, upstream, own.lagMs()) : List.of(),
+        lookout.nodes(upstream.heard().map(Intake.Heard::node), Optional.of(hub.placer().loads())),
+        sites,
+        hub.sites().stream().flatMap(each -> copies(each, upstream).stream()).toList());
   }
 
-  /** The cause that is furthest down the way of a transaction comes first: it holds up the rest. */
-  private Optional<Status.Wait> waitingFor(Notes.Page notes, Map<Integer, String> queueTroubles) {
-    CopyState slowest =
-        IntStream.range(0, site.site().shards())
-            .mapToObj(site::read)
-            .min(
-                Comparator.comparing((CopyState copy) -> copy.failure().isEmpty())
-                    .thenComparing(copy -> copy.consistent().lsn()))
-            .orElseThrow();
-    if (!site.headFailure().isEmpty()) {
-      return Optional.of(Status.Wait.of("the head: " + site.headFailure()));
+  /** Which tables each channel carries, by their present names. */
+  @SuppressWarnings("ReferenceEquality") // Comparing a large catalog costs more than the status.
+  private void nameTables() {
+    SiteState first = hub.sites().get(0);
+    Catalog now = first.catalogs().at(first.consistent().lsn()).catalog();
+    if (tables.isEmpty() || now != catalog) {
+      catalog = now;
+      tables = hub.setup().plan().tablesByChannel(now);
     }
-    if (!slowest.failure().isEmpty()) {
-      String name = slowest.copy().behindHead() ? "copy " + slowest.copy().name() : "the replica";
-      return Optional.of(Status.Wait.of(name + ": " + slowest.failure()));
-    }
-    boolean stuck = isOverdue(contentNanos);
-    if (stuck && !consistent.covers(hub.intake().gate())) {
-      return Optional.of(applyWait(slowest));
-    }
-    if (!notes.obstacle().isEmpty()) {
-      return Optional.of(Status.Wait.of(notes.obstacle()));
-    }
-    if (heard().isEmpty()) {
-      return Optional.of(Status.Wait.of("capture is not reporting to the gate"));
-    }
-    int laggard = hub.intake().laggard();
-    return Optional.of(
-            channelWait(
-                laggard, queueTroubles.getOrDefault(laggard, "its queue is slow to answer")))
-        .filter(wait -> stuck);
   }
 
-  private Status.Wait applyWait(CopyState copy) {
-    int channel = copy.laggard();
-    if (hub.placer().nodeOf(copy.copy(), channel).isEmpty()) {
-      return channelWait(channel, "no apply node is connected");
+  private long lagMillis(SiteState site, Upstream upstream) {
+    return lags.get(site).millis(upstream.nowNanos(), System.currentTimeMillis());
+  }
+
+  private long queuedBytes() {
+    Message.Durable durable = hub.durable();
+    if (durable.equals(Message.Durable.UNKNOWN)) {
+      return 0;
     }
-    return copy.isPublishDue() || !consistent.covers(copy.consistent())
-        ? Status.Wait.of("the replica is slow to commit the consistent LSN")
-        : channelWait(channel, copy.trouble(channel).orElse("it is applying a large transaction"));
+    Intake intake = hub.intake();
+    long all =
+        IntStream.range(0, hub.setup().channels()).mapToLong(c -> intake.tail(c).bytes()).sum();
+    return Math.max(0, all - durable.bytes());
   }
 
-  private Status.Wait channelWait(int channel, String reason) {
-    return new Status.Wait(channel, tables.get(channel), reason);
-  }
-
-  /** The age of the last published commit, but no more than the time since nothing was pending. */
-  private long lagMillis() {
-    long sinceCaughtUp =
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - caughtUpNanos.orElse(contentNanos));
-    if (consistent.micros() == 0) {
-      return sinceCaughtUp;
-    }
-    long age = Math.max(0, System.currentTimeMillis() - consistent.micros() / 1000);
-    return caughtUpNanos.isPresent() ? Math.min(age, sinceCaughtUp) : age;
-  }
-
-  private Status.Channel channel(int channel, Map<Integer, String> queueTroubles) {
-    CopyState copy = site.read(channel % site.site().shards());
-    Tail tail = hub.intake().tail(channel);
-    long finished =
-        copy.checkpoint()
-            .map(known -> known.bytes().get(copy.copy().shard().indexOf(channel)))
-            .orElse(0L);
-    return new Status.Channel(
-        channel,
-        tables.get(channel),
-        tail.mark().toString(),
-        copy.reach(channel).toString(),
-        Math.max(0, tail.bytes() - finished),
-        hub.placer().nodeOf(copy.copy(), channel).orElse(null),
-        queueTroubles.getOrDefault(channel, copy.trouble(channel).orElse(null)));
-  }
-
-  private static Status.Site site(SiteState site) {
+  private Status.Site site(SiteState site, Upstream upstream) {
+    Lag lag = lags.get(site);
+    long millis = lagMillis(site, upstream);
     return new Status.Site(
         site.site().name(),
-        site.consistent().toString(),
-        site.head().map(DatabaseUri::toString).orElse(null));
+        lag.consistent().toString(),
+        site.head().map(DatabaseUri::toString).orElse(null),
+        site.isOpen(),
+        millis,
+        new Hindrance(hub, site, upstream, tables).find(lag, millis).orElse(null));
   }
 
-  private static Status.Copy copy(SiteState site, CopyState copy) {
-    return new Status.Copy(
-        copy.copy().name(),
-        site.isGivenUp(copy) ? "given up" : copy.phase().name().toLowerCase(Locale.ROOT),
-        copy.consistent().toString(),
-        site.read(copy.copy().shard().number()).equals(copy),
-        copy.failure().isEmpty() ? copy.trouble(copy.laggard()).orElse(null) : copy.failure());
+  private List<Status.Channel> channels(SiteState site, Upstream upstream, long lagMillis) {
+    Map<Integer, String> queueTroubles = upstream.queueTroubles();
+    Map<CopyState, Map<Integer, String>> nodes = new HashMap<>();
+    List<Status.Channel> channels = new ArrayList<>();
+    for (int channel = 0; channel < tables.size(); channel++) {
+      CopyState copy = site.read(channel % site.site().shards());
+      Tail tail = hub.intake().tail(channel);
+      int index = copy.copy().shard().indexOf(channel);
+      long finished = copy.checkpoint().map(known -> known.bytes().get(index)).orElse(0L);
+      Moment reach = copy.reach(channel).max(lags.get(site).consistent());
+      channels.add(
+          new Status.Channel(
+              channel,
+              tables.get(channel),
+              tail.mark().toString(),
+              reach.toString(),
+              lags.get(site).millisAt(reach, lagMillis),
+              Math.max(0, tail.bytes() - finished),
+              nodes.computeIfAbsent(copy, read -> hub.placer().nodesOf(read.copy())).get(channel),
+              queueTroubles.getOrDefault(channel, copy.trouble(channel).orElse(null))));
+    }
+    return channels;
   }
 
-  private Optional<Intake.Heard> heard() {
-    return hub.intake().heard().filter(heard -> !isOverdue(heard.atNanos()));
-  }
-
-  private static boolean isOverdue(long sinceNanos) {
-    return System.nanoTime() - sinceNanos >= OVERDUE_NANOS;
+  private List<Status.Copy> copies(SiteState site, Upstream upstream) {
+    long lagMillis = lagMillis(site, upstream);
+    List<Status.Copy> copies = new ArrayList<>();
+    for (CopyState copy : site.copies()) {
+      copies.add(
+          new Status.Copy(
+              copy.copy().name(),
+              site.isGivenUp(copy) ? "given up" : copy.phase().name().toLowerCase(Locale.ROOT),
+              copy.consistent().toString(),
+              lags.get(site).millisAt(copy.consistent(), lagMillis),
+              site.read(copy.copy().shard().number()).equals(copy),
+              copy.failure().isEmpty()
+                  ? copy.trouble(copy.laggard()).orElse(null)
+                  : copy.failure()));
+    }
+    return copies;
   }
 }

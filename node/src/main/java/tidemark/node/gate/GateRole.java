@@ -9,11 +9,10 @@ import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Leadership;
 import tidemark.node.cluster.Link;
 import tidemark.node.cluster.Message;
-import tidemark.node.cluster.Notes;
 import tidemark.node.cluster.Switchboard;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
-import tidemark.node.monitor.Status;
+import tidemark.node.monitor.Report;
 import tidemark.node.postgres.Database;
 import tidemark.node.queue.Ledgers;
 import tidemark.node.setup.Setup;
@@ -22,19 +21,21 @@ import tidemark.node.task.Scope;
 
 /** Waits to lead the gate, and then serves its links. Until then it keeps them waiting. */
 public final class GateRole {
-  private static final long NOTES_MILLIS = 200;
   private static final long DOUBT_MILLIS = 500;
 
   /** A term from the time when it can serve links. They end with its scope. */
   private record Open(Scope scope, Term term, Diagnosis diagnosis) {}
 
   private final Config config;
+  private final Member self;
   private final Coordinator coordinator;
   private final Ledgers ledgers;
   private final Candidate candidate;
-  private volatile boolean leading;
+
+  /** Present while this node leads. */
+  private volatile Optional<Lookout> leading = Optional.empty();
+
   private volatile Optional<Open> open = Optional.empty();
-  private volatile Notes.Page notes = Notes.Page.BLANK;
 
   public GateRole(
       Config config,
@@ -43,6 +44,7 @@ public final class GateRole {
       Ledgers ledgers,
       Switchboard switchboard) {
     this.config = config;
+    this.self = self;
     this.coordinator = coordinator;
     this.ledgers = ledgers;
     candidate = new Candidate(config, self, Member.Role.GATE, coordinator).listen(switchboard);
@@ -62,12 +64,15 @@ public final class GateRole {
       scope.keep(new Retry("getting ready to be the gate"), this::rehearse);
     }
     Leadership leadership = candidate.lead(scope);
-    leading = true;
+    Lookout lookout = new Lookout(config, self);
+    leading = Optional.of(lookout);
     try {
-      scope.keep(new Retry("reading capture's notes"), unused -> keepReadingNotes());
+      lookout.start(scope, coordinator);
+      Herald.startAll(scope, config, this::news);
       Hub hub = new Hub(Setup.await(coordinator), config);
       Term term = new Term(config, coordinator, ledgers, leadership, hub);
-      Diagnosis diagnosis = new Diagnosis(hub);
+      lookout.identify(hub.setup().id());
+      Diagnosis diagnosis = new Diagnosis(config, hub, lookout);
       synchronized (this) {
         open = Optional.of(new Open(scope, term, diagnosis));
         notifyAll();
@@ -80,10 +85,10 @@ public final class GateRole {
           new HeadKeeper(term, site).start(scope);
         }
       }
-      scope.spawn("diagnosis", diagnosis::keepObserving);
+      scope.keep(new Retry("watching the lag"), unused -> diagnosis.keepObserving());
       scope.join();
     } finally {
-      leading = false;
+      leading = Optional.empty();
       open = Optional.empty();
     }
   }
@@ -95,24 +100,34 @@ public final class GateRole {
     new Database("replica", config.replica()).open(scope, "check").holds("SELECT ? > 0", 1L);
   }
 
-  private void keepReadingNotes() throws Exception {
-    while (true) {
-      notes = Notes.read(coordinator);
-      Thread.sleep(NOTES_MILLIS);
-    }
+  private boolean mayBeReplaced() {
+    return config.membersWith(Member.Role.GATE).size() > 1
+        && open.filter(ready -> ready.term().leadership().isInDoubt()).isPresent();
   }
 
   /** A gate that may have been replaced lets the other answer first. */
   private void tellStatus(Link link) throws IOException, InterruptedException {
-    if (open.filter(ready -> ready.term().leadership().isInDoubt()).isPresent()) {
+    if (mayBeReplaced()) {
       Thread.sleep(DOUBT_MILLIS);
     }
-    if (leading) {
-      Status status =
-          open.map(ready -> ready.diagnosis().status(notes))
-              .orElseGet(() -> Status.preparing(notes));
-      link.send(new Message.StatusAnswer(Json.write(status)));
+    Optional<Lookout> lookout = leading;
+    if (lookout.isPresent()) {
+      Report report =
+          open.map(ready -> ready.diagnosis().report())
+              .orElseGet(() -> Report.of(lookout.get().preparing()));
+      link.send(new Message.StatusAnswer(Json.write(report)));
     }
+  }
+
+  private Optional<Herald.News> news(int site, boolean withChannels) {
+    Optional<Open> ready = open;
+    if (ready.isEmpty()) {
+      return leading.map(lookout -> new Herald.News(0, lookout.preparing()));
+    }
+    long queues = ready.get().term().hub().setup().queues();
+    return mayBeReplaced()
+        ? Optional.empty()
+        : Optional.of(new Herald.News(queues, ready.get().diagnosis().status(site, withChannels)));
   }
 
   private void serve(Scope scope, Link link, Message hello) throws Exception {

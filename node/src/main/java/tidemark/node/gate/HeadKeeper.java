@@ -111,6 +111,7 @@ final class HeadKeeper {
     LOG.info("site {} is consistent and open for reading at {}", site.site().name(), head);
     while (true) {
       serve(session);
+      site.opened();
       for (long renewed = System.nanoTime(); System.nanoTime() - renewed < RENEW_NANOS; ) {
         publish(session, publisher, choosers);
       }

@@ -168,16 +168,24 @@ final class Placer {
     seats.forEach(seat -> seat.changed.raise());
   }
 
-  Optional<String> nodeOf(Copy copy, int channel) {
-    return seats.stream()
-        .filter(
-            seat ->
-                seat.placements().stream()
-                    .anyMatch(
-                        placed ->
-                            placed.copy().equals(copy.name())
-                                && placed.channels().contains(channel)))
-        .map(seat -> seat.node.name())
-        .findAny();
+  /** The node that applies each of the copy's channels, if one does. */
+  Map<Integer, String> nodesOf(Copy copy) {
+    Map<Integer, String> nodes = new HashMap<>();
+    for (Seat seat : seats) {
+      seat.placements().stream()
+          .filter(placed -> placed.copy().equals(copy.name()))
+          .forEach(placed -> placed.channels().forEach(c -> nodes.put(c, seat.node.name())));
+    }
+    return nodes;
+  }
+
+  /** How many channels each node with a link applies, to all copies. */
+  Map<String, Integer> loads() {
+    Map<String, Integer> loads = new HashMap<>();
+    for (Seat seat : seats) {
+      int channels = seat.placements().stream().mapToInt(placed -> placed.channels().size()).sum();
+      loads.merge(seat.node.name(), channels, Math::max);
+    }
+    return loads;
   }
 }

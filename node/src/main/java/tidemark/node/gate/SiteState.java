@@ -34,6 +34,7 @@ final class SiteState {
   private volatile Moment unshown = Moment.ZERO;
   private volatile long epoch;
   private volatile boolean promoted;
+  private volatile boolean open;
   private volatile Optional<DatabaseUri> head = Optional.empty();
   private volatile String headFailure = "";
 
@@ -122,6 +123,22 @@ final class SiteState {
   void headFailed(String reason) {
     head = Optional.empty();
     headFailure = reason;
+    open = false;
+  }
+
+  /** The server that readers connect to has been told to let them in. */
+  void opened() {
+    open = true;
+  }
+
+  /** Its only server has failed. */
+  void closed() {
+    open = false;
+  }
+
+  /** Whether readers get answers, as far as the gate knows. */
+  boolean isOpen() {
+    return open && read.values().stream().allMatch(copy -> copy.failure().isEmpty());
   }
 
   Optional<DatabaseUri> head() {
@@ -151,6 +168,10 @@ final class SiteState {
   /** It will never want another frame. */
   void promoted() {
     promoted = true;
+  }
+
+  boolean isPromoted() {
+    return promoted;
   }
 
   /** Gives up the copies that have stood still for the limit, short of what another site shows. */

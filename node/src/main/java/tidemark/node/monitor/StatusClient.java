@@ -22,7 +22,26 @@ public final class StatusClient {
   private StatusClient() {}
 
   public static Optional<Status> ask(Config config) throws InterruptedException {
-    List<Callable<Status>> questions = new ArrayList<>();
+    return askGates(config).map(Report::status);
+  }
+
+  /** Fails unless this node leads the gate. */
+  public static Report ask(Member gate) throws IOException {
+    try (Scope scope = new Scope()) {
+      Link link = Link.connect(scope, gate.linkAddress());
+      link.send(new Message.StatusRequest());
+      return Json.read(link.receive(Message.StatusAnswer.class).json(), Report.class);
+    }
+  }
+
+  /** Always something true: if no gate answers, the databases are asked. */
+  public static Report report(Config config) throws InterruptedException {
+    Optional<Report> answer = askGates(config);
+    return answer.isPresent() ? answer.get() : Report.of(LastWord.of(config));
+  }
+
+  private static Optional<Report> askGates(Config config) throws InterruptedException {
+    List<Callable<Report>> questions = new ArrayList<>();
     for (Member gate : config.membersWith(Member.Role.GATE)) {
       questions.add(() -> ask(gate));
     }
@@ -33,15 +52,6 @@ public final class StatusClient {
       return Optional.empty();
     } finally {
       threads.shutdownNow();
-    }
-  }
-
-  /** Fails unless this node leads the gate. */
-  public static Status ask(Member gate) throws IOException {
-    try (Scope scope = new Scope()) {
-      Link link = Link.connect(scope, gate.linkAddress());
-      link.send(new Message.StatusRequest());
-      return Json.read(link.receive(Message.StatusAnswer.class).json(), Status.class);
     }
   }
 }

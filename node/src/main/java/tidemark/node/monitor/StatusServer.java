@@ -9,7 +9,6 @@ import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import tidemark.node.Json;
@@ -64,13 +63,14 @@ public final class StatusServer {
         exchange.sendResponseHeaders(404, -1);
         return;
       }
-      Optional<Status> answer = StatusClient.ask(config);
-      Status status = answer.orElse(Status.idle(Optional.empty(), "no gate is answering"));
-      byte[] body = (json ? Json.write(status) : StatusText.of(status)).getBytes(UTF_8);
+      Status status = StatusClient.report(config).status();
+      byte[] body =
+          (json ? Json.write(status) : StatusText.of(status, false, StatusText.USUAL_ROWS))
+              .getBytes(UTF_8);
       exchange
           .getResponseHeaders()
           .set("Content-Type", json ? "application/json" : "text/plain; charset=utf-8");
-      exchange.sendResponseHeaders(answer.isPresent() ? 200 : 503, body.length);
+      exchange.sendResponseHeaders(status.state() == Status.State.DOWN ? 503 : 200, body.length);
       exchange.getResponseBody().write(body);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -2,14 +2,24 @@ package tidemark.node.replica;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
 import tidemark.node.task.Scope;
 
 /** Looks at, and ends, the replica's server processes. */
 public final class Backends {
-  private final Session session;
+  public static final String BLOCKED = "blocked by a lock held by ";
 
-  public Backends(Scope scope, Replica replica) throws SQLException, UnbuiltException {
+  private static final String BLOCKERS = Sql.template(Backends.class, "blockers.sql", Map.of());
+
+  private final Session session;
+  private final Barriers barriers;
+
+  public Backends(Scope scope, Replica replica, Barriers barriers)
+      throws SQLException, UnbuiltException {
+    this.barriers = barriers;
     session = replica.openForKeys(scope, "watch");
     session.execute("RESET enable_seqscan; RESET enable_hashjoin");
   }
@@ -24,12 +34,14 @@ public final class Backends {
         epoch);
   }
 
-  /** The processes whose locks this one is waiting for, but for other lanes, which soon let go. */
-  public List<String> blockers(int pid) throws SQLException {
-    return session.texts(
-        "SELECT pid::text FROM unnest(pg_blocking_pids(?)) pid LEFT JOIN pg_stat_activity USING (pid) WHERE application_name IS DISTINCT FROM (SELECT application_name FROM pg_stat_activity WHERE pid = ?)",
-        pid,
-        pid);
+  /** Why this process of ours is slow, if the server or a schema change explains it. */
+  public Optional<String> explain(int pid) throws SQLException {
+    List<String> holders = session.texts(BLOCKERS, pid, pid);
+    Optional<String> change = barriers.making().map(what -> "a schema change (" + what + ") is ");
+    if (holders.isEmpty()) {
+      return change.map(subject -> subject + "being made");
+    }
+    return Optional.of(change.orElse("") + BLOCKED + String.join(", ", holders));
   }
 
   /** Fails if the server has restarted, which may have taken back the latest commits. */

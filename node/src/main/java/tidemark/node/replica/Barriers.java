@@ -3,7 +3,9 @@ package tidemark.node.replica;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,7 @@ public final class Barriers {
   private static final Logger LOG = LoggerFactory.getLogger(Barriers.class);
 
   private static final int DEFINITIONS_KEPT = 100;
+  private static final int TABLES_NAMED = 3;
 
   /** A catalog, in the forms that each batch needs. */
   record Current(
@@ -41,6 +44,11 @@ public final class Barriers {
   private volatile Current current = new Current(-1, Catalog.EMPTY, Map.of(), Map.of());
   private volatile long passed;
 
+  /** The last revision that was more than the end of a transaction. */
+  private volatile String named = "the end of its transaction";
+
+  private volatile Optional<String> making = Optional.empty();
+
   public Barriers(Config config, Copy copy) {
     behindHead = copy.behindHead();
     eviction = new Eviction(config.apply().evictAfter());
@@ -48,6 +56,11 @@ public final class Barriers {
 
   Current current() {
     return current;
+  }
+
+  /** The revision that this node has begun, and not yet got through. */
+  Optional<String> making() {
+    return making;
   }
 
   /** Called whenever a channel may have come to stand beyond a barrier that we have not seen. */
@@ -68,6 +81,7 @@ public final class Barriers {
     if (meeting == Stage.Meeting.OVER && barrier != passed) {
       refresh(session);
       passed = barrier;
+      making = Optional.empty();
     }
     return meeting;
   }
@@ -85,6 +99,10 @@ public final class Barriers {
       return; // One server that holds several shards' channels gets the revision on each first one.
     }
     Revision revision = (Revision) Notices.CODEC.read(step.revision());
+    if (!(revision instanceof Revision.End)) {
+      named = name(revision);
+    }
+    making = Optional.of(named);
     int silence = session.connection().getNetworkTimeout();
     session.impatient(Duration.ZERO); // Rewriting a table takes as long as it takes.
     try {
@@ -107,6 +125,21 @@ public final class Barriers {
     session.call(Script.ARRIVE, Script.EVERYONE, step.barrier());
     eviction.succeeded();
     LOG.debug("followed {} at {}", revision.command(), step.commit());
+  }
+
+  private String name(Revision revision) {
+    List<Integer> ids =
+        revision instanceof Revision.Ddl ddl
+            ? ddl.examined()
+            : revision instanceof Revision.Truncate truncate ? truncate.tables() : List.of();
+    List<String> tables =
+        ids.stream()
+            .map(current.tables()::get)
+            .filter(Objects::nonNull)
+            .map(Table::qualifiedName)
+            .limit(TABLES_NAMED)
+            .toList();
+    return (revision.command() + " " + String.join(", ", tables)).strip();
   }
 
   private void migrate(Session session, Revision revision, Lsn commit) throws SQLException {

@@ -88,6 +88,8 @@ public record HeadLayout(
                 servers,
                 "readable",
                 Views.READABLE,
+                "status",
+                Noticeboard.views(true),
                 "catalog",
                 Sql.literal(Json.write(Catalog.EMPTY)))));
     return String.join(";\n", script);

@@ -248,6 +248,9 @@ public final class Installation {
   }
 
   private static String sql(String resource) {
-    return Sql.template(Installation.class, resource, Map.of("readable", Views.READABLE));
+    return Sql.template(
+        Installation.class,
+        resource,
+        Map.of("readable", Views.READABLE, "status", Noticeboard.views(false)));
   }
 }

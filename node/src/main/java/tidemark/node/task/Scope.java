@@ -1,6 +1,7 @@
 package tidemark.node.task;
 
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -18,6 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class Scope implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scope.class);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration QUIET_REST = Duration.ofSeconds(1);
   private static final Duration SOON = Duration.ofMillis(1500);
 
   private final CompletableFuture<Exception> failure = new CompletableFuture<>();
@@ -37,6 +39,29 @@ public final class Scope implements AutoCloseable {
   /** Runs the attempt on a thread of this scope, again and again until it returns. */
   public void keep(Retry retry, Retry.Attempt attempt) {
     spawn(retry.subject(), () -> retry.run(attempt));
+  }
+
+  /**
+   * As {@link #keep}, for a chore that only looks or tells. It begins again a second after it
+   * returns or its database fails, and does not log that: whoever needs that database reports it.
+   */
+  public void keepQuietly(String name, Retry.Attempt attempt) {
+    Retry retry = new Retry(name);
+    spawn(
+        name,
+        () -> {
+          for (; ; Thread.sleep(QUIET_REST.toMillis())) {
+            retry.run(scope -> quietly(name, attempt, scope));
+          }
+        });
+  }
+
+  private static void quietly(String name, Retry.Attempt attempt, Scope scope) throws Exception {
+    try {
+      attempt.run(scope);
+    } catch (SQLException e) {
+      LOG.debug("{} failed", name, e);
+    }
   }
 
   /** As {@link #keep}, for a chore that should not slow down what starts with it. */

@@ -98,5 +98,6 @@ BEGIN
   INSERT INTO tidemark.serving VALUES (pg_postmaster_start_time(), until);
 END $$;
 
+{status}
 GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
 GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.fenced TO PUBLIC;

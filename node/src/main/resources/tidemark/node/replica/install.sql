@@ -182,6 +182,7 @@ BEGIN
   RAISE '% of the rows that the source changed are missing from table %', missing, name USING ERRCODE = 'TM002';
 END $$;
 
+{status}
 GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
 GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.progress TO PUBLIC;
 GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.readable, tidemark.consistent_lsn TO PUBLIC;

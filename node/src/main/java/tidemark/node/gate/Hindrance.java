@@ -1,0 +1,176 @@
+package tidemark.node.gate;
+
+import static tidemark.node.monitor.Status.Cause.APPLY;
+import static tidemark.node.monitor.Status.Cause.CAPTURE;
+import static tidemark.node.monitor.Status.Cause.COPY;
+import static tidemark.node.monitor.Status.Cause.PROMOTED;
+import static tidemark.node.monitor.Status.Cause.QUEUE;
+import static tidemark.node.monitor.Status.Cause.REPLICA;
+import static tidemark.node.monitor.Status.Cause.SOURCE;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import tidemark.core.log.Moment;
+import tidemark.node.cluster.Message;
+import tidemark.node.config.Quantity;
+import tidemark.node.monitor.Status;
+import tidemark.node.monitor.Status.Wait;
+
+/**
+ * Finds what one site is waiting for. It walks the way of a transaction backward, since the cause
+ * that is furthest down holds up all the others, and compares positions, not symptoms: a stage is
+ * to blame only if it has been handed something that it has not passed on.
+ *
+ * @param tables those of each channel
+ */
+record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> tables) {
+  /** A site that moves, but is later than this, is given a reason too. */
+  private static final long BEHIND_MILLIS = 2000;
+
+  Optional<Wait> find(Lag lag, long lagMillis) {
+    boolean stuck = lag.isStuck(upstream.nowNanos());
+    Moment consistent = lag.consistent();
+    return brokenReplica()
+        .or(() -> stuck && !consistent.covers(upstream.gate()) ? apply(false) : Optional.empty())
+        .or(this::brokenCapture)
+        .or(() -> stuck ? beforeTheGate(lagMillis) : Optional.empty())
+        .or(() -> lagMillis < BEHIND_MILLIS ? Optional.empty() : slowest(consistent, lagMillis))
+        .or(this::closed);
+  }
+
+  private Optional<Wait> brokenReplica() {
+    CopyState copy = slowestCopy();
+    if (site.isPromoted()) {
+      return blame(PROMOTED, "the replica has been promoted");
+    } else if (!site.headFailure().isEmpty()) {
+      return blame(REPLICA, "the head: " + site.headFailure());
+    } else if (copy.failure().isEmpty()) {
+      return Optional.empty();
+    } else if (copy.phase() == CopyState.Phase.BUILDING) {
+      return blame(COPY, "copy " + copy.copy().name() + ": " + copy.failure());
+    }
+    return blame(REPLICA, on(copy, copy.failure()));
+  }
+
+  private Optional<Wait> apply(boolean moving) {
+    CopyState copy = slowestCopy();
+    int channel = copy.laggard();
+    if (!hub.placer().nodesOf(copy.copy()).containsKey(channel)) {
+      return blame(APPLY, channel, on(copy, "no apply node is connected"));
+    } else if (!moving && (copy.isPublishDue() || !site.consistent().covers(copy.consistent()))) {
+      return blame(REPLICA, on(copy, "it is slow to commit the consistent LSN"));
+    }
+    String usual = moving ? "it is working off a backlog" : "it is applying a large transaction";
+    return blame(APPLY, channel, on(copy, copy.trouble(channel).orElse(usual)));
+  }
+
+  private Optional<Wait> brokenCapture() {
+    String obstacle = upstream.notes().obstacle();
+    if (!obstacle.isEmpty()) {
+      // An attempt that reports has its queues, so what it lacks is the source.
+      Status.Cause cause = upstream.heard().isPresent() ? SOURCE : CAPTURE;
+      return blame(upstream.notes().copying() == null ? cause : COPY, obstacle);
+    }
+    return upstream.heard().isEmpty()
+        ? blame(CAPTURE, "it is not reporting to the gate")
+        : Optional.empty();
+  }
+
+  /** The site has all that the gate has let through. */
+  private Optional<Wait> beforeTheGate(long lagMillis) {
+    if (!upstream.gate().covers(upstream.read())) {
+      return queue("its queue is slow to answer");
+    } else if (upstream.throttle().isPresent()) {
+      return throttled(upstream.throttle().get());
+    } else if (upstream.sourceSilence().isPresent()) {
+      return blame(SOURCE, upstream.sourceSilence().get());
+    }
+    // The source is asked once a second, so less than that may be no more than bad timing.
+    return upstream.hasUnread() && lagMillis >= BEHIND_MILLIS
+        ? blame(SOURCE, unread() + "; it may be decoding a large transaction")
+        : Optional.empty();
+  }
+
+  /** A large transaction moves no mark until it commits, so then no position shows the cause. */
+  private Optional<Wait> throttled(String why) {
+    boolean full = why.equals(Message.Marks.QUEUES_FULL);
+    Optional<Integer> blocked =
+        full
+            ? Optional.of(slowestCopy().laggard())
+                .filter(channel -> slowestCopy().trouble(channel).isPresent())
+            : upstream.queueTroubles().keySet().stream().sorted().findFirst();
+    if (blocked.isEmpty()) {
+      return blame(QUEUE, "capture is throttled, because " + why);
+    }
+    return full
+        ? apply(true)
+        : blame(QUEUE, blocked.get(), upstream.queueTroubles().get(blocked.get()));
+  }
+
+  /** Everything moves, so the stage in which commits spend the most time is to blame. */
+  private Optional<Wait> slowest(Moment consistent, long lagMillis) {
+    long applying = millisBetween(consistent, upstream.gate(), lagMillis);
+    long queueing = millisBetween(upstream.gate(), upstream.read(), lagMillis);
+    long unread = lagMillis - applying - queueing;
+    Optional<Wait> found;
+    if (upstream.throttle().isPresent()) {
+      boolean kept = consistent.covers(upstream.gate());
+      found = kept ? throttled(upstream.throttle().get()) : slowerOf(applying, queueing);
+    } else if (unread > Math.max(applying, queueing)) {
+      found = blame(SOURCE, unread());
+    } else {
+      found = slowerOf(applying, queueing);
+    }
+    return found.map(Wait::whileMoving);
+  }
+
+  private Optional<Wait> slowerOf(long applying, long queueing) {
+    return applying >= queueing ? apply(true) : queue("its queue is slow to take frames");
+  }
+
+  private Optional<Wait> queue(String usual) {
+    int channel = hub.intake().laggard();
+    return blame(QUEUE, channel, upstream.queueTroubles().getOrDefault(channel, usual));
+  }
+
+  private String unread() {
+    long bytes = upstream.sourceLsn().bits() - upstream.read().lsn().bits();
+    return upstream.hasUnread()
+        ? Quantity.showBytes(bytes) + " of its log have yet to be read"
+        : "its commits arrive late";
+  }
+
+  private Optional<Wait> closed() {
+    return site.isOpen()
+        ? Optional.empty()
+        : blame(REPLICA, "it has yet to prove that it holds all that was published");
+  }
+
+  private CopyState slowestCopy() {
+    return IntStream.range(0, site.site().shards())
+        .mapToObj(site::read)
+        .min(
+            Comparator.comparing((CopyState copy) -> copy.failure().isEmpty())
+                .thenComparing(copy -> copy.consistent().lsn()))
+        .orElseThrow();
+  }
+
+  /** The gap after a quiet spell is no time spent, so none counts for more than the whole lag. */
+  private static long millisBetween(Moment from, Moment to, long lagMillis) {
+    return Math.min(lagMillis, Math.max(0, to.micros() - from.micros()) / 1000);
+  }
+
+  private static String on(CopyState copy, String reason) {
+    return copy.copy().behindHead() ? "copy " + copy.copy().name() + ": " + reason : reason;
+  }
+
+  private static Optional<Wait> blame(Status.Cause cause, String reason) {
+    return Optional.of(Wait.of(cause, reason));
+  }
+
+  private Optional<Wait> blame(Status.Cause cause, int channel, String reason) {
+    return Optional.of(new Wait(channel, tables.get(channel), reason, cause, false));
+  }
+}

@@ -1,0 +1,88 @@
+package tidemark.node.gate;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.node.cluster.Message;
+import tidemark.node.cluster.Notes;
+
+/**
+ * One look at all that comes before the gate, which every site depends on.
+ *
+ * @param heard capture's report, if it is recent
+ * @param throttle why it has stopped reading, if it has lately
+ */
+record Upstream(
+    long nowNanos,
+    Moment gate,
+    Optional<Intake.Heard> heard,
+    Optional<String> throttle,
+    Notes.Page notes,
+    Optional<Lookout.Sighting> sighting,
+    Optional<String> sourceSilence) {
+  private static final long OVERDUE_NANOS = Duration.ofMillis(800).toNanos();
+
+  static Upstream look(Intake intake, Lookout lookout) {
+    long now = System.nanoTime();
+    return new Upstream(
+        now,
+        intake.gate(),
+        intake.heard().filter(heard -> now - heard.atNanos() < OVERDUE_NANOS),
+        intake
+            .lastThrottled()
+            .filter(heard -> now - heard.atNanos() < OVERDUE_NANOS)
+            .map(heard -> heard.marks().throttle()),
+        lookout.notes(),
+        lookout.sighting(),
+        lookout.sourceSilence());
+  }
+
+  /** How far capture has read. */
+  Moment read() {
+    return heard.map(report -> report.marks().read()).orElse(gate).max(gate);
+  }
+
+  /** Where the source's log ends, as far as is known. */
+  Lsn sourceLsn() {
+    return sighting.map(seen -> seen.reading().flushed()).orElse(Lsn.ZERO).max(read().lsn());
+  }
+
+  /** Whether the source had log, when it was last asked, that capture has not read since. */
+  boolean hasUnread() {
+    return sighting.filter(seen -> !read().lsn().covers(seen.reading().sendable())).isPresent();
+  }
+
+  /**
+   * What a site must reach to have had everything. Capture's word is the fresher, but it cannot
+   * tell a quiet source from one that is not sending, so it counts only while nothing is against
+   * it.
+   */
+  Optional<Lag.End> end() {
+    boolean trusted =
+        heard.isPresent()
+            && throttle.isEmpty()
+            && notes.obstacle().isEmpty()
+            && sourceSilence.isEmpty()
+            && !hasUnread();
+    return trusted
+        ? Optional.of(new Lag.End(nowNanos, read().lsn()))
+        : sighting
+            .filter(unused -> notes.obstacle().isEmpty()) // It may be another server's log.
+            .map(seen -> new Lag.End(seen.askedNanos(), seen.reading().sendable()));
+  }
+
+  /** Why each channel's queue takes no frames, if it does not. */
+  Map<Integer, String> queueTroubles() {
+    Map<Integer, String> troubles = new HashMap<>();
+    heard.ifPresent(
+        report -> {
+          for (Message.Trouble trouble : report.marks().troubles()) {
+            troubles.put(trouble.channel(), trouble.reason());
+          }
+        });
+    return troubles;
+  }
+}

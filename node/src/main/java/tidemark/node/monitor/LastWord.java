@@ -1,0 +1,106 @@
+package tidemark.node.monitor;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import tidemark.core.log.Lsn;
+import tidemark.node.config.Config;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.replica.Noticeboard;
+import tidemark.node.source.LogGauge;
+import tidemark.node.task.Retry;
+import tidemark.node.task.Scope;
+
+/** The status when no gate answers: what the replica and the source themselves can tell. */
+final class LastWord {
+  /** Whoever asks may be a probe or a scrape, with little patience of its own. */
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  private final Config config;
+  private final Queue<Noticeboard.Trace> traces = new ConcurrentLinkedQueue<>();
+  private volatile Optional<LogGauge.Reading> reading = Optional.empty();
+  private volatile Optional<String> sourceTrouble = Optional.empty();
+
+  private LastWord(Config config) {
+    this.config = config;
+  }
+
+  static Status of(Config config) throws InterruptedException {
+    LastWord word = new LastWord(config);
+    word.ask();
+    return word.status();
+  }
+
+  /** All at once, and without waiting for a connection that hangs to be given up. */
+  private void ask() throws InterruptedException {
+    List<DatabaseUri> servers = Noticeboard.serversOf(config.sites().get(0));
+    List<Runnable> questions = new ArrayList<>();
+    servers.forEach(server -> questions.add(() -> askReplica(server)));
+    if (config.source() instanceof DatabaseUri source) {
+      sourceTrouble = Optional.of("it does not answer");
+      questions.add(() -> askSource(source));
+    }
+    CountDownLatch answered = new CountDownLatch(questions.size());
+    for (Runnable question : questions) {
+      Thread thread =
+          new Thread(
+              () -> {
+                question.run();
+                answered.countDown();
+              });
+      thread.setDaemon(true);
+      thread.start();
+    }
+    boolean unused = answered.await(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void askReplica(DatabaseUri server) {
+    try (Scope scope = new Scope()) {
+      traces.add(Noticeboard.trace(scope, server));
+    } catch (SQLException e) {
+      // The reason says so, if no other server answers.
+    }
+  }
+
+  private void askSource(DatabaseUri source) {
+    try (Scope scope = new Scope()) {
+      reading = Optional.of(new LogGauge(scope, source, "").read());
+      sourceTrouble = Optional.empty();
+    } catch (SQLException e) {
+      sourceTrouble = Optional.of(Retry.reason(e));
+    }
+  }
+
+  private Status status() {
+    Status.Source source = Status.Source.of(reading, Optional.empty(), sourceTrouble);
+    if (traces.stream().anyMatch(Noticeboard.Trace::promoted)) {
+      Status.Wait wait = Status.Wait.of(Status.Cause.PROMOTED, "the replica has been promoted");
+      return Status.withoutGate(null, null, wait, source);
+    }
+    Optional<Noticeboard.Trace> latest =
+        traces.stream().max(Comparator.comparing(trace -> trace.consistent().orElse(Lsn.ZERO)));
+    return Status.withoutGate(
+        latest.flatMap(Noticeboard.Trace::consistent).map(Lsn::toString).orElse(null),
+        latest.flatMap(Noticeboard.Trace::lagMs).orElse(null),
+        Status.Wait.of(Status.Cause.DOWN, reason()),
+        source);
+  }
+
+  private String reason() {
+    if (traces.stream().anyMatch(Noticeboard.Trace::reporting)) {
+      return "Tidemark reports to the replica, but no gate answers from here";
+    } else if (traces.isEmpty()) {
+      return "Tidemark is not running, or cannot be reached, and the replica does not answer";
+    } else if (traces.stream().anyMatch(Noticeboard.Trace::connected)) {
+      return "Tidemark hangs or is cut off: it neither answers nor reports to the replica";
+    }
+    return config.isAlone() ? "Tidemark is not running" : "Tidemark is not running: no gate is up";
+  }
+}

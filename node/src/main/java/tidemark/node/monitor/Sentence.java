@@ -1,0 +1,53 @@
+package tidemark.node.monitor;
+
+import java.util.List;
+import java.util.Locale;
+import tidemark.node.config.Quantity;
+
+/** The answer in one line, the same wherever it is shown. It takes the nulls of {@link Status}. */
+final class Sentence {
+  private static final int TABLES_NAMED = 3;
+
+  private Sentence() {}
+
+  static String of(String consistentLsn, Long lagMs, Status.Wait wait) {
+    return position(consistentLsn, lagMs, wait) + (wait == null ? "" : " " + reason(wait));
+  }
+
+  static String position(String consistentLsn, Long lagMs, Status.Wait wait) {
+    Status.State state = Status.State.of(wait);
+    if (consistentLsn == null) {
+      return state == Status.State.COPYING ? "No consistent state yet." : "No consistent LSN.";
+    } else if (lagMs == null) {
+      return "Consistent at " + consistentLsn + ".";
+    }
+    return "Consistent at %s, %s%s behind."
+        .formatted(
+            consistentLsn, state == Status.State.DOWN ? "up to " : "", Quantity.showMillis(lagMs));
+  }
+
+  /** Only the reason's first line: a detail and a hint may follow it. */
+  static String reason(Status.Wait wait) {
+    String why = wait.reason().lines().findFirst().orElse("?").replaceAll("\\.$", "") + ".";
+    String verb = wait.moving() ? "Slowed by " : "Waiting for ";
+    if (wait.channel() != null) {
+      String tables = wait.tables().isEmpty() ? "" : " (" + tables(wait.tables()) + ")";
+      return verb + "channel " + wait.channel() + tables + ": " + why;
+    }
+    return switch (wait.cause()) {
+      case SOURCE, REPLICA -> verb + "the " + wait.cause() + ": " + why;
+      case QUEUE -> verb + "the queues: " + why;
+      case CAPTURE, APPLY -> verb + wait.cause() + ": " + why;
+      case COPY, PAUSE, PROMOTED, DOWN ->
+          why.substring(0, 1).toUpperCase(Locale.ROOT) + why.substring(1);
+    };
+  }
+
+  static String tables(List<String> tables) {
+    return tables.size() <= TABLES_NAMED + 1
+        ? String.join(", ", tables)
+        : "%s and %d more"
+            .formatted(
+                String.join(", ", tables.subList(0, TABLES_NAMED)), tables.size() - TABLES_NAMED);
+  }
+}
