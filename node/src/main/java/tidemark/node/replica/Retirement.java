@@ -1,9 +1,11 @@
 package tidemark.node.replica;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -54,24 +56,39 @@ record Retirement(Lsn since, long number) {
         layout.versions());
   }
 
-  /** Destroys all that was retired at or below the bound. The caller holds off barriers. */
-  static void sweep(Session session, Catalog catalog, Lsn bound) throws SQLException {
-    Map<Integer, Table> tables = catalog.tablesById();
-    Set<Integer> trimmed = new HashSet<>();
-    for (Map.Entry<Integer, String> drop :
+  /**
+   * Destroys all that was retired at or below the bound. The caller holds off barriers.
+   *
+   * @return false if it has only taken columns out of their tables' functions. A worker that is
+   *     already in such a function would fail if they went now, so they are left to the next sweep.
+   */
+  static boolean sweep(Session session, Catalog catalog, Lsn bound) throws SQLException {
+    record Drop(int table, String column, String statement) {}
+    List<Drop> drops =
         session.list(
             Sql.template(Retirement.class, "retired.sql", Map.of()),
-            row -> Map.entry((int) row.getLong(1), row.getString(2)),
-            bound.bits())) {
-      session.execute(drop.getValue());
-      trimmed.add(drop.getKey());
+            row -> new Drop((int) row.getLong(1), row.getString(2), row.getString(3)),
+            bound.bits());
+    Set<Integer> inUse = new HashSet<>();
+    for (Drop drop : drops) {
+      Optional<Layout> layout = catalog.table(drop.table()).map(Layout::new);
+      if (layout.isPresent() && session.holds(IS_IN_USE, drop.column(), layout.get().apply())) {
+        List<String> parked = new ArrayList<>(parkedIn(session, layout.get()));
+        drops.stream()
+            .filter(each -> each.table() == drop.table())
+            .map(Drop::column)
+            .forEach(parked::remove);
+        session.execute(layout.get().applyFunction(parked));
+        inUse.add(drop.table());
+      } else if (!inUse.contains(drop.table())) {
+        session.execute(drop.statement());
+      }
     }
-    trimmed.retainAll(tables.keySet());
-    for (int id : trimmed) {
-      Layout layout = new Layout(tables.get(id));
-      session.execute(layout.applyFunction(parkedIn(session, layout)));
-    }
+    return inUse.isEmpty();
   }
+
+  private static final String IS_IN_USE =
+      "SELECT prosrc ~ (? || '\\M') FROM pg_proc WHERE oid = ?::regproc";
 
   private static final Pattern QUALIFIED =
       Pattern.compile("(\"(?:[^\"]|\"\")+\"|[^.\"]+)\\.(.+)", Pattern.DOTALL);

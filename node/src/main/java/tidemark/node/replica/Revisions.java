@@ -167,10 +167,12 @@ public final class Revisions {
     session.execute("BEGIN; SET LOCAL lock_timeout = '20ms'");
     try {
       session.execute(EXCLUSIVELY);
-      Retirement.sweep(session, latest().catalog(), retired);
-      session.execute(
-          "UPDATE tidemark_data.catalog SET revert = '' WHERE %s; DELETE FROM tidemark_data.catalog WHERE %s; COMMIT"
-              .formatted(due, replaced));
+      if (Retirement.sweep(session, latest().catalog(), retired)) {
+        session.execute(
+            "UPDATE tidemark_data.catalog SET revert = '' WHERE %s; DELETE FROM tidemark_data.catalog WHERE %s"
+                .formatted(due, replaced));
+      }
+      session.execute("COMMIT");
     } catch (SQLException e) {
       session.execute("ROLLBACK");
       throw e;

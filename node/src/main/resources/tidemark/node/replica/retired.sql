@@ -1,14 +1,14 @@
--- Statements that destroy what was retired at or below an LSN, each with the id of the table that it changes, if any.
-SELECT id, statement FROM (
-  SELECT 1, substring(relname FROM '_(\d+)$')::int8, substring(attname FROM '^_tm_dropped_(\d+)_')::int8,
+-- Statements that destroy what was retired at or below an LSN, each with the table and the column that it drops, if any.
+SELECT id, name, statement FROM (
+  SELECT 1, substring(relname FROM '_(\d+)$')::int8, attname::text, substring(attname FROM '^_tm_dropped_(\d+)_')::int8,
          format('ALTER TABLE %s DROP %I CASCADE', c.oid::regclass, attname)
   FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
   WHERE relnamespace = 'tidemark_data'::regnamespace AND relname ~ '^versions_' AND relkind = 'r' AND attname ~ '^_tm_dropped_'
   UNION ALL
-  SELECT 2, 0, substring(obj_description(oid, 'pg_class') FROM '^retired at (\d+)$')::int8, format('DROP VIEW IF EXISTS %s', oid::regclass)
+  SELECT 2, 0, '', substring(obj_description(oid, 'pg_class') FROM '^retired at (\d+)$')::int8, format('DROP VIEW IF EXISTS %s', oid::regclass)
   FROM pg_class WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'v'
   UNION ALL
-  SELECT 3, 0, substring(nspname FROM '^tidemark_retired_(\d+)_')::int8, format('DROP SCHEMA %I CASCADE', nspname)
+  SELECT 3, 0, '', substring(nspname FROM '^tidemark_retired_(\d+)_')::int8, format('DROP SCHEMA %I CASCADE', nspname)
   FROM pg_namespace WHERE nspname ~ '^tidemark_retired_'
-) retired(turn, id, since, statement)
+) retired(turn, id, name, since, statement)
 WHERE since <= ? ORDER BY turn
