@@ -40,14 +40,17 @@ final class Eviction {
   synchronized void blocked(Session session, Difference difference) throws SQLException {
     long since = blockedNanos.orElse(System.nanoTime());
     blockedNanos = OptionalLong.of(since);
-    if (System.nanoTime() - since < limit.toNanos()) {
-      return;
-    }
     Set<Integer> relations = new HashSet<>(difference.views());
     Map<Integer, Table> before = difference.before().tablesById();
     difference.after().tables().stream()
         .filter(table -> !table.equals(before.get(table.id())))
         .forEach(table -> relations.add(table.id()));
+    List<String> ids = relations.stream().map(Integer::toUnsignedString).toList();
+    Map<String, String> values = Map.of("ids", Sql.literal("{" + String.join(",", ids) + "}"));
+    session.execute("DO " + Sql.literal(Sql.template(Eviction.class, "dislodge.sql", values)));
+    if (System.nanoTime() - since < limit.toNanos()) {
+      return;
+    }
     List<String> views = new ArrayList<>();
     for (Parent parent : difference.before().parents()) {
       if (relations.contains(parent.id())) {
@@ -57,7 +60,7 @@ final class Eviction {
     List<String> ended =
         session.texts(
             Sql.template(Eviction.class, "evict.sql", Map.of()),
-            relations.stream().map(Integer::toUnsignedString).toArray(String[]::new),
+            ids.toArray(String[]::new),
             views.toArray(String[]::new));
     if (!ended.isEmpty()) {
       LOG.warn(
