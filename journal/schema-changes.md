@@ -40,6 +40,19 @@ A rewrite does not say whether it had `USING`. The trigger looks for the word in
 
 The secret now never leaves the source but for capture's memory: a notice carries a keyed hash of its text and its transaction's id.
 
+## Renames that take no lock on a table
+A schema, a type and an enum label are renamed without locking the tables that use them, and an open transaction's new table cannot
+even be seen. The new table stayed under the schema's old name, and its rows with the old label held the replica for good.
+
+| Option | Verdict |
+|---|---|
+| Have the trigger make the two transactions wait for each other | It can deadlock, and so fail the source's statements |
+| Compare the described type with the one in the catalog | Misses a type that the catalog has just thrown out, or never had |
+| **Each notice has its snapshot; the catalog has the last transactions that renamed** | Chosen. A notice that missed one is not believed about types: a table to which it brings one is closed |
+
+Schemas are known by OID, so either order of the commits gives the new name at once. A name mended only by copying would come too
+late: if it has been given to another table meanwhile, the barrier cannot pass. `RevisionRacesTest` plays both orders.
+
 ## Making the change
 | Option | Verdict |
 |---|---|
@@ -86,6 +99,10 @@ took 26 s for 66 such commands: each barrier reads and writes the whole catalog.
   busy machine.
 - `DETACH PARTITION CONCURRENTLY` hides the partition in a first transaction that fires no event at its end, so the replica's parent went
   on showing it. The trigger at the command's start now closes the parent, which is then described without it.
+- The sweep dropped a parked column and replaced the table's function in one transaction. A worker that was already in the old function, waiting
+  for the sweep's lock, failed and tried again. The function now goes one sweep ahead of the column.
+- A barrier waits for its locks 400 ms at a time, and autovacuum yields only to a wait of a second. So a barrier stood behind a vacuum
+  for as long as that took. After a failed try it now waits for the vacuum's own lock, which holds up nobody else.
 
 ## Left as it is
 - Widening with a rewrite (`int` to `bigint`), and any change to the columns of a keyless table, hold all channels while the replica

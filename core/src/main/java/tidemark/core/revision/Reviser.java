@@ -1,5 +1,6 @@
 package tidemark.core.revision;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -9,8 +10,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Naming;
 import tidemark.core.schema.Parent;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.Type;
@@ -25,6 +28,7 @@ final class Reviser {
   private final Map<Integer, Type> types = new LinkedHashMap<>();
   private final Map<Integer, Long> closed;
   private final Set<Integer> emptied = new TreeSet<>();
+  private Naming naming;
 
   Reviser(Catalog before) {
     this.before = before;
@@ -32,17 +36,12 @@ final class Reviser {
     before.parents().forEach(parent -> parents.put(parent.id(), parent));
     before.types().forEach(type -> types.put(type.id(), type));
     closed = new TreeMap<>(before.closed());
+    naming = before.naming();
   }
 
   Revision.Outcome apply(Revision revision) {
     if (revision instanceof Revision.Ddl ddl) {
-      Set<Integer> broken = alterTypes(ddl);
-      ddl.types().forEach(type -> types.putIfAbsent(type.id(), type));
-      describeTables(ddl);
-      describeParents(ddl);
-      closeUsersOf(broken);
-      ddl.stale().forEach(this::close);
-      ddl.tokens().forEach(this::beginCopying);
+      follow(ddl);
     } else if (revision instanceof Revision.Truncate truncate) {
       truncate.tables().forEach(table -> empty(table, true));
     } else if (revision instanceof Revision.Close close) {
@@ -54,15 +53,76 @@ final class Reviser {
     return new Revision.Outcome(catalog(), emptied);
   }
 
+  private void follow(Revision.Ddl ddl) {
+    Names names = new Names(naming, ddl.sight());
+    names.renamedSchemas().forEach(this::renameSchema);
+    Set<Integer> broken = alterTypes(ddl);
+    // A type that is not known may be about to be, from a transaction that saw it as it was.
+    naming =
+        names.after(
+            !broken.isEmpty()
+                || !ddl.alteredTypes().stream().map(Type::id).allMatch(types::containsKey));
+    if (!names.areOutdated()) {
+      ddl.types().forEach(type -> types.putIfAbsent(type.id(), type));
+    }
+    describeTables(ddl);
+    describeParents(ddl);
+    closeUsersOf(broken);
+    ddl.stale().forEach(this::close);
+    ddl.tokens().forEach(this::beginCopying);
+    if (names.areOutdated()) {
+      distrust(ddl, names);
+    }
+  }
+
+  /**
+   * Moves all that is in the schema, whether the command saw it or not. A type's definition has
+   * names in it, so it counts as dropped; the command describes anew those that it saw.
+   */
+  private void renameSchema(String from, String to) {
+    tables.replaceAll((id, table) -> table.schema().equals(from) ? table.in(to) : table);
+    parents.replaceAll((id, parent) -> parent.schema().equals(from) ? parent.in(to) : parent);
+    types.values().removeIf(type -> type.isIn(from));
+  }
+
+  /** Gives the relations their schemas' names, and closes those to which it has brought a type. */
+  private void distrust(Revision.Ddl ddl, Names names) {
+    Set<Integer> described = ddl.sight().homes().keySet();
+    tables.replaceAll((id, table) -> table.in(names.schemaOf(id, table.schema())));
+    parents.replaceAll((id, parent) -> parent.in(names.schemaOf(id, parent.schema())));
+    for (int id : described) {
+      Set<Integer> brought = new HashSet<>(typesOf(id, catalog()));
+      brought.removeAll(typesOf(id, before));
+      if (!brought.isEmpty()) {
+        strip(id, typesOf(id, catalog())::contains);
+      }
+    }
+  }
+
+  private static Set<Integer> typesOf(int relation, Catalog catalog) {
+    List<Table.Column> columns = new ArrayList<>();
+    catalog
+        .table(relation)
+        .ifPresent(
+            table -> {
+              columns.addAll(table.columns());
+              table
+                  .computed()
+                  .forEach(
+                      c ->
+                          columns.add(
+                              new Table.Column(c.number(), c.name(), c.typeOid(), -1, c.type())));
+            });
+    catalog.parents().stream()
+        .filter(parent -> parent.id() == relation)
+        .forEach(parent -> columns.addAll(parent.columns()));
+    return Table.ownTypes(columns);
+  }
+
   /** Returns the types whose stored values are of no use any more, having removed them. */
   private Set<Integer> alterTypes(Revision.Ddl ddl) {
     ddl.droppedTypes().forEach(types::remove);
-    for (Type type : ddl.alteredTypes()) {
-      // An enum that is not known may be about to be, from a transaction that saw fewer labels.
-      if (types.containsKey(type.id()) || !type.labels().isEmpty()) {
-        types.put(type.id(), type);
-      }
-    }
+    ddl.alteredTypes().forEach(type -> types.replace(type.id(), type));
     Set<Integer> broken = before.typesBrokenIn(catalog());
     types.keySet().removeAll(broken);
     return broken;
@@ -119,27 +179,33 @@ final class Reviser {
         });
   }
 
-  /** Until it is described again, a column whose type is gone is text. It holds no rows. */
   private void closeUsersOf(Set<Integer> broken) {
+    Set<Integer> users = new TreeSet<>();
+    tables.values().stream()
+        .filter(table -> table.uses(broken))
+        .forEach(table -> users.add(table.id()));
+    parents.values().stream()
+        .filter(
+            parent ->
+                parent.columns().stream().anyMatch(column -> broken.contains(column.typeOid())))
+        .forEach(parent -> users.add(parent.id()));
+    users.forEach(id -> strip(id, type -> broken.contains(type) && !types.containsKey(type)));
+  }
+
+  /** Closes it. Until it is described again, a column of such a type is text. It holds no rows. */
+  private void strip(int relation, Predicate<Integer> unusable) {
     UnaryOperator<Table.Column> asText =
         column ->
-            broken.contains(column.typeOid()) && !types.containsKey(column.typeOid())
+            unusable.test(column.typeOid())
                 ? new Table.Column(column.number(), column.name(), TEXT, -1, "text")
                 : column;
-    for (Table table : List.copyOf(tables.values())) {
-      if (table.uses(broken)) {
-        tables.put(table.id(), table.bare(table.columns().stream().map(asText).toList()));
-        close(table.id());
-      }
-    }
-    for (Parent parent : List.copyOf(parents.values())) {
-      if (parent.columns().stream().anyMatch(column -> broken.contains(column.typeOid()))) {
-        parents.put(
-            parent.id(),
+    tables.computeIfPresent(
+        relation, (id, table) -> table.bare(table.columns().stream().map(asText).toList()));
+    parents.computeIfPresent(
+        relation,
+        (id, parent) ->
             parent.with(parent.columns().stream().map(asText).toList(), parent.members()));
-        close(parent.id());
-      }
-    }
+    close(relation);
   }
 
   private void beginCopying(int relation, long token) {
@@ -169,6 +235,7 @@ final class Reviser {
         List.copyOf(tables.values()),
         List.copyOf(parents.values()),
         List.copyOf(types.values()),
-        new TreeMap<>(closed));
+        new TreeMap<>(closed),
+        naming);
   }
 }

@@ -41,7 +41,8 @@ public sealed interface Revision extends Notice {
       List<Integer> droppedTypes,
       List<Integer> stale,
       Map<Integer, Long> tokens,
-      String definitions)
+      String definitions,
+      Sight sight)
       implements Revision {
 
     @Override
@@ -62,7 +63,8 @@ public sealed interface Revision extends Notice {
           droppedTypes,
           stale,
           tokens,
-          definitions.isEmpty() ? "" : "...");
+          definitions.isEmpty() ? "" : "...",
+          sight);
     }
   }
 

@@ -15,13 +15,17 @@ import java.util.stream.Collectors;
  *     until that has begun, and then the token of that copy
  */
 public record Catalog(
-    List<Table> tables, List<Parent> parents, List<Type> types, Map<Integer, Long> closed) {
+    List<Table> tables,
+    List<Parent> parents,
+    List<Type> types,
+    Map<Integer, Long> closed,
+    Naming naming) {
   public static final long STALE = 0;
 
   public static final Catalog EMPTY = of(List.of());
 
   public static Catalog of(List<Table> tables) {
-    return new Catalog(tables, List.of(), List.of(), Map.of());
+    return new Catalog(tables, List.of(), List.of(), Map.of(), Naming.UNKNOWN);
   }
 
   public Optional<Table> table(int id) {

@@ -12,6 +12,10 @@ import java.util.List;
 public record Parent(
     int id, String schema, String name, List<Table.Column> columns, List<Integer> members) {
 
+  public Parent in(String schema) {
+    return new Parent(id, schema, name, columns, members);
+  }
+
   public Parent with(List<Table.Column> columns, List<Integer> members) {
     return new Parent(id, schema, name, columns, members);
   }

@@ -3,6 +3,7 @@ package tidemark.core.schema;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -92,11 +93,19 @@ public record Table(
     return false;
   }
 
-  /** False if all that it needs is built into PostgreSQL, whose own OIDs end at 16383. */
+  /** Those of its columns' types that are not built into PostgreSQL, whose OIDs end at 16383. */
+  public static Set<Integer> ownTypes(List<Column> columns) {
+    return columns.stream()
+        .map(Column::typeOid)
+        .filter(oid -> oid >>> 14 != 0)
+        .collect(Collectors.toSet());
+  }
+
+  /** False if all that it needs is built into PostgreSQL. */
   public boolean mayUseOwnTypes() {
     return !computed.isEmpty()
         || indexes.stream().anyMatch(index -> index.contains("::"))
-        || columns.stream().anyMatch(column -> column.typeOid() >>> 14 != 0);
+        || !ownTypes(columns).isEmpty();
   }
 
   /** The name that operators see and write in the configuration. */
@@ -111,6 +120,10 @@ public record Table(
   public boolean uses(Set<Integer> types) {
     return columns.stream().anyMatch(column -> types.contains(column.typeOid()))
         || computed.stream().anyMatch(column -> types.contains(column.typeOid()));
+  }
+
+  public Table in(String schema) {
+    return new Table(id, schema, name, columns, key, computed, indexes, writes);
   }
 
   public Table with(List<Column> columns, List<String> indexes, long writes) {

@@ -14,6 +14,11 @@ import java.util.List;
 public record Type(
     int id, String name, String statement, boolean own, List<String> labels, List<Integer> parts) {
 
+  public boolean isIn(String schema) {
+    return name.startsWith(schema + ".")
+        || name.startsWith('"' + schema.replace("\"", "\"\"") + "\".");
+  }
+
   /** Whether every value of the earlier type is still spelled and ordered alike. */
   public boolean isExtensionOf(Type earlier) {
     if (!name.equals(earlier.name)) {

@@ -545,7 +545,7 @@ class SchemaChangeTest {
     }
   }
 
-  private static void assertAlike(Replication replication, String step) {
+  static void assertAlike(Replication replication, String step) {
     Database source = replication.source();
     assertThat(replication.replica().rows(COLUMNS)).as(step).isEqualTo(source.rows(COLUMNS));
     assertThat(Replication.contents(replication.replica(), source))

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import tidemark.core.Problem;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Naming;
 import tidemark.core.schema.Parent;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.Type;
@@ -18,6 +19,10 @@ import tidemark.node.postgres.Sql;
 /** Reads from the source's system catalogs what is to be replicated. */
 final class SourceCatalog {
   private static final String ALL = "ARRAY(SELECT oid FROM pg_class WHERE relkind IN ('r', 'p'))";
+
+  private static final String NAMING =
+      "SELECT json_build_object('schemas', json_object_agg(oid::int4, nspname ORDER BY oid), 'renamers', '[]'::json)"
+          + " FROM pg_namespace WHERE nspname !~ '^pg_'";
 
   private final Map<String, String> queries = new HashMap<>();
 
@@ -66,7 +71,8 @@ final class SourceCatalog {
         read(session, among("describe-tables.sql", ALL), Table.class),
         read(session, among("describe-parents.sql", ALL), Parent.class),
         read(session, types(among("column-types.sql", ALL)), Type.class),
-        Map.of());
+        Map.of(),
+        read(session, NAMING, Naming.class).get(0));
   }
 
   /** The body of the function that describes what a DDL command has changed. */

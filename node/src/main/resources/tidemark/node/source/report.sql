@@ -8,6 +8,7 @@ DECLARE
   _each oid;
   _notice json;
   _definitions text := '';
+  _seen pg_snapshot := pg_current_snapshot();
 BEGIN
   PERFORM set_config({name}.notes(), 'busy', true);
   -- Without a lock, a description could take back a concurrent change. Waiting for one could deadlock.
@@ -60,7 +61,14 @@ BEGIN
     'parents', (SELECT coalesce(json_agg(described), '[]') FROM ({parents_among}) d(described)),
     'types', (SELECT coalesce(json_agg(described), '[]') FROM ({types_among}) d(described)),
     'altered_types', (SELECT coalesce(json_agg(described), '[]') FROM ({types_altered}) d(described) WHERE (described ->> 'id')::int4::oid = ANY ($3)),
-    'dropped_types', ARRAY(SELECT found[1]::oid::int4 FROM regexp_matches($4, ' type:(\d+)', 'g') found))
+    'dropped_types', ARRAY(SELECT found[1]::oid::int4 FROM regexp_matches($4, ' type:(\d+)', 'g') found),
+    'sight', json_build_object(
+      'transaction', pg_current_xact_id()::text::int8, 'horizon', pg_snapshot_xmax(_seen)::text::int8,
+      'open', ARRAY(SELECT pg_snapshot_xip(_seen)::text::int8),
+      'homes', (SELECT coalesce(json_object_agg(oid::int4, relnamespace::int4), '{}') FROM pg_class WHERE oid = ANY (_among)),
+      'schemas', (SELECT coalesce(json_object_agg(found[1]::oid::int4, (parse_ident(found[1]::oid::regnamespace::text))[1]), '{}')
+                  FROM regexp_matches($4, ' schema:(\d+)', 'g') found),
+      'dropped_schemas', ARRAY(SELECT found[1]::oid::int4 FROM regexp_matches($4, ' dropped-schema:(\d+)', 'g') found)))
   INTO _notice;
   PERFORM set_config({name}.notes(), '', true);
   RETURN {name}.announce('Ddl', _notice);

@@ -27,6 +27,7 @@ BEGIN
       WHEN object_type = 'index' AND (original OR normal) THEN ' locked'
       WHEN object_type IN ('table', 'table column', 'composite type column') THEN ' relation:' || objid
       WHEN classid = 'pg_type'::regclass THEN ' type:' || objid
+      WHEN object_type = 'schema' THEN ' dropped-schema:' || objid
       WHEN tg_tag ~ 'PUBLICATION' AND object_identity ~ '{name}$' THEN ' publication'
       ELSE ' other' END, '')), true)
     FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary;
@@ -64,6 +65,7 @@ BEGIN
                      WHERE command_tag = 'ALTER EXTENSION' AND d.classid = 'pg_type'::regclass AND deptype = 'e'),
          _noted ~ ' [a-z]' OR EXISTS (SELECT FROM commands WHERE command_tag <> 'REFRESH MATERIALIZED VIEW'),
          _noted || coalesce((SELECT ' publication' FROM shaping WHERE object_type ~ '^publication' AND object_identity ~ '{name}$' LIMIT 1), '')
+                || coalesce((SELECT string_agg(' schema:' || objid, '') FROM shaping WHERE object_type = 'schema'), '')
   INTO _examined, _types, _lasting, _noted;
   -- A multirange is made by its range's statement.
   _types := _types || ARRAY(SELECT rngtypid FROM pg_range WHERE rngmultitypid = ANY (_types));
