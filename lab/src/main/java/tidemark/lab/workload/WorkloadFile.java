@@ -9,16 +9,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.tomlj.Toml;
-import org.tomlj.TomlParseError;
-import org.tomlj.TomlParseResult;
-import tidemark.core.Problem;
 import tidemark.lab.workload.Rate.Phase;
 import tidemark.lab.workload.Rate.Shape;
 import tidemark.lab.workload.TableSpec.Column;
 import tidemark.lab.workload.TableSpec.ColumnType;
 import tidemark.lab.workload.TableSpec.Keys;
-import tidemark.node.config.ConfigException;
+import tidemark.node.config.Section;
 
 /** The keys of a workload file, their defaults, and what makes sense together. */
 final class WorkloadFile {
@@ -30,16 +26,7 @@ final class WorkloadFile {
   private WorkloadFile() {}
 
   static Workload parse(String origin, String toml) {
-    TomlParseResult parsed = Toml.parse(toml);
-    List<Problem> problems = new ArrayList<>();
-    for (TomlParseError error : parsed.errors()) {
-      String where = origin + ", line " + error.position().line();
-      problems.add(new Problem(where + ": " + error.getMessage(), "", ""));
-    }
-    if (!problems.isEmpty()) {
-      throw new ConfigException(problems);
-    }
-    Section file = new Section(origin, parsed, 1, problems);
+    Knobs file = new Knobs(Section.parse(origin, toml, "docs/workloads.md"));
     List<TableSpec> tables = tables(file);
     Workload workload =
         new Workload(
@@ -50,14 +37,11 @@ final class WorkloadFile {
             file.sections("batch").stream().map(batch -> batch(batch, tables)).toList(),
             readers(file.section("readers")));
     file.require("batch", workload.batches().size() <= MOST_BATCHES, "given at most 100 times");
-    file.rejectUnknownKeys();
-    if (!problems.isEmpty()) {
-      throw new ConfigException(problems);
-    }
+    file.section().finish();
     return workload;
   }
 
-  private static Rate rate(Section rate) {
+  private static Rate rate(Knobs rate) {
     List<Phase> phases = rate.sections("phase").stream().map(WorkloadFile::phase).toList();
     boolean repeat = rate.flag("repeat", false);
     boolean busy = phases.stream().anyMatch(phase -> phase.level() + phase.peak() > 0);
@@ -65,7 +49,7 @@ final class WorkloadFile {
     return new Rate(rate.positive("per-second", 1000), rate.flag("even", false), phases, repeat);
   }
 
-  private static Phase phase(Section phase) {
+  private static Phase phase(Knobs phase) {
     Shape shape = phase.choice("shape", Shape.STEADY);
     double seconds = phase.positive("seconds", 0);
     double level = shape == Shape.SILENCE ? 0 : phase.number("level", 1);
@@ -83,7 +67,7 @@ final class WorkloadFile {
     };
   }
 
-  private static Transactions transactions(Section shape) {
+  private static Transactions transactions(Knobs shape) {
     Span rows = shape.span("rows", new Span(1, 1));
     shape.require("rows", rows.min() >= 1 && rows.max() <= 100_000, "from 1 to 100,000");
     Span tables = shape.span("tables", new Span(0, 0));
@@ -92,10 +76,10 @@ final class WorkloadFile {
     return new Transactions(rows, tables, shape.share("repeated-keys", 0), aborts);
   }
 
-  private static List<TableSpec> tables(Section file) {
+  private static List<TableSpec> tables(Knobs file) {
     List<TableSpec> tables = new ArrayList<>();
     Set<String> names = new HashSet<>();
-    for (Section table : file.sections("table")) {
+    for (Knobs table : file.sections("table")) {
       String name = table.text("name", "");
       table.require("name", name.matches(NAME), "a short name in lower case");
       double weight = table.number("weight", 1);
@@ -119,7 +103,7 @@ final class WorkloadFile {
     return List.copyOf(tables);
   }
 
-  private static List<Column> columns(Section table, List<String> key) {
+  private static List<Column> columns(Knobs table, List<String> key) {
     Span width = table.span("width", new Span(32, 32));
     table.require("width", width.max() < 1_000_000, "under a million");
     List<Column> columns = new ArrayList<>();
@@ -139,7 +123,7 @@ final class WorkloadFile {
     return List.copyOf(columns);
   }
 
-  private static Keys keys(Section table) {
+  private static Keys keys(Knobs table) {
     long expiring = table.count("expiring", 0);
     long reuseAfter = table.count("reuse-after", 0);
     table.require(
@@ -158,8 +142,8 @@ final class WorkloadFile {
         Math.max(1, table.count("recent-keys", 1000)));
   }
 
-  private static Mix mix(Section owner, Mix otherwise) {
-    Section mix = owner.section("mix");
+  private static Mix mix(Knobs owner, Mix otherwise) {
+    Knobs mix = owner.section("mix");
     double insert = mix.number("insert", 0);
     double update = mix.number("update", 0);
     double delete = mix.number("delete", 0);
@@ -169,7 +153,7 @@ final class WorkloadFile {
         : new Mix(insert / all, update / all, delete / all);
   }
 
-  private static Batch batch(Section batch, List<TableSpec> tables) {
+  private static Batch batch(Knobs batch, List<TableSpec> tables) {
     String table = batch.text("table", "");
     batch.require("table", tables.stream().anyMatch(t -> t.name().equals(table)), "a table's name");
     long rows = batch.count("rows", 0);
@@ -195,9 +179,9 @@ final class WorkloadFile {
         batch.choice("outcome", Batch.Outcome.COMMIT));
   }
 
-  private static Readers readers(Section readers) {
+  private static Readers readers(Knobs readers) {
     Readers usual = Readers.DEFAULT;
-    Section mix = readers.section("mix");
+    Knobs mix = readers.section("mix");
     Map<ReadKind, Double> weights = new EnumMap<>(ReadKind.class);
     for (ReadKind kind : ReadKind.values()) {
       String key = kind.name().toLowerCase(Locale.ROOT).replace('_', '-');

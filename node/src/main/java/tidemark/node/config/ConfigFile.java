@@ -14,9 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.tomlj.Toml;
 import org.tomlj.TomlArray;
-import org.tomlj.TomlParseResult;
 import tidemark.core.Problem;
 import tidemark.core.gate.Skew;
 import tidemark.core.routing.Plan;
@@ -40,22 +38,12 @@ public final class ConfigFile {
 
   private static final int MOST_EXISTING_COPIES = 9;
 
-  private final List<Problem> problems = new ArrayList<>();
   private final Section root;
   private final Path folder;
 
   private ConfigFile(Optional<Path> file) {
     String name = file.map(Path::toString).orElse("the command line");
-    TomlParseResult toml = Toml.parse(file.map(ConfigFile::text).orElse(""));
-    if (toml.hasErrors()) {
-      // Only the line: the parser's own words may quote a password.
-      throw new ConfigException(
-          "%s, line %d: this is not valid TOML"
-              .formatted(name, toml.errors().get(0).position().line()),
-          "",
-          "Text needs double quotes, and a key may be given only once.");
-    }
-    root = new Section(name, toml, problems);
+    root = Section.parse(name, file.map(ConfigFile::text).orElse(""), "docs/reference.md");
     folder = file.map(path -> path.toAbsolutePath().getParent()).orElse(Path.of(""));
   }
 
@@ -85,7 +73,7 @@ public final class ConfigFile {
     Optional<Integer> inFile = root.get("channels", Section.number(1, Plan.MAX_CHANNELS));
     Optional<Integer> channels = flags.channels().or(() -> inFile);
     if (channels.filter(count -> count < 1 || count > Plan.MAX_CHANNELS).isPresent()) {
-      problems.add(new Problem("--channels is out of range", "", "Give a number from 1 to 1000."));
+      root.complain(new Problem("--channels is out of range", "", "Give a number from 1 to 1000."));
     }
     List<Member> members = members(root.section("nodes"));
     Map<String, List<Integer>> plan = plan(channels.orElse(Config.DEFAULT_CHANNELS));
@@ -98,10 +86,7 @@ public final class ConfigFile {
     Optional<Existing> existing = Existing.read(root, folder);
     Config.Apply apply = apply(root.section("apply"));
     Optional<Path> tls = tls(root.section("tls"));
-    root.refuseUnknownKeys();
-    if (!problems.isEmpty()) {
-      throw new ConfigException(problems);
-    }
+    root.finish();
     OptionalInt chosen = channels.map(OptionalInt::of).orElse(OptionalInt.empty());
     return new Config(
         source.orElseThrow(),
@@ -126,7 +111,6 @@ public final class ConfigFile {
 
   private Optional<Path> tls(Section section) {
     Path certificates = folder.resolve(section.get("dir", Section::text).orElse("certs"));
-    section.refuseUnknownKeys();
     return root.has("tls") ? Optional.of(certificates) : Optional.empty();
   }
 
@@ -136,12 +120,12 @@ public final class ConfigFile {
     if (flag.isEmpty()
         && !root.has(key)
         && !(key.equals("replica") && !root.section("sites").keys().isEmpty())) {
-      problems.add(new Problem("no " + key + " is given", "", hint));
+      root.complain(new Problem("no " + key + " is given", "", hint));
     }
     try {
       return flag.map(parser).or(() -> inFile);
     } catch (IllegalArgumentException e) {
-      problems.add(new Problem("the " + key + " URI is not valid", e.getMessage(), hint));
+      root.complain(new Problem("the " + key + " URI is not valid", e.getMessage(), hint));
       return Optional.empty();
     }
   }
@@ -188,7 +172,6 @@ public final class ConfigFile {
             section.get("rollover", size).orElse(32L << 20),
             section.get("reserve", size).orElse(256L << 20),
             section.get("manifests", Section::flag).orElse(true));
-    section.refuseUnknownKeys();
     return queue;
   }
 
@@ -200,7 +183,6 @@ public final class ConfigFile {
             section.get("give-up", ConfigFile::duration).orElse(Duration.ofMinutes(1)),
             section.get("retention", ConfigFile::duration).orElse(Duration.ofSeconds(10)),
             section.get("evict-after", ConfigFile::duration).orElse(Duration.ofSeconds(5)));
-    section.refuseUnknownKeys();
     return apply;
   }
 
@@ -220,7 +202,6 @@ public final class ConfigFile {
               node.get("site", Section::text),
               node.get("roles", ConfigFile::roles).orElse(Set.of()),
               folder.resolve(node.get("data-dir", Section::text).orElse(name))));
-      node.refuseUnknownKeys();
     }
     checkRoles(members);
     return members;

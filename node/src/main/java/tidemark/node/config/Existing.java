@@ -41,7 +41,6 @@ public record Existing(
     Optional<Path> authority = section.get("ca", Section::text).map(base::resolve);
     Optional<Path> certificate = section.get("certificate", Section::text).map(base::resolve);
     boolean plaintext = section.get("plaintext", Section::flag).orElse(false);
-    section.refuseUnknownKeys();
     if (!root.has("existing")) {
       return Optional.empty();
     }

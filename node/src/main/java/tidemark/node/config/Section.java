@@ -1,31 +1,54 @@
 package tidemark.node.config;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.tomlj.Toml;
 import org.tomlj.TomlArray;
+import org.tomlj.TomlParseResult;
 import org.tomlj.TomlPosition;
 import org.tomlj.TomlTable;
 import tidemark.core.Problem;
 
 /** One table of a TOML file. Mistakes are collected, each with its line, rather than thrown. */
-final class Section {
-  private final String file;
-  private final TomlTable table;
-  private final List<Problem> problems;
-  private final Set<String> known = new TreeSet<>();
+public final class Section {
+  /** What all sections of one file share. {@code manual} is the page that explains its keys. */
+  private record File(String name, String manual, List<Problem> problems) {}
 
-  Section(String file, TomlTable table, List<Problem> problems) {
+  private final File file;
+  private final TomlTable table;
+  private final OptionalInt line;
+  private final Set<String> known = new TreeSet<>();
+  private final Map<String, List<Section>> children = new LinkedHashMap<>();
+
+  private Section(File file, TomlTable table, OptionalInt line) {
     this.file = file;
     this.table = table;
-    this.problems = problems;
+    this.line = line;
+  }
+
+  /** The top of a file. Fails at once if it is not TOML. */
+  public static Section parse(String name, String text, String manual) {
+    TomlParseResult toml = Toml.parse(text);
+    if (toml.hasErrors()) {
+      // Only the place: the parser's own words may quote a password.
+      TomlPosition place = toml.errors().get(0).position();
+      throw new ConfigException(
+          "%s, line %d: this is not valid TOML".formatted(name, place.line()),
+          "The mistake is near column %d.".formatted(place.column()),
+          "Text needs double quotes, and a key may be given only once.");
+    }
+    return new Section(new File(name, manual, new ArrayList<>()), toml, OptionalInt.empty());
   }
 
   /** The key's value, if it has one that {@code parser} takes without an exception. */
-  <T> Optional<T> get(String key, Function<Object, T> parser) {
+  public <T> Optional<T> get(String key, Function<Object, T> parser) {
     known.add(key);
     try {
       return Optional.ofNullable(table.get(List.of(key))).map(parser);
@@ -35,34 +58,78 @@ final class Section {
     }
   }
 
-  boolean has(String key) {
+  public boolean has(String key) {
     return table.contains(List.of(key));
   }
 
-  Section section(String key) {
-    TomlTable inner =
-        get(key, value -> cast(value, TomlTable.class, "a [section]"))
-            .orElseGet(() -> Toml.parse(""));
-    return new Section(file, inner, problems);
-  }
-
-  Set<String> keys() {
+  public Set<String> keys() {
     return new TreeSet<>(table.keySet());
   }
 
-  /** To be called after the last {@link #get}. */
-  void refuseUnknownKeys() {
-    for (String key : keys()) {
-      if (!known.contains(key)) {
-        complain(key, "unknown key \"%s\"".formatted(key), "Known here: " + known + ".");
-      }
+  /** An empty one, if there is none. */
+  public Section section(String key) {
+    return children.computeIfAbsent(key, this::readSection).get(0);
+  }
+
+  private List<Section> readSection(String key) {
+    TomlTable inner =
+        get(key, value -> cast(value, TomlTable.class, "a [section]"))
+            .orElseGet(() -> Toml.parse(""));
+    return List.of(new Section(file, inner, lineOf(key)));
+  }
+
+  /** Those that are written as {@code [[key]]}. */
+  public List<Section> sections(String key) {
+    return children.computeIfAbsent(
+        key, unused -> get(key, value -> readSections(key, value)).orElse(List.of()));
+  }
+
+  private List<Section> readSections(String key, Object value) {
+    String form = "written as [[" + key + "]]";
+    TomlArray array = cast(value, TomlArray.class, form);
+    List<Section> sections = new ArrayList<>();
+    for (int i = 0; i < array.size(); i++) {
+      OptionalInt start = OptionalInt.of(array.inputPositionOf(i).line());
+      sections.add(new Section(file, cast(array.get(i), TomlTable.class, form), start));
+    }
+    return sections;
+  }
+
+  /** Notes a mistake, at the key's line or, if the key is missing, at this section's. */
+  public void complain(String key, String message, String detail) {
+    OptionalInt at = lineOf(key);
+    String place = at.isEmpty() ? file.name() : file.name() + ", line " + at.getAsInt();
+    complain(new Problem(place + ": " + message, detail, "See " + file.manual() + "."));
+  }
+
+  /** Notes a mistake that is on no line. */
+  void complain(Problem problem) {
+    file.problems().add(problem);
+  }
+
+  /** Throws all the mistakes. Whatever key no one has asked for by now is one of them. */
+  public void finish() {
+    refuseUnknownKeys();
+    if (!file.problems().isEmpty()) {
+      throw new ConfigException(file.problems());
     }
   }
 
-  void complain(String key, String message, String detail) {
+  private void refuseUnknownKeys() {
+    for (String key : keys()) {
+      if (!known.contains(key)) {
+        complain(
+            key,
+            "unknown key \"%s\"".formatted(key),
+            "Known here: " + String.join(", ", known) + ".");
+      }
+    }
+    children.values().forEach(sections -> sections.forEach(Section::refuseUnknownKeys));
+  }
+
+  private OptionalInt lineOf(String key) {
     TomlPosition position = table.inputPositionOf(List.of(key));
-    String place = position == null ? file : file + ", line " + position.line();
-    problems.add(new Problem(place + ": " + message, detail, "See docs/reference.md."));
+    return position == null ? line : OptionalInt.of(position.line());
   }
 
   static String text(Object value) {

@@ -43,7 +43,6 @@ final class SitesReader {
     Optional<List<DatabaseUri>> heads = site.get("heads", value -> some(value, SitesReader::uri));
     Optional<List<List<DatabaseUri>>> shards =
         site.get("shards", value -> some(value, shard -> some(shard, SitesReader::uri)));
-    site.refuseUnknownKeys();
     if (site.has("heads") != site.has("shards") || site.has("replica") == site.has("shards")) {
       all.complain(
           name,
