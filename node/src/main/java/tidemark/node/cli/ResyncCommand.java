@@ -54,7 +54,8 @@ final class ResyncCommand implements Callable<Integer> {
     Config config = locator.config();
     List<Integer> tables = new ArrayList<>();
     try (Scope scope = new Scope()) {
-      Lsn asked = ask(scope, config, onAnyCopy(config, ResyncCommand::setupOf), tables);
+      Lsn asked =
+          ask(scope, config, onAnyCopy(config, copy -> Setup.on(new Installation(copy))), tables);
       if (!locator.json) {
         System.out.println("Asked for a new copy of " + String.join(", ", names) + ".");
       }
@@ -93,13 +94,6 @@ final class ResyncCommand implements Callable<Integer> {
       }
     }
     throw new ProblemException(List.of(problem));
-  }
-
-  private static Optional<Setup> setupOf(Session copy) throws SQLException {
-    return new Installation(copy)
-        .stored()
-        .flatMap(Installation.Stored::setup)
-        .map(text -> Json.read(text, Setup.class));
   }
 
   private Lsn ask(Scope scope, Config config, Setup setup, List<Integer> tables) {

@@ -43,9 +43,7 @@ final class Planning {
       }
     }
     Session first = chosen.copies().get(0).session();
-    Setup setup =
-        Json.read(
-            new Installation(first).stored().orElseThrow().setup().orElseThrow(), Setup.class);
+    Setup setup = Setup.on(new Installation(first)).orElseThrow();
     Catalog catalog = new Revisions(first).latest().catalog();
     DefinitionHistory history = new DefinitionHistory(first, lsn);
     boolean upToDate = basis.planned() || history.isUpToDate();

@@ -8,7 +8,6 @@ import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.schema.Catalog;
-import tidemark.node.Json;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.Copy;
@@ -91,9 +90,9 @@ public final class Preflight {
       }
       Installation installation = new Installation(session);
       Optional<Installation.Stored> stored = installation.stored();
-      Optional<String> setup = stored.flatMap(Installation.Stored::setup);
+      Optional<Setup> setup = stored.flatMap(Setup::in);
       if (setup.isPresent()) {
-        checkResumption(scope, Json.read(setup.get(), Setup.class));
+        checkResumption(scope, setup.get());
         return;
       }
       Optional<Catalog> catalog = checkSource(scope, stored.isPresent());

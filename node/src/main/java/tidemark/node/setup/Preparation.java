@@ -158,7 +158,7 @@ public final class Preparation {
     if (installation.isBeingFed()) {
       throw Reservation.refusal(config.replica());
     }
-    Setup earlier = Json.read(stored.setup().orElseThrow(), Setup.class);
+    Setup earlier = Setup.in(stored).orElseThrow();
     Lsn released = source.released(scope, earlier.slot());
     List<Target> targets = new ArrayList<>();
     Lsn consistent = Lsn.MAX;

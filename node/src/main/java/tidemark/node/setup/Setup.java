@@ -1,17 +1,21 @@
 package tidemark.node.setup;
 
 import java.security.SecureRandom;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Plan;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.node.Json;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.Selection;
+import tidemark.node.replica.Installation;
 import tidemark.node.source.Source;
 
 /**
@@ -49,6 +53,15 @@ public record Setup(
 
   public static Setup await(Coordinator coordinator) throws Exception {
     return coordinator.await(PATH, Setup.class);
+  }
+
+  /** The one that a copy holds, from when its first copy is whole. */
+  public static Optional<Setup> on(Installation copy) throws SQLException {
+    return copy.stored().flatMap(Setup::in);
+  }
+
+  static Optional<Setup> in(Installation.Stored stored) {
+    return stored.setup().map(json -> Json.read(json, Setup.class));
   }
 
   public Plan plan() {

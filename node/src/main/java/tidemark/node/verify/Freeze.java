@@ -10,7 +10,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Plan;
-import tidemark.node.Json;
 import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
@@ -107,12 +106,10 @@ final class Freeze {
 
   private Waiting announce(Copy copy, Duration patience) throws SQLException {
     Session holder = database(copy).open(scope, "verify").impatient(patience);
-    String setup =
-        new Installation(holder)
-            .stored()
-            .flatMap(Installation.Stored::setup)
+    Setup setup =
+        Setup.on(new Installation(holder))
             .orElseThrow(() -> new SQLException("it has not been built yet", "55000"));
-    return new Waiting(new PastSnapshot(holder), Json.read(setup, Setup.class));
+    return new Waiting(new PastSnapshot(holder), setup);
   }
 
   private static Database database(Copy copy) {
