@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  */
 final class Secrets {
   private static final Pattern MOVED = Pattern.compile("TIDEMARK_ARGUMENT_\\d+");
-  private static final Pattern PASSWORD = Pattern.compile("://[^:/]*:.*@|password=");
+  private static final Pattern PASSWORD = Pattern.compile("://[^:/]*:.*@|password\\s*=");
 
   private Secrets() {}
 

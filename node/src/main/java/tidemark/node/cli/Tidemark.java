@@ -61,7 +61,7 @@ public final class Tidemark {
         mistake
             .getMessage()
             .replaceAll("(://[^:/\\s]*:)\\S*@", "$1***@")
-            .replaceAll("password=[^&\\s]*", "password=***");
+            .replaceAll("(?s)password\\s*=.*", "password=***");
     return safe.equals(mistake.getMessage())
         ? mistake
         : new ParameterException(mistake.getCommandLine(), safe);

@@ -1,56 +1,35 @@
 package tidemark.node.config;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.net.URLDecoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A PostgreSQL database, named as libpq would: a URI, with the {@code PG*} variables for what it
- * leaves out. The driver reads {@code .pgpass} by itself.
+ * A PostgreSQL database, named as for psql.
  *
- * @param keywords libpq's connection keywords and their values
+ * @param keywords libpq's connection keywords and their values, with all defaults filled in
  */
 public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
-  private static final Pattern FORM =
-      Pattern.compile(
-          "postgres(?:ql)?://(?:(?<user>[^:@/]*)(?::(?<password>[^/]*))?@)?"
-              + "(?<servers>[^/?]*)(?:/(?<dbname>[^?]*))?(?:\\?(?<query>.*))?");
-
-  private static final Pattern SERVER = Pattern.compile("(\\[[^]]*]|[^:]*)(?::(.*))?");
-
-  /** The keywords that are understood, each with the variable that stands in for it. */
-  private static final Map<String, String> VARIABLES =
-      Map.ofEntries(
-          Map.entry("host", "PGHOST"),
-          Map.entry("port", "PGPORT"),
-          Map.entry("dbname", "PGDATABASE"),
-          Map.entry("user", "PGUSER"),
-          Map.entry("password", "PGPASSWORD"),
-          Map.entry("sslmode", "PGSSLMODE"),
-          Map.entry("sslrootcert", "PGSSLROOTCERT"),
-          Map.entry("sslcert", "PGSSLCERT"),
-          Map.entry("sslkey", "PGSSLKEY"),
-          Map.entry("channel_binding", "PGCHANNELBINDING"),
-          Map.entry("options", "PGOPTIONS"),
-          Map.entry("target_session_attrs", "PGTARGETSESSIONATTRS"),
-          Map.entry("connect_timeout", "PGCONNECT_TIMEOUT"),
-          Map.entry("application_name", "PGAPPNAME"));
-
   private static final List<String> SSL_MODES =
       List.of("disable", "allow", "prefer", "require", "verify-ca", "verify-full");
 
+  /** Where the usual builds of PostgreSQL put their sockets. */
+  private static final List<String> SOCKET_FOLDERS =
+      List.of("/var/run/postgresql", "/run/postgresql", "/tmp");
+
+  /** Throws {@link IllegalArgumentException} with the reason, which does not repeat the text. */
   public static DatabaseUri parse(String text) {
-    DatabaseUri uri = parseWithHosts(text);
+    return parse(text, System.getenv());
+  }
+
+  public static DatabaseUri parse(String text, Map<String, String> environment) {
+    DatabaseUri uri = parseWithHosts(text, environment);
     if (uri.hasSeveralHosts()) {
       throw new IllegalArgumentException("Only the source's may list several hosts.");
     }
@@ -58,90 +37,59 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
   }
 
   /** It may list several hosts, of which the one that is a primary is meant. */
-  static DatabaseUri parseWithHosts(String text) {
-    Matcher uri = FORM.matcher(text);
-    if (!uri.matches()) {
-      throw new IllegalArgumentException(
-          "It does not have the form postgresql://user@host:5432/database.");
-    }
-    if (uri.group("user") == null
-        && uri.group("servers").contains(":")
-        && Objects.toString(uri.group("dbname"), "").contains("@")) {
-      // Read as it stands, the password would be shown as a port and a database's name.
-      throw new IllegalArgumentException(
-          "Write a / in a password as %2F, or an @ in a name as %40.");
-    }
-    Map<String, String> keywords = new HashMap<>();
-    VARIABLES.forEach((keyword, variable) -> put(keywords, keyword, System.getenv(variable)));
-    for (String keyword : List.of("user", "password", "dbname")) {
-      put(keywords, keyword, decode(uri.group(keyword)));
-    }
-    put(keywords, "host", eachServer(uri.group("servers"), 1));
-    put(keywords, "port", eachServer(uri.group("servers"), 2));
-    for (String pair : Objects.toString(uri.group("query"), "").split("&", -1)) {
-      String[] parts = pair.split("=", 2);
-      if (parts.length == 2 && VARIABLES.containsKey(parts[0])) {
-        put(keywords, parts[0], decode(parts[1]));
-      } else if (!pair.isEmpty()) {
-        throw new IllegalArgumentException(
-            "A parameter is not one of " + new TreeSet<>(VARIABLES.keySet()) + " with a value.");
-      }
-    }
-    keywords.putIfAbsent("host", "localhost");
-    keywords.putIfAbsent("port", "5432");
-    keywords.putIfAbsent("user", System.getProperty("user.name"));
-    keywords.putIfAbsent("dbname", keywords.get("user"));
-    DatabaseUri parsed = new DatabaseUri(Map.copyOf(keywords));
-    parsed.check();
+  static DatabaseUri parseWithHosts(String text, Map<String, String> environment) {
+    DatabaseUri parsed =
+        new DatabaseUri(new Keywords(environment).complete(ConnectionString.parse(text)));
+    parsed.checkServers();
+    parsed.checkChoices();
     return parsed;
   }
 
-  /** The hosts or the ports, with commas between them as in libpq's keywords. */
-  private static String eachServer(String servers, int group) {
-    return Stream.of(servers.split(",", -1))
-        .map(server -> SERVER.matcher(server).results().findFirst().orElseThrow().group(group))
-        .map(DatabaseUri::decode)
-        .collect(Collectors.joining(","));
-  }
-
-  private void check() {
-    List<String> ports = each("port", "5432");
-    List<String> hosts = each("host", "localhost");
-    if (!ports.stream().allMatch(p -> p.matches("[1-9]\\d{0,4}") && Integer.parseInt(p) <= 65535)) {
+  private void checkServers() {
+    if (!ports().stream()
+        .allMatch(port -> port.matches("[1-9]\\d{0,4}") && Integer.parseInt(port) <= 65535)) {
       throw new IllegalArgumentException("Its port is not a number from 1 to 65535.");
     }
-    if (ports.size() != 1 && ports.size() != hosts.size()) {
+    if (ports().size() != 1 && ports().size() != hosts().size()) {
       throw new IllegalArgumentException("It needs one port, or one for each host.");
     }
-    if (!SSL_MODES.contains(keywords.getOrDefault("sslmode", "prefer"))) {
+    if (hasSeveralHosts() && hosts().stream().anyMatch(host -> host.startsWith("/"))) {
+      throw new IllegalArgumentException("A Unix socket cannot be one of several hosts.");
+    }
+  }
+
+  private void checkChoices() {
+    String sslMode = keywords.getOrDefault("sslmode", "prefer");
+    if (!SSL_MODES.contains(sslMode)) {
       throw new IllegalArgumentException("Its sslmode is not one of " + SSL_MODES + ".");
+    }
+    if ("system".equals(keywords.get("sslrootcert")) && !sslMode.equals("verify-full")) {
+      throw new IllegalArgumentException("sslrootcert=system needs sslmode=verify-full.");
     }
     if (!keywords.getOrDefault("target_session_attrs", "any").matches("any|primary|read-write")) {
       throw new IllegalArgumentException("Its target_session_attrs must admit a primary.");
     }
-    if (hosts.stream().anyMatch(host -> host.startsWith("/"))) {
-      throw new IllegalArgumentException("Unix sockets are not supported; name a host.");
+    if (!keywords.getOrDefault("connect_timeout", "0").matches("\\d{1,6}")) {
+      throw new IllegalArgumentException("Its connect_timeout is not a number of seconds.");
     }
+  }
+
+  private List<String> hosts() {
+    return each("host", "localhost");
+  }
+
+  private List<String> ports() {
+    return each("port", "5432");
+  }
+
+  private String port(int ofHost) {
+    return ports().get(ofHost % ports().size());
   }
 
   private List<String> each(String keyword, String ifEmpty) {
     return Stream.of(keywords.get(keyword).split(",", -1))
         .map(value -> value.isEmpty() ? ifEmpty : value)
         .toList();
-  }
-
-  private static void put(Map<String, String> keywords, String keyword, String value) {
-    if (value != null && !value.isEmpty()) {
-      keywords.put(keyword, value);
-    }
-  }
-
-  private static String decode(String part) {
-    try {
-      return part == null ? "" : URLDecoder.decode(part.replace("+", "%2B"), UTF_8);
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("A % is not followed by two hex digits; write it as %25.");
-    }
   }
 
   public String user() {
@@ -152,13 +100,50 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
     return keywords.get("dbname");
   }
 
-  /** As in the URI: {@code host:port}, or several of those with commas between them. */
+  /** The keywords, with the password that the password file has now if none was given. */
+  public Map<String, String> keywordsWithPassword() {
+    Map<String, String> all = new HashMap<>(keywords);
+    for (int i = 0; i < hosts().size() && all.containsKey("passfile"); i++) {
+      String host = SOCKET_FOLDERS.contains(hosts().get(i)) ? "localhost" : hosts().get(i);
+      PasswordFile.find(Path.of(all.get("passfile")), List.of(host, port(i), database(), user()))
+          .ifPresent(password -> all.putIfAbsent("password", password));
+    }
+    return all;
+  }
+
+  /** The file that the keyword names, or else the usual one in the user's home if that exists. */
+  public Optional<Path> sslFile(String keyword, String usualName) {
+    return Optional.ofNullable(keywords.get(keyword))
+        .map(Path::of)
+        .or(
+            () ->
+                Optional.ofNullable(keywords.get(Keywords.SSL_FOLDER))
+                    .map(folder -> Path.of(folder, usualName))
+                    .filter(Files::exists));
+  }
+
+  /** The Unix socket to use: the one that is named, or without a host, one that exists now. */
+  public Optional<Path> socket() {
+    String name = ".s.PGSQL." + port(0);
+    if (keywords.get("host").startsWith("/")) {
+      return Optional.of(Path.of(keywords.get("host"), name));
+    }
+    return SOCKET_FOLDERS.stream()
+        .filter(folder -> keywords.containsKey(Keywords.ANY_SOCKET))
+        .map(folder -> Path.of(folder, name))
+        .filter(Files::exists)
+        .findFirst();
+  }
+
+  /** As in a URI: {@code host:port}, or several of those with commas between them. */
   public String address() {
-    List<String> hosts = each("host", "localhost");
-    List<String> ports = each("port", "5432");
-    return IntStream.range(0, hosts.size())
-        .mapToObj(i -> hosts.get(i) + ":" + ports.get(i % ports.size()))
+    return IntStream.range(0, hosts().size())
+        .mapToObj(i -> asInUri(hosts().get(i)) + ":" + port(i))
         .collect(Collectors.joining(","));
+  }
+
+  private static String asInUri(String host) {
+    return host.contains(":") ? "[" + host + "]" : host.replace("/", "%2F");
   }
 
   public boolean hasSeveralHosts() {

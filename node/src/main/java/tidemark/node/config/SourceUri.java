@@ -18,6 +18,6 @@ public sealed interface SourceUri permits DatabaseUri, SourceUri.Generator {
     Matcher generator = Pattern.compile("generator://([^:/]+):(\\d{1,5})/?").matcher(text);
     return generator.matches()
         ? new Generator(generator.group(1), Integer.parseInt(generator.group(2)))
-        : DatabaseUri.parseWithHosts(text);
+        : DatabaseUri.parseWithHosts(text, System.getenv());
   }
 }

@@ -1,16 +1,12 @@
 package tidemark.node.postgres;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.net.URLEncoder;
+import java.io.IOException;
+import java.net.UnknownHostException;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Properties;
 import tidemark.core.Problem;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.task.Scope;
@@ -49,32 +45,11 @@ public final class Database {
 
   public Session open(Scope scope, String purpose, Map<String, String> driverSettings)
       throws SQLException {
-    Properties properties = new Properties();
-    for (String same :
-        List.of("user", "password", "sslmode", "sslrootcert", "sslcert", "sslkey", "options")) {
-      Optional.ofNullable(uri.keywords().get(same)).ifPresent(v -> properties.put(same, v));
-    }
-    String timeout = uri.keywords().getOrDefault("connect_timeout", "10");
-    properties.put("connectTimeout", timeout);
-    properties.put("loginTimeout", timeout);
-    properties.put("ApplicationName", "tidemark " + purpose);
-    properties.put("assumeMinServerVersion", "10");
-    properties.put("tcpKeepAlive", "true");
-    properties.put("prepareThreshold", "1");
-    properties.put("logServerErrorDetail", "false");
-    properties.put("socketFactory", AbortableSockets.class.getName());
-    properties.put("channelBinding", uri.keywords().getOrDefault("channel_binding", "prefer"));
-    if (uri.hasSeveralHosts()) {
-      properties.put("targetServerType", "primary");
-      // A host that does not answer must leave time for the next.
-      properties.remove("loginTimeout");
-      properties.put("socketTimeout", timeout);
-    }
-    properties.putAll(driverSettings);
-    String url =
-        "jdbc:postgresql://" + uri.address() + "/" + URLEncoder.encode(uri.database(), UTF_8);
+    DriverSettings settings = DriverSettings.of(uri, "tidemark " + purpose, driverSettings);
     Session session =
-        new Session(scope.ownConnection(DriverManager.getConnection(url, properties)));
+        new Session(
+            scope.ownConnection(
+                DriverManager.getConnection(settings.url(), settings.properties())));
     int version = session.connection().getMetaData().getDatabaseMajorVersion();
     if (version < OLDEST_VERSION) {
       throw new SQLException("it runs PostgreSQL " + version, "0A000");
@@ -109,7 +84,20 @@ public final class Database {
                   ? "Check sslmode and sslrootcert, and that the server's certificate names this host."
                   : "Check the host and port, and that the server is running.";
         };
-    return new Problem("cannot use the " + role + " at " + uri, failure.getMessage(), hint);
+    return new Problem("cannot use the " + role + " at " + uri, reason(failure), hint);
+  }
+
+  /**
+   * The driver's own words for a host that is unknown, or a socket that is missing, name neither.
+   */
+  private static String reason(SQLException failure) {
+    if (failure.getCause() instanceof UnknownHostException unknown) {
+      return "The host is unknown: " + unknown.getMessage() + ".";
+    }
+    return failure.getCause() instanceof IOException cause
+            && "The connection attempt failed.".equals(failure.getMessage())
+        ? "The connection failed: " + cause.getMessage() + "."
+        : failure.getMessage();
   }
 
   public DatabaseUri uri() {

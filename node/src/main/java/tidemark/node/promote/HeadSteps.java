@@ -79,7 +79,7 @@ final class HeadSteps {
   }
 
   private static String options(DatabaseUri uri, Set<String> names) {
-    return uri.keywords().entrySet().stream()
+    return uri.keywordsWithPassword().entrySet().stream()
         .filter(keyword -> names.contains(keyword.getKey()))
         .map(keyword -> Sql.name(keyword.getKey()) + " " + Sql.literal(keyword.getValue()))
         .collect(Collectors.joining(", "));

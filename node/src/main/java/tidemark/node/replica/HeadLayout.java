@@ -150,13 +150,14 @@ public record HeadLayout(
   }
 
   static boolean pointsAt(Copy copy, Map<String, String> options) {
+    Map<String, String> keywords = copy.uri().keywordsWithPassword();
     return Stream.concat(SERVER_KEYWORDS.stream(), LOGIN_KEYWORDS.stream())
-        .allMatch(key -> Objects.equals(options.get(key), copy.uri().keywords().get(key)));
+        .allMatch(key -> Objects.equals(options.get(key), keywords.get(key)));
   }
 
   /** Points a foreign server at a copy. {@code current} has the options that it has now. */
   static String pointAt(String server, Copy copy, Collection<String> current) {
-    Map<String, String> keywords = copy.uri().keywords();
+    Map<String, String> keywords = copy.uri().keywordsWithPassword();
     // The mapping is changed in place: a reader that has just looked it up would miss a new one.
     return "ALTER SERVER %1$s OPTIONS (%2$s); ALTER USER MAPPING FOR CURRENT_USER SERVER %1$s OPTIONS (%3$s)"
         .formatted(
