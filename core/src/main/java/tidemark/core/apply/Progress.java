@@ -9,7 +9,8 @@ import tidemark.core.log.Offset;
  * @param applied the commit of the last part that is wholly in the replica
  * @param ordinal how many changes of the next part are there too. With {@code applied} it is the
  *     channel's <em>position</em>, which holds whatever frames the changes come in.
- * @param reach no part is left to apply at or below this. The lowest reach is what gets published.
+ * @param reach no part is left to apply at or below this. A channel with nothing to write goes
+ *     further without storing that.
  */
 public record Progress(Moment applied, long ordinal, Moment reach, Cursor cursor) {
   /** A channel that holds the source's state at {@code copied}, and has read no frame. */

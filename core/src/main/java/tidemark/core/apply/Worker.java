@@ -16,6 +16,7 @@ import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.core.log.Tail;
 import tidemark.core.log.Tuple;
+import tidemark.core.publish.Reach;
 
 /** Applies one channel: in order, once, and only what the gate has cleared. */
 public final class Worker {
@@ -76,13 +77,16 @@ public final class Worker {
 
   /** Whether reading frames or {@link #fill} could get any further under this clearance. */
   public boolean hasWork(Clearance clearance) {
-    if (!reach.covers(clear(clearance))) {
-      return true;
-    }
+
     if (inbox.isEmpty()) {
       return received().frames() < clearance.tail().frames();
     }
     return nextPart().map(part -> mayPass(part, clearance)).orElse(true);
+  }
+
+  /** How far the channel has come without writing anything. All its batches must have committed. */
+  public Reach reach(Clearance clearance) {
+    return new Reach(reach.max(clear(clearance)), applied.lsn());
   }
 
   /**

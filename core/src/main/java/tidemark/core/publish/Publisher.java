@@ -1,7 +1,10 @@
 package tidemark.core.publish;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import tidemark.core.Invariant;
 import tidemark.core.log.Moment;
 
@@ -10,22 +13,27 @@ import tidemark.core.log.Moment;
  * "shard" for "channel".
  */
 public final class Publisher {
-  private final Moment[] hints;
+  private final Reach[] hints;
   private Moment consistent = Moment.ZERO;
   private Optional<Moment> proof = Optional.empty();
 
   public Publisher(int channels) {
-    hints = new Moment[channels];
-    Arrays.fill(hints, Moment.ZERO);
+    hints = new Reach[channels];
+    Arrays.fill(hints, Reach.NONE);
   }
 
-  /** A worker says that it has committed this reach. The latest word counts, even if lower. */
-  public void hint(int channel, Moment reach) {
+  /** A worker's latest word counts, even if it is lower. */
+  public void hint(int channel, Reach reach) {
     hints[channel] = reach;
   }
 
+  /** A shard has published this. */
+  public void hint(int shard, Moment consistent) {
+    hints[shard] = new Reach(consistent, consistent.lsn());
+  }
+
   public Moment hint(int channel) {
-    return hints[channel];
+    return hints[channel].moment();
   }
 
   /** Whether publishing now should move the consistent LSN, or its time. */
@@ -35,14 +43,25 @@ public final class Publisher {
   }
 
   public Moment lowestHint() {
-    return Arrays.stream(hints).reduce(Moment.MAX, Moment::floor);
+    return Arrays.stream(hints).map(Reach::moment).reduce(Moment.MAX, Moment::floor);
+  }
+
+  /** The lowest reach. {@code numbers} gives the number under which the server knows a channel. */
+  public Proposal propose(IntUnaryOperator numbers) {
+    List<Proposal.Demand> demands = new ArrayList<>();
+    for (int channel = 0; channel < hints.length; channel++) {
+      if (!consistent.lsn().covers(hints[channel].applied())) {
+        demands.add(new Proposal.Demand(numbers.applyAsInt(channel), hints[channel].applied()));
+      }
+    }
+    return new Proposal(consistent.lsn(), lowestHint(), demands);
   }
 
   /** The channel that has reached least; the lowest-numbered one in a tie. */
   public int laggard() {
     int laggard = 0;
     for (int channel = 1; channel < hints.length; channel++) {
-      if (!hints[channel].covers(hints[laggard])) {
+      if (!hint(channel).covers(hint(laggard))) {
         laggard = channel;
       }
     }

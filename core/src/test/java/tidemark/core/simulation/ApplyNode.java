@@ -12,7 +12,7 @@ import tidemark.core.apply.Progress;
 import tidemark.core.apply.Worker;
 import tidemark.core.gate.Clearance;
 import tidemark.core.log.Frame;
-import tidemark.core.log.Moment;
+import tidemark.core.publish.Reach;
 import tidemark.core.schema.Table;
 
 /** Runs the workers of some channels. After any failure it claims their channels again. */
@@ -93,10 +93,17 @@ final class ApplyNode extends Node {
     if (!sharing.isEmpty()) {
       apply(sharing);
     }
-    Map<Integer, Moment> reaches = new TreeMap<>();
-    lanes.forEach((channel, lane) -> reaches.put(channel, lane.claim.row().progress().reach()));
+    Map<Integer, Reach> reaches = new TreeMap<>();
+    lanes.forEach((channel, lane) -> reaches.put(channel, reach(lane)));
     GateNode gate = cluster.gate();
     tell(gate, () -> gate.hint(reaches));
+  }
+
+  private Reach reach(Lane lane) {
+    Progress stored = lane.claim.row().progress();
+    return lane.answerDue.isEmpty() && !cluster.isStalled(lane.claim.channel())
+        ? lane.worker.reach(clearance(lane))
+        : new Reach(stored.reach(), stored.applied().lsn());
   }
 
   private boolean isReady(Lane lane) {

@@ -7,7 +7,9 @@ import tidemark.core.gate.Clearance;
 import tidemark.core.gate.Gate;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tail;
+import tidemark.core.publish.Proposal;
 import tidemark.core.publish.Publisher;
+import tidemark.core.publish.Reach;
 
 /** Turns marks into clearances, and the workers' hints into a consistent LSN. */
 final class GateNode extends Node {
@@ -41,7 +43,7 @@ final class GateNode extends Node {
     }
   }
 
-  void hint(Map<Integer, Moment> reaches) {
+  void hint(Map<Integer, Reach> reaches) {
     reaches.forEach(publisher::hint);
     if (publisher.isDue()) {
       publish();
@@ -72,13 +74,14 @@ final class GateNode extends Node {
     }
     waitingUntil = world.now() + ANSWER_TIMEOUT_MILLIS;
     long request = ++lastRequest;
+    Proposal proposal = publisher.propose(channel -> channel);
     Network network = cluster.network();
     network.send(
         host,
         Network.REPLICA,
         () -> {
           if (queues.generation() == cluster.queues().generation()) {
-            Replica.Published answer = cluster.replica().publish(queues);
+            Replica.Published answer = cluster.replica().publish(queues, proposal);
             network.send(Network.REPLICA, host, () -> run(() -> published(request, answer)));
           }
         });

@@ -9,6 +9,7 @@ import tidemark.core.apply.Progress;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
+import tidemark.core.publish.Proposal;
 
 /** The replica's server: atomic commits, of which only a synchronous one is sure to last. */
 final class Replica {
@@ -100,22 +101,19 @@ final class Replica {
     return true;
   }
 
-  Published publish(Queues queues) {
-    long lsn = Long.MAX_VALUE;
-    long highest = 0;
-    long micros = Long.MAX_VALUE;
+  Published publish(Queues queues, Proposal proposal) {
+    Lsn highest = Lsn.ZERO;
     List<Offset> cursors = new ArrayList<>();
     for (int channel = 0; channel < progress.size(); channel++) {
       ProgressRow row = progress.get(channel);
-      lsn = Math.min(lsn, row.progress().reach().lsn().bits());
-      highest = Math.max(highest, row.progress().reach().lsn().bits());
-      micros = Math.min(micros, row.progress().reach().micros());
+      highest = highest.max(row.progress().reach().lsn());
       boolean current = row.generation() == queues.generation();
       cursors.add(current ? row.progress().cursor().frame() : queues.of(channel).start());
     }
     Moment old = consistent();
-    Lsn reached = new Lsn(sabotage == Sabotage.PUBLISH_HIGHEST ? highest : lsn);
-    Moment next = new Moment(old.lsn().max(reached), Math.max(old.micros(), micros));
+    Moment to = isMet(proposal) || sabotage == Sabotage.PUBLISH_ON_TRUST ? proposal.to() : old;
+    Lsn reached = sabotage == Sabotage.PUBLISH_HIGHEST ? highest : to.lsn();
+    Moment next = new Moment(old.lsn().max(reached), Math.max(old.micros(), to.micros()));
     disk.begin();
     disk.put(state, CONSISTENT, next);
     if (sabotage != Sabotage.PUBLISH_BEFORE_SYNC) {
@@ -129,6 +127,15 @@ final class Replica {
     }
     published = new Published(next, cursors);
     return published;
+  }
+
+  private boolean isMet(Proposal proposal) {
+    boolean met =
+        consistent().lsn().covers(proposal.from())
+            && proposal.demands().stream()
+                .allMatch(each -> progress(each.channel()).applied().lsn().covers(each.applied()));
+    world.reachIf(!met, Rare.PROPOSAL_REFUSED);
+    return met;
   }
 
   void crash() {

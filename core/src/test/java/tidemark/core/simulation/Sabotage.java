@@ -17,6 +17,8 @@ enum Sabotage {
   WRITE_AHEAD_BLINDLY,
   /** The consistent LSN is the highest reach. */
   PUBLISH_HIGHEST,
+  /** The replica publishes what the workers have said, without looking. */
+  PUBLISH_ON_TRUST,
   /** Publishing does not wait for the replica's disk. */
   PUBLISH_BEFORE_SYNC,
   /** Workers are given no limit. */

@@ -23,6 +23,7 @@ class SabotageTest {
         arguments(Sabotage.WRITE_AHEAD_BLINDLY, DurableOnce.class),
         arguments(Sabotage.NO_MEETING, DurableOnce.class),
         arguments(Sabotage.PUBLISH_HIGHEST, Whole.class),
+        arguments(Sabotage.PUBLISH_ON_TRUST, Whole.class),
         arguments(Sabotage.PUBLISH_BEFORE_SYNC, Forward.class),
         arguments(Sabotage.NO_SKEW_LIMIT, Waits.class),
         arguments(Sabotage.NO_THROTTLE, Throttles.class),

@@ -2,9 +2,10 @@ package tidemark.node.apply;
 
 import java.time.Duration;
 import java.util.Optional;
+import tidemark.core.apply.Progress;
 import tidemark.core.apply.Worker;
 import tidemark.core.gate.Clearance;
-import tidemark.core.log.Moment;
+import tidemark.core.publish.Reach;
 import tidemark.node.queue.QueueEnd;
 import tidemark.node.queue.QueueReader;
 import tidemark.node.replica.Handovers;
@@ -30,8 +31,10 @@ final class Channel {
 
   final int id;
   final QueueReader queue;
+  final Tray tray;
   volatile Grant grant = new Grant(Clearance.NONE, QueueEnd.UNKNOWN);
-  volatile Moment reach = Moment.ZERO;
+  volatile Reach reach = Reach.NONE;
+  private volatile long finishedBytes;
   volatile String trouble = "";
 
   boolean inLane;
@@ -43,7 +46,8 @@ final class Channel {
   private int rests;
   private Optional<Claim> claim = Optional.empty();
 
-  Channel(int id, QueueReader queue) {
+  Channel(int id, QueueReader queue, Tray tray) {
+    this.tray = tray;
     this.id = id;
     this.queue = queue;
   }
@@ -54,15 +58,33 @@ final class Channel {
 
   void claimed(Position stored) {
     claim = Optional.of(new Claim(new Worker(id, stored.progress()), stored, new Relay()));
-    reach = stored.progress().reach();
+    note(stored.progress());
   }
 
   void committed(Position stored) {
     claim = Optional.of(new Claim(worker(), stored, relay()));
-    reach = stored.progress().reach();
+    note(stored.progress());
     strikes = 0;
     rests = 0;
     trouble = "";
+  }
+
+  private void note(Progress stored) {
+    reach = new Reach(stored.reach(), stored.applied().lsn());
+    finishedBytes = stored.cursor().frame().bytes();
+  }
+
+  /**
+   * Moves the reach over log in which the channel has nothing. That takes no lane and no commit.
+   */
+  void coast() {
+    if (!inLane && claim.isPresent() && relay().isEmpty()) {
+      reach = worker().reach(grant.clearance());
+    }
+  }
+
+  boolean isNearEnd() {
+    return grant.end().tail().bytes() - finishedBytes < tray.capacityBytes();
   }
 
   /** It can do nothing until other channels have handed over a row, or come to its barrier. */

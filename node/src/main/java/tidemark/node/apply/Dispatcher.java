@@ -1,6 +1,8 @@
 package tidemark.node.apply;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -9,6 +11,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import tidemark.core.gate.Clearance;
 import tidemark.core.log.Item;
 import tidemark.core.log.Moment;
+import tidemark.core.publish.Reach;
 import tidemark.node.cluster.Message;
 import tidemark.node.queue.QueueEnd;
 import tidemark.node.task.Signal;
@@ -35,7 +38,10 @@ final class Dispatcher {
   private final Signal progressed;
   private final long batchBytes;
   private final ReentrantLock lock = new ReentrantLock();
-  private final Condition work = lock.newCondition();
+
+  /** The lanes that wait. The latest goes first: its caches, and its server process's, are warm. */
+  private final Deque<Condition> idle = new ArrayDeque<>();
+
   private int next;
   private int patientTurns;
 
@@ -48,10 +54,12 @@ final class Dispatcher {
     this.placement = placement;
     this.channels = channels;
     this.progressed = progressed;
-    batchBytes =
-        Math.max(
-            SMALLEST_BATCH_BYTES,
-            Math.min(LARGEST_BATCH_BYTES, READ_AHEAD_BYTES / channels.size()));
+    batchBytes = batchBytes(channels.size());
+  }
+
+  static long batchBytes(int channels) {
+    return Math.max(
+        SMALLEST_BATCH_BYTES, Math.min(LARGEST_BATCH_BYTES, READ_AHEAD_BYTES / channels));
   }
 
   void clear(Message.Cleared cleared) {
@@ -61,8 +69,10 @@ final class Dispatcher {
         QueueEnd end = cleared.ends().get(i);
         channels.get(i).grant =
             new Channel.Grant(new Clearance(cleared.gate(), cleared.limit(), end.tail()), end);
+        channels.get(i).coast();
       }
-      work.signal();
+      announce();
+      wakeIfNeeded(System.nanoTime());
     } finally {
       lock.unlock();
     }
@@ -77,17 +87,18 @@ final class Dispatcher {
         if (!group.isEmpty()) {
           boolean patient = group.get(0).strikes > 1;
           patientTurns += patient ? 1 : 0;
-          // This lane may be long about it, so another has to look after the rest, and those that
-          // rest.
-          if (untilRested(now) < Long.MAX_VALUE
-              || channels.stream().anyMatch(channel -> isReady(channel, now))) {
-            work.signal();
-          }
+          wakeIfNeeded(now); // This lane may be long about it.
           // The shorter the transactions, the sooner a page's dead rows make room for updates.
           boolean staged = group.get(0).isAmidPart();
           return new Turn(group, patient, staged ? Item.Chunk.FULL_BYTES : batchBytes);
         }
-        work.await(untilRested(now), TimeUnit.NANOSECONDS);
+        Condition called = lock.newCondition();
+        idle.push(called);
+        try {
+          called.await(untilRested(now), TimeUnit.NANOSECONDS);
+        } finally {
+          idle.remove(called);
+        }
       }
     } finally {
       lock.unlock();
@@ -97,15 +108,13 @@ final class Dispatcher {
   void finish(Turn turn) {
     lock.lock();
     try {
-      turn.channels().forEach(channel -> channel.inLane = false);
+      for (Channel channel : turn.channels()) {
+        channel.inLane = false;
+        channel.coast();
+      }
       patientTurns -= turn.patient() ? 1 : 0;
       turns.incrementAndGet();
-      Moment lowest =
-          channels.stream().map(channel -> channel.reach).reduce(Moment.MAX, Moment::floor);
-      if (!lowest.equals(lowestReach)) {
-        lowestReach = lowest;
-        progressed.raise();
-      }
+      announce();
     } finally {
       lock.unlock();
     }
@@ -116,7 +125,7 @@ final class Dispatcher {
     lock.lock();
     try {
       finish(turn);
-      work.signal();
+      wakeIfNeeded(System.nanoTime());
     } finally {
       lock.unlock();
     }
@@ -124,7 +133,7 @@ final class Dispatcher {
 
   Message.Reached reached(long epoch) {
     long sofar = turns.get(); // Read first: a later reach then comes with a later count, too.
-    List<Moment> reaches = new ArrayList<>();
+    List<Reach> reaches = new ArrayList<>();
     List<Message.Trouble> troubles = new ArrayList<>();
     for (Channel channel : channels) {
       reaches.add(channel.reach);
@@ -133,6 +142,26 @@ final class Dispatcher {
       }
     }
     return new Message.Reached(placement.copy(), epoch, sofar, reaches, troubles);
+  }
+
+  private void announce() {
+    Moment lowest = Moment.MAX;
+    for (Channel channel : channels) {
+      lowest = lowest.floor(channel.reach.moment());
+    }
+    if (!lowest.equals(lowestReach)) {
+      lowestReach = lowest;
+      progressed.raise();
+    }
+  }
+
+  /** Some lane has to take the channels that are ready, and to look after those that rest. */
+  private void wakeIfNeeded(long now) {
+    if (!idle.isEmpty()
+        && (untilRested(now) < Long.MAX_VALUE
+            || channels.stream().anyMatch(channel -> isReady(channel, now)))) {
+      idle.pop().signal();
+    }
   }
 
   private List<Channel> gather(long now) {

@@ -14,6 +14,7 @@ import tidemark.core.apply.Progress;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Offset;
 import tidemark.node.postgres.Database;
+import tidemark.node.queue.QueueEnd;
 import tidemark.node.replica.ApplySession;
 import tidemark.node.replica.Backends;
 import tidemark.node.replica.Position;
@@ -23,6 +24,7 @@ import tidemark.node.task.Retry;
 /** A thread and a connection: takes some channels, reads their frames, and commits one batch. */
 final class Lane {
   private static final long FAILURE_REST_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long FEED_NANOS = Duration.ofMillis(3).toNanos();
   private static final long SLOW_NANOS = Duration.ofMillis(300).toNanos();
 
   private record Activity(List<Channel> channels, long sinceNanos, boolean reading) {}
@@ -143,17 +145,23 @@ final class Lane {
     return !unclaimed.isEmpty();
   }
 
-  /** Asks all the queues first, and then waits for them. Returns whether any had frames. */
+  /** What was not fed is asked of all the queues at once. Returns whether any frames came. */
   private boolean read(Dispatcher.Turn turn, List<Channel.Grant> grants) throws Exception {
+    long fedByNanos = System.nanoTime() + FEED_NANOS;
     Map<Channel, CompletableFuture<List<Frame>>> reads = new LinkedHashMap<>();
     for (int i = 0; i < grants.size(); i++) {
       Channel channel = turn.channels().get(i);
+      QueueEnd end = grants.get(i).end();
       Offset received = channel.worker().received();
       long buffered = received.bytes() - channel.position().progress().cursor().frame().bytes();
-      if (received.frames() < grants.get(i).end().tail().frames()
+      if (received.frames() < end.tail().frames()
           && (buffered < turn.batchBytes() / 2 || channel.worker().needsFrames())) {
+        List<Frame> fed = channel.tray.take(received.frames(), end.tail().frames(), fedByNanos);
         reads.put(
-            channel, channel.queue.read(received.frames(), grants.get(i).end(), turn.batchBytes()));
+            channel,
+            fed.isEmpty()
+                ? channel.queue.read(received.frames(), end, turn.batchBytes())
+                : CompletableFuture.completedFuture(fed));
       }
     }
     for (Map.Entry<Channel, CompletableFuture<List<Frame>>> read : reads.entrySet()) {

@@ -77,15 +77,17 @@ final class Shift implements AutoCloseable {
     Barriers barriers = new Barriers(means.config(), copy);
     Backends backends = new Backends(run, replica, barriers);
     backends.endZombies(placement.epoch());
+    long trayBytes = Dispatcher.batchBytes(placement.channels().size()) / 2;
     List<Channel> channels =
         placement.channels().stream()
-            .map(id -> new Channel(id, new QueueReader(means.ledgers(), id)))
+            .map(id -> new Channel(id, new QueueReader(means.ledgers(), id), new Tray(trayBytes)))
             .toList();
     Dispatcher fresh = new Dispatcher(placement, channels, means.progressed());
     synchronized (this) {
       dispatcher = Optional.of(fresh);
       fresh.clear(latest);
     }
+    new FeedLinks(means.setup().queues(), channels).keep(run, means.config());
     List<Lane> lanes = new CopyOnWriteArrayList<>();
     Complaint complaint = new Complaint(LoggerFactory.getLogger(Lane.class));
     for (int i = 0; i < placement.connections(); i++) {

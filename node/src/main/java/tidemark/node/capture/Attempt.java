@@ -65,16 +65,18 @@ final class Attempt {
   private final Inflow inflow = new Inflow();
   private final List<QueueWriter> writers;
   private final Pacer pacer;
+  private final Feed feed;
   private final Moment highestMark;
 
   /** What all attempts of a node use; {@code folder} is its data directory. */
-  record Means(Config config, Ledgers ledgers, Path folder) {}
+  record Means(Config config, Ledgers ledgers, Path folder, Feed feed) {}
 
   Attempt(Scope scope, Means means, Archive archive, long number) throws Exception {
     Config config = means.config();
     Ledgers ledgers = means.ledgers();
     setup = archive.setup();
     this.number = number;
+    feed = means.feed();
     ScheduledExecutorService background = Executors.newScheduledThreadPool(PARALLELISM);
     scope.own(background::shutdownNow);
     Parking parking = new Parking(means.folder());
@@ -92,7 +94,7 @@ final class Attempt {
                 nodes,
                 number,
                 background,
-                inflow::add,
+                this::acknowledged,
                 scope::fail,
                 WINDOW_BYTES / setup.channels(),
                 parking));
@@ -124,6 +126,11 @@ final class Attempt {
     scope.spawn("pacer", pacer::run);
     scope.keep(new Retry("trimming the queues"), unused -> keepTrimming());
     scope.keepSoon(new Retry("sweeping the queues"), unused -> ledgers.sweep(number, writers));
+  }
+
+  private void acknowledged(Frame frame) {
+    feed.offer(setup.queues(), frame);
+    inflow.add(frame);
   }
 
   private void keep(Archive archive, Lsn commit, Catalog catalog) {
@@ -160,6 +167,7 @@ final class Attempt {
 
   private Message marks() {
     Pacer.State state = pacer.state(setup.channels());
+    feed.flush(); // The frames set out ahead of the marks that announce them.
     List<QueueEnd> ends = new ArrayList<>();
     List<Message.Trouble> troubles = new ArrayList<>();
     for (int channel = 0; channel < setup.channels(); channel++) {

@@ -27,6 +27,7 @@ public final class CaptureRole {
   private final Coordinator coordinator;
   private final Ledgers ledgers;
   private final Candidate candidate;
+  private final Feed feed;
 
   public CaptureRole(
       Config config,
@@ -38,6 +39,7 @@ public final class CaptureRole {
     this.self = self;
     this.coordinator = coordinator;
     this.ledgers = ledgers;
+    feed = new Feed(switchboard);
     candidate = new Candidate(config, self, Member.Role.CAPTURE, coordinator).listen(switchboard);
   }
 
@@ -70,7 +72,7 @@ public final class CaptureRole {
           Attempt attempt =
               new Attempt(
                   scope,
-                  new Attempt.Means(config, ledgers, self.dataDir()),
+                  new Attempt.Means(config, ledgers, self.dataDir(), feed),
                   new Archive(coordinator, setup),
                   leadership.nextEpoch());
           attempt.report(scope, config, self);

@@ -1,8 +1,11 @@
 package tidemark.node.cluster;
 
+import java.time.Duration;
 import java.util.List;
+import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
+import tidemark.core.publish.Reach;
 import tidemark.node.queue.QueueEnd;
 
 /** What travels on a {@link Link}. */
@@ -67,10 +70,22 @@ public sealed interface Message {
    * @param commits changes whenever any cursor has moved
    */
   record Reached(
-      String copy, long epoch, long commits, List<Moment> reaches, List<Trouble> troubles) {}
+      String copy, long epoch, long commits, List<Reach> reaches, List<Trouble> troubles) {}
 
   /** From an apply node to the gate. */
   record Reaches(List<Reached> shifts) implements Message {}
+
+  /** From an apply node to capture, first. */
+  record FeedHello(long queues) implements Message {}
+
+  /** From an apply node to capture: the channels whose frames it is ready for. */
+  record Wanted(List<Integer> channels) implements Message {}
+
+  /** From capture to an apply node: frames that have just become durable. */
+  record Fed(List<Frame> frames) implements Message {
+    /** Nothing waits for a feed that has died, so both its ends may be slow to find out. */
+    public static final Duration REPEAT = Duration.ofMillis(500);
+  }
 
   default byte[] encode() {
     return MessageCodec.encode(this);

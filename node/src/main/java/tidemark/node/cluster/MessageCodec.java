@@ -3,8 +3,10 @@ package tidemark.node.cluster;
 import java.util.List;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
+import tidemark.core.publish.Reach;
 import tidemark.node.queue.QueueEnd;
 
 /** A message's bytes: the protocol's version, a tag, the fields, and a checksum. */
@@ -38,6 +40,12 @@ final class MessageCodec {
       out.int8('C').list(clearances.shifts(), MessageCodec::write);
     } else if (message instanceof Message.Reaches reaches) {
       out.int8('R').list(reaches.shifts(), MessageCodec::write);
+    } else if (message instanceof Message.FeedHello hello) {
+      out.int8('f').int64(hello.queues());
+    } else if (message instanceof Message.Wanted wanted) {
+      out.int8('n').list(wanted.channels(), (channel, to) -> to.int16(channel));
+    } else if (message instanceof Message.Fed fed) {
+      out.int8('F').list(fed.frames(), (frame, to) -> to.block(frame.encode()));
     }
     return out.sealed();
   }
@@ -64,6 +72,9 @@ final class MessageCodec {
               new Message.Durable(new Lsn(in.int64()), in.list(ByteReader::varint), in.varint());
           case 'C' -> new Message.Clearances(in.list(MessageCodec::cleared));
           case 'R' -> new Message.Reaches(in.list(MessageCodec::reached));
+          case 'f' -> new Message.FeedHello(in.int64());
+          case 'n' -> new Message.Wanted(in.list(ByteReader::int16));
+          case 'F' -> new Message.Fed(in.list(from -> Frame.decode(from.block())));
           default -> throw in.corrupt("its tag is unknown: " + tag);
         };
     in.expectSeal();
@@ -85,7 +96,7 @@ final class MessageCodec {
 
   private static void write(Message.Reached reached, ByteWriter out) {
     out.text(reached.copy()).varint(reached.epoch()).varint(reached.commits());
-    out.list(reached.reaches(), Moment::writeTo).list(reached.troubles(), MessageCodec::write);
+    out.list(reached.reaches(), Reach::writeTo).list(reached.troubles(), MessageCodec::write);
   }
 
   private static Message.Cleared cleared(ByteReader in) {
@@ -98,7 +109,7 @@ final class MessageCodec {
 
   private static Message.Reached reached(ByteReader in) {
     return new Message.Reached(
-        in.text(), in.varint(), in.varint(), in.list(Moment::read), troubles(in));
+        in.text(), in.varint(), in.varint(), in.list(Reach::read), troubles(in));
   }
 
   private static List<Message.Trouble> troubles(ByteReader in) {

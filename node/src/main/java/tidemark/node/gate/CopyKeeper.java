@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.publish.Proposal;
 import tidemark.node.replica.Collector;
 import tidemark.node.replica.IndexBuilder;
 import tidemark.node.replica.PromotedException;
@@ -51,7 +52,7 @@ final class CopyKeeper {
     int builds = state.awaitNotBuilding();
     PublishSession session;
     try {
-      session = new PublishSession(scope, replica, site.catalogs()::add);
+      session = new PublishSession(scope, replica, state.channels(), site.catalogs()::add);
     } catch (UnbuiltException e) {
       state.foundEmpty(builds);
       throw e;
@@ -62,7 +63,7 @@ final class CopyKeeper {
       hub.cursorsChanged();
       return;
     }
-    state.connected(builds, session.checkpoint(), session.floor());
+    state.connected(builds, session.checkpoint(Proposal.NONE), session.floor());
     hub.placer().reconsider();
     announce();
     scope.keepSoon(
@@ -85,12 +86,12 @@ final class CopyKeeper {
         state.fenced(session.fence(site.epoch()));
       }
       if (now - checkpointNanos >= CHECKPOINT_NANOS && state.takeCursorsMoved()) {
-        state.tookFrames(session.checkpoint(), hub.intake()::tail);
+        state.tookFrames(session.checkpoint(state.proposal()), hub.intake()::tail);
         hub.cursorsChanged();
         checkpointNanos = now;
         spokeNanos = now;
       } else if (state.isPublishDue()) {
-        state.published(session.publish());
+        state.published(session.publish(state.proposal()));
         spokeNanos = now;
       } else if (now - spokeNanos >= PING_NANOS) {
         session.ping();

@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tail;
+import tidemark.core.publish.Proposal;
 import tidemark.core.publish.Publisher;
 import tidemark.node.cluster.CopyProgress;
 import tidemark.node.cluster.Message;
@@ -192,6 +193,10 @@ final class CopyState {
   /** It knows nothing of the time before this LSN. */
   Lsn floor() {
     return floor;
+  }
+
+  synchronized Proposal proposal() {
+    return publisher.propose(channels::get);
   }
 
   synchronized boolean isPublishDue() {

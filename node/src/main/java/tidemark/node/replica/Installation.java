@@ -174,7 +174,7 @@ public final class Installation {
         INSERT INTO tidemark.consistent SELECT %1$d, 0 WHERE NOT EXISTS (SELECT FROM tidemark.consistent);
         UPDATE tidemark_data.shard SET collected = greatest(collected, %1$d), fence = 0;
         INSERT INTO tidemark_data.channel (channel, commits, applied_lsn, applied_micros, ordinal, reach_lsn, reach_micros)
-          SELECT unnest(ARRAY%2$s), 0, %1$d, 0, 0, %1$d, 0 ON CONFLICT DO NOTHING;
+          SELECT unnest(ARRAY%2$s), 0, %1$d, 0, 0, %1$d, 0 WHERE NOT EXISTS (SELECT FROM tidemark_data.channel);
         UPDATE tidemark_data.channel SET epoch = 0, commits = commits + 1,
           frames = 0, bytes = 0, mark_lsn = %1$d, mark_micros = 0, item = 0, passed = 0, attempt = 0
         """

@@ -2,21 +2,25 @@ package tidemark.node.replica;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
+import tidemark.core.publish.Proposal;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.task.Scope;
 
 /** The connection that moves the consistent LSN. Each of its commits waits for the disk. */
 public final class PublishSession {
-  private static final String PUBLISH = statement("NULL::int8[] AS frames, NULL::int8[] AS bytes");
+  private static final String CURSOR =
+      ", ARRAY(SELECT (SELECT %s FROM tidemark_data.channel WHERE channel = own ORDER BY commits DESC LIMIT 1) FROM unnest(?::int4[]) own)";
+  private static final String PUBLISH = statement("");
   private static final String CHECKPOINT =
-      statement(
-          "array_agg(frames ORDER BY channel) AS frames, array_agg(bytes ORDER BY channel) AS bytes");
+      statement(CURSOR.formatted("frames") + CURSOR.formatted("bytes"));
 
   /** The consistent LSN, and how many frames and bytes each channel has durably finished. */
   public record Checkpoint(Moment consistent, List<Long> frames, List<Long> bytes) {
@@ -28,23 +32,31 @@ public final class PublishSession {
   private final Session session;
 
   private final Consumer<Revisions.Entry> catalogs;
+  private final long queues;
+  private final int[] channels;
   private long catalogNumber = -1;
 
   /** {@code catalogs} hears of the catalog at a consistent LSN before that LSN is returned. */
-  public PublishSession(Scope scope, Replica replica, Consumer<Revisions.Entry> catalogs)
+  public PublishSession(
+      Scope scope, Replica replica, List<Integer> channels, Consumer<Revisions.Entry> catalogs)
       throws SQLException, UnbuiltException {
     this.catalogs = catalogs;
+    this.channels = channels.stream().mapToInt(Integer::intValue).toArray();
+    queues = replica.queues();
     session = replica.openForKeys(scope, "publish");
   }
 
-  public Moment publish() throws SQLException {
-    return session.first(PUBLISH, this::published).orElseThrow();
+  public Moment publish(Proposal proposal) throws SQLException {
+    return session.first(PUBLISH, this::published, parameters(proposal)).orElseThrow();
   }
 
   /** Publishes, and also returns the cursors, which costs more with many channels. */
-  public Checkpoint checkpoint() throws SQLException {
+  public Checkpoint checkpoint(Proposal proposal) throws SQLException {
     return session
-        .first(CHECKPOINT, row -> new Checkpoint(published(row), numbers(row, 3), numbers(row, 4)))
+        .first(
+            CHECKPOINT,
+            row -> new Checkpoint(published(row), numbers(row, 4), numbers(row, 5)),
+            parameters(proposal, channels, channels))
         .orElseThrow();
   }
 
@@ -81,10 +93,24 @@ public final class PublishSession {
     session.call("SELECT");
   }
 
+  private Object[] parameters(Proposal proposal, Object... more) {
+    List<Proposal.Demand> demands = proposal.demands();
+    return Stream.concat(
+            Stream.of(
+                proposal.to().lsn().bits(),
+                proposal.to().micros(),
+                proposal.from().bits(),
+                queues,
+                demands.stream().mapToInt(Proposal.Demand::channel).toArray(),
+                demands.stream().mapToLong(demand -> demand.applied().bits()).toArray()),
+            Arrays.stream(more))
+        .toArray();
+  }
+
   private Moment published(ResultSet row) throws SQLException {
     Moment consistent = consistent(row);
-    if (row.getLong(5) != catalogNumber) {
-      catalogNumber = row.getLong(5);
+    if (row.getLong(3) != catalogNumber) {
+      catalogNumber = row.getLong(3);
       catalogs.accept(new Revisions(session).at(consistent.lsn()));
     }
     return consistent;

@@ -1,7 +1,7 @@
 -- What a copy holds. The last column changes for as long as its slowest channels get anywhere.
 SELECT id, collected, greatest(lsn, least_reach), fence,
        EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time()),
-       (SELECT sum(ordinal + frames) FROM tidemark_data.channel WHERE reach_lsn = least_reach),
+       (SELECT sum(ordinal + frames) FROM tidemark_data.channel WHERE reach_lsn <= greatest(lsn, least_reach)),
        greatest(micros, least_micros)
 FROM tidemark_data.setup, tidemark_data.shard, tidemark.consistent,
      (SELECT min(reach_lsn) AS least_reach, min(reach_micros) AS least_micros FROM tidemark_data.channel) channels

@@ -1,7 +1,13 @@
--- The progress rows that this statement sees were logged before it, so its synchronous commit makes
--- them durable before anyone can see the new LSN. It always writes: a commit that did not would not flush.
--- The condition on "channel" leads to the index, which is quick even if old snapshots have bloated the table.
-UPDATE tidemark.consistent c SET lsn = greatest(c.lsn, p.lsn), micros = greatest(c.micros, p.micros)
-FROM (SELECT min(reach_lsn) AS lsn, min(reach_micros) AS micros, {cursors} FROM tidemark_data.channel WHERE channel >= 0) p
-RETURNING c.lsn, c.micros, p.frames, p.bytes,
-  (SELECT number FROM tidemark_data.catalog WHERE lsn <= c.lsn ORDER BY number DESC LIMIT 1)
+-- Takes a Proposal. The progress rows that this statement sees were logged before it, so its synchronous commit
+-- makes them durable before anyone can see the new LSN. It always writes: a commit that did not would not flush.
+WITH proposal AS (
+  SELECT ?::int8 AS lsn, ?::int8 AS micros, ?::int8 AS since,
+         (SELECT queues = ? FROM tidemark_data.setup) AND NOT EXISTS (
+           SELECT FROM unnest(?::int4[], ?::int8[]) demand(channel, applied)
+           WHERE applied > coalesce((SELECT applied_lsn FROM tidemark_data.channel
+                                     WHERE channel = demand.channel ORDER BY commits DESC LIMIT 1), 0)) AS met)
+UPDATE tidemark.consistent c
+SET lsn = CASE WHEN met AND c.lsn >= since THEN greatest(c.lsn, p.lsn) ELSE c.lsn END,
+    micros = CASE WHEN met AND c.lsn >= since THEN greatest(c.micros, p.micros) ELSE c.micros END
+FROM proposal p
+RETURNING c.lsn, c.micros, (SELECT number FROM tidemark_data.catalog WHERE lsn <= c.lsn ORDER BY number DESC LIMIT 1){cursors}

@@ -13,9 +13,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.CorruptException;
+import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
+import tidemark.core.log.Offset;
 import tidemark.core.log.Tail;
+import tidemark.core.publish.Reach;
 import tidemark.node.queue.QueueEnd;
 
 class MessageFuzzTest {
@@ -47,7 +50,16 @@ class MessageFuzzTest {
                     ends))),
         new Message.Reaches(
             List.of(
-                new Message.Reached("main/0/1", 3, 200, List.of(moment, Moment.ZERO), troubles))));
+                new Message.Reached(
+                    "main/0/1",
+                    3,
+                    200,
+                    List.of(new Reach(moment, Lsn.ZERO), Reach.NONE),
+                    troubles))),
+        new Message.FeedHello(-5),
+        new Message.Wanted(List.of(0, 999)),
+        new Message.Fed(
+            List.of(new Frame(3, 7, Offset.start(moment), moment, false, new byte[] {1, 2}))));
   }
 
   @Test
@@ -60,7 +72,7 @@ class MessageFuzzTest {
   @ParameterizedTest
   @MethodSource("messages")
   void comesBackAsItWas(Message message) {
-    assertThat(Message.decode(message.encode())).isEqualTo(message);
+    assertThat(Message.decode(message.encode())).usingRecursiveComparison().isEqualTo(message);
   }
 
   @ParameterizedTest

@@ -1,0 +1,75 @@
+package tidemark.node.apply;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.log.Frame;
+import tidemark.node.cluster.Link;
+import tidemark.node.cluster.Message;
+import tidemark.node.config.Config;
+import tidemark.node.config.Member;
+import tidemark.node.task.Scope;
+
+/** A shift's link to every node that could be capture. Whichever leads fills the trays. */
+final class FeedLinks {
+  private static final Logger LOG = LoggerFactory.getLogger(FeedLinks.class);
+  private static final long PAUSE_MILLIS = 500;
+
+  private final long queues;
+  private final Map<Integer, Channel> channels;
+
+  FeedLinks(long queues, List<Channel> channels) {
+    this.queues = queues;
+    this.channels = channels.stream().collect(Collectors.toMap(each -> each.id, each -> each));
+  }
+
+  void keep(Scope scope, Config config) {
+    for (Member capture : config.membersWith(Member.Role.CAPTURE)) {
+      scope.spawn("feed from " + capture.name(), () -> keepCalling(capture));
+    }
+  }
+
+  /** Its failures are no news: the queues stand in, and others report a capture that is away. */
+  private void keepCalling(Member capture) throws InterruptedException {
+    for (; ; Thread.sleep(PAUSE_MILLIS)) {
+      Set<Channel> fed = ConcurrentHashMap.newKeySet();
+      try (Scope scope = new Scope()) {
+        scope.runAll("feed", 1, List.of(() -> listen(scope, capture, fed)));
+      } catch (InterruptedException e) {
+        throw e;
+      } catch (Exception e) {
+        LOG.debug("no feed from {}", capture.name(), e);
+      }
+      // The queues may come back from an old disk, and then have other frames in these places.
+      fed.forEach(channel -> channel.tray.clear());
+    }
+  }
+
+  private void listen(Scope scope, Member capture, Set<Channel> fed) throws IOException {
+    Link link = Link.connect(scope, capture.linkAddress());
+    link.send(new Message.FeedHello(queues));
+    link.expectRegularly(false);
+    scope.spawn("wanted", () -> keepAsking(link));
+    while (true) {
+      for (Frame frame : link.receive(Message.Fed.class).frames()) {
+        Channel channel = channels.get(frame.queue());
+        fed.add(channel);
+        channel.tray.put(frame);
+      }
+    }
+  }
+
+  /** A channel that is far behind would have no room for the newest frames. */
+  private void keepAsking(Link link) throws IOException, InterruptedException {
+    for (; ; Thread.sleep(Message.Fed.REPEAT.toMillis())) {
+      link.send(
+          new Message.Wanted(
+              channels.values().stream().filter(Channel::isNearEnd).map(each -> each.id).toList()));
+    }
+  }
+}
