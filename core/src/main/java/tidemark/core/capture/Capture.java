@@ -71,6 +71,7 @@ public final class Capture {
   private Moment readBefore = Moment.ZERO;
 
   private long unacknowledgedBytes;
+  private long framesSent;
   private long parkedBytes;
   private long queuedBytes;
   private long appliedBytes;
@@ -82,6 +83,7 @@ public final class Capture {
     this.queues =
         frame -> {
           unacknowledgedBytes += frame.sizeBytes();
+          framesSent++;
           queues.accept(frame);
         };
     marks = recovered.marks();
@@ -184,6 +186,10 @@ public final class Capture {
     // parts too. If it fills the cap, stopping short of it would be for ever.
     boolean full = unappliedBytes() + unacknowledgedBytes > settings.queueCapBytes();
     return full && read.covers(readBefore) ? Optional.of(Throttle.QUEUES_FULL) : Optional.empty();
+  }
+
+  public long framesSent() {
+    return framesSent;
   }
 
   public long unacknowledgedBytes() {

@@ -20,10 +20,13 @@ import tidemark.node.task.Signal;
 /**
  * Owns the core's {@link Capture}, lets one thread at a time at it, and decides when to cut.
  *
- * <p>A change after a quiet spell is cut at once. Under load, cuts are a tick apart, and further
- * while the last is unanswered, so that a slow disk gets fewer and larger frames.
+ * <p>A change after a quiet spell is cut at once. Under load, the gap after a cut follows the
+ * number of its frames, since each costs an append and a progress row whatever its size. So a
+ * trickle is passed on as it comes, and a flood costs no more in frames than this allows. The gap
+ * is longer while the last cut is unanswered, so that a slow disk gets fewer and larger frames.
  */
 final class Pacer {
+  private static final long GAP_PER_FRAME_NANOS = 120_000;
   private static final long PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
   private static final long HEARTBEAT_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -48,6 +51,7 @@ final class Pacer {
   private long lastHeartbeatNanos = lastCutNanos;
   private long lastReportNanos = lastCutNanos;
   private long idleNanos = IDLE_NANOS;
+  private long busyNanos;
 
   Pacer(Capture capture, Inflow inflow, Parking parking, Duration tick) {
     this.capture = capture;
@@ -90,7 +94,9 @@ final class Pacer {
       boolean heartbeat = now - lastHeartbeatNanos >= HEARTBEAT_NANOS;
       lastHeartbeatNanos = heartbeat ? now : lastHeartbeatNanos;
       lastCut = capture.read();
+      long sent = capture.framesSent();
       capture.cut(heartbeat);
+      busyNanos = Math.max(tickNanos, (capture.framesSent() - sent) * GAP_PER_FRAME_NANOS);
       lastCutNanos = now;
     }
     return lastCutNanos + gapNanos() - now;
@@ -98,9 +104,9 @@ final class Pacer {
 
   private long gapNanos() {
     if (!capture.hasItems()) {
-      return idleNanos;
+      return Math.max(idleNanos, busyNanos);
     }
-    return lowestMark.covers(lastCut) ? tickNanos : Math.max(tickNanos, PATIENCE_NANOS);
+    return lowestMark.covers(lastCut) ? busyNanos : Math.max(busyNanos, PATIENCE_NANOS);
   }
 
   synchronized void durable(Message.Durable news) {

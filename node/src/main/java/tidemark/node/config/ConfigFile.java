@@ -79,7 +79,7 @@ public final class ConfigFile {
     Map<String, List<Integer>> plan = plan(channels.orElse(Config.DEFAULT_CHANNELS));
     Selection selection =
         new Selection(patterns("include", flags.include()), patterns("exclude", flags.exclude()));
-    Duration tick = root.get("tick", ConfigFile::duration).orElse(Duration.ofMillis(3));
+    Duration tick = root.get("tick", ConfigFile::duration).orElse(Duration.ofMillis(1));
     List<Site> sites = SitesReader.read(root, replica);
     checkSites(members, sites);
     Config.Queue queue = queue(root.section("queue"), members);

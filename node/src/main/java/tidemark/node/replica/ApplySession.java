@@ -86,19 +86,18 @@ public final class ApplySession implements Stage {
       plannedFor = barriers.current().number();
       session.execute("DISCARD PLANS");
     }
-    RowArray rows = new RowArray(positions.size());
-    positions.forEach(position -> position.addTo(rows, epoch));
+
     String patience = patient ? LONG_WAIT : SHORT_WAIT;
     try {
       Script script = new Script(session, barriers);
       if (previous.isDone()) {
         // The positions go first, so that a deposed worker fails before it has locked any row.
         previous.get();
-        script.advance(rows, patience).write(batch);
+        script.advance(positions, epoch, patience).write(batch);
       } else {
         script.write(batch).flush();
         previous.get();
-        script.advance(rows, patience);
+        script.advance(positions, epoch, patience);
       }
       script.commit(batch.steps());
     } catch (ExecutionException e) {

@@ -11,10 +11,15 @@ import tidemark.core.log.Offset;
  * A channel's row on the replica.
  *
  * @param commits counts the changes to the row, for compare-and-set
+ * @param appliedBefore helps to find the row that this one replaces
  */
-public record Position(int channel, long commits, Progress progress) {
+public record Position(int channel, long commits, Progress progress, Lsn appliedBefore) {
+  public Position(int channel, long commits, Progress progress) {
+    this(channel, commits, progress, Lsn.ZERO);
+  }
+
   public Position next(Progress further) {
-    return new Position(channel, commits + 1, further);
+    return new Position(channel, commits + 1, further, progress.applied().lsn());
   }
 
   static Position read(ResultSet row) throws SQLException {

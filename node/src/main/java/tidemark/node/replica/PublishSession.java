@@ -17,7 +17,7 @@ import tidemark.node.task.Scope;
 /** The connection that moves the consistent LSN. Each of its commits waits for the disk. */
 public final class PublishSession {
   private static final String CURSOR =
-      ", ARRAY(SELECT (SELECT %s FROM tidemark_data.channel WHERE channel = own ORDER BY commits DESC LIMIT 1) FROM unnest(?::int4[]) own)";
+      ", ARRAY(SELECT (SELECT %s FROM tidemark_data.channel WHERE channel = own ORDER BY applied_lsn DESC, commits DESC LIMIT 1) FROM unnest(?::int4[]) own)";
   private static final String PUBLISH = statement("");
   private static final String CHECKPOINT =
       statement(CURSOR.formatted("frames") + CURSOR.formatted("bytes"));

@@ -30,8 +30,11 @@ final class Script {
     this.session = session;
   }
 
-  Script advance(RowArray positions, String patience) {
-    add("SELECT tidemark_data.advance(?, ?)", positions, patience);
+  Script advance(List<Position> positions, long epoch, String patience) {
+    RowArray rows = new RowArray(positions.size());
+    positions.forEach(position -> position.addTo(rows, epoch));
+    long[] before = positions.stream().mapToLong(each -> each.appliedBefore().bits()).toArray();
+    add("SELECT tidemark_data.advance(?, ?, ?)", rows, before, patience);
     return this;
   }
 

@@ -16,12 +16,12 @@ CREATE TABLE tidemark.consistent (lsn int8 NOT NULL, micros int8 NOT NULL) WITH 
 CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL);
 
 -- Each channel's Progress. "epoch" and "commits" are what a worker compares before it sets.
--- With "commits" in the key, the newest version is found at once, however many an old snapshot keeps.
+-- The key grows with every update, so the newest version is found at once, however many an old snapshot keeps.
 CREATE TABLE tidemark_data.channel (
   channel int, epoch int8, commits int8,
   applied_lsn int8, applied_micros int8, ordinal int8, reach_lsn int8, reach_micros int8,
   frames int8, bytes int8, mark_lsn int8, mark_micros int8, item int, passed int8, attempt int8,
-  PRIMARY KEY (channel, commits)
+  PRIMARY KEY (channel, applied_lsn, commits)
 ) WITH (vacuum_truncate = off);
 
 -- What is done of a copy from the source, until it is whole (see Pieces). A negative "piece" is an index.
@@ -94,7 +94,7 @@ SELECT channel,
        '0/0'::pg_lsn + greatest(reach_lsn, lsn) AS reach_lsn
 FROM tidemark_data.channel, tidemark.consistent;
 
-CREATE FUNCTION tidemark_data.advance(progress text[], patience text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark_data.advance(progress text[], applied_before int8[], patience text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   done int8;
 BEGIN
@@ -104,8 +104,9 @@ BEGIN
        frames, bytes, mark_lsn, mark_micros, item, passed, attempt)
     = (n.commits, n.applied_lsn, n.applied_micros, n.ordinal, n.reach_lsn, n.reach_micros,
        n.frames, n.bytes, n.mark_lsn, n.mark_micros, n.item, n.passed, n.attempt)
-  FROM unnest(progress::tidemark_data.channel[]) n,
-       LATERAL (SELECT ctid AS tid FROM tidemark_data.channel WHERE channel = n.channel AND commits = n.commits - 1 LIMIT 1) stored
+  FROM unnest(progress::tidemark_data.channel[]) WITH ORDINALITY n,
+       LATERAL (SELECT ctid AS tid FROM tidemark_data.channel
+                WHERE channel = n.channel AND applied_lsn = applied_before[n.ordinality] AND commits = n.commits - 1 LIMIT 1) stored
   WHERE c.ctid = stored.tid AND c.epoch = n.epoch AND c.commits = n.commits - 1;
   GET DIAGNOSTICS done = ROW_COUNT;
   IF done <> cardinality(progress) THEN

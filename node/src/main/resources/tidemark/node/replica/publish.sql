@@ -4,8 +4,8 @@ WITH proposal AS (
   SELECT ?::int8 AS lsn, ?::int8 AS micros, ?::int8 AS since,
          (SELECT queues = ? FROM tidemark_data.setup) AND NOT EXISTS (
            SELECT FROM unnest(?::int4[], ?::int8[]) demand(channel, applied)
-           WHERE applied > coalesce((SELECT applied_lsn FROM tidemark_data.channel
-                                     WHERE channel = demand.channel ORDER BY commits DESC LIMIT 1), 0)) AS met)
+           WHERE (SELECT true FROM tidemark_data.channel
+                  WHERE channel = demand.channel AND applied_lsn >= demand.applied LIMIT 1) IS NULL) AS met)
 UPDATE tidemark.consistent c
 SET lsn = CASE WHEN met AND c.lsn >= since THEN greatest(c.lsn, p.lsn) ELSE c.lsn END,
     micros = CASE WHEN met AND c.lsn >= since THEN greatest(c.micros, p.micros) ELSE c.micros END
