@@ -26,6 +26,9 @@ public final class Batch {
    */
   public record Kept(Fragment fragment, Lsn until) {}
 
+  /** A stored row must be found, and its old version kept. */
+  private static final int REPLACE_EFFORT = 3;
+
   private record Deferral(int channel, int table) {}
 
   private final Catalog catalog;
@@ -39,6 +42,7 @@ public final class Batch {
   private final List<Kept> fragments = new ArrayList<>();
   private final List<LargeValue> spent = new ArrayList<>();
   private Lsn newestCommit = Lsn.ZERO;
+  private long effort;
 
   /** {@code byId} has the catalog's tables. */
   public Batch(Catalog catalog, Map<Integer, Table> byId) {
@@ -82,6 +86,7 @@ public final class Batch {
       throw new CorruptException("a change", "It fits no table with OID " + change.table() + ".");
     }
     newestCommit = newestCommit.max(commit);
+    effort += change.kind() == Change.Kind.INSERT ? 1 : REPLACE_EFFORT;
     if (change.kind() == Change.Kind.HAND_OVER) {
       add(new Stage.HandOver(table, change.row(), change.handover(), commit));
       return 0;
@@ -127,6 +132,11 @@ public final class Batch {
   /** Grows when a worker does something that its progress may not show. */
   public int stepCount() {
     return steps.size();
+  }
+
+  /** Roughly what its rows cost the replica, counted in inserts. */
+  public long effort() {
+    return effort;
   }
 
   public Lsn newestCommit() {

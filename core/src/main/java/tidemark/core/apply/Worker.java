@@ -84,9 +84,10 @@ public final class Worker {
     return nextPart().map(part -> mayPass(part, clearance)).orElse(true);
   }
 
-  /** How far the channel has come without writing anything. All its batches must have committed. */
-  public Reach reach(Clearance clearance) {
-    return new Reach(reach.max(clear(clearance)), applied.lsn());
+  /** Goes as far as it can without writing anything. All its batches must have committed. */
+  public Reach coast(Clearance clearance) {
+    reach = reach.max(clear(clearance));
+    return new Reach(reach, applied.lsn());
   }
 
   /**

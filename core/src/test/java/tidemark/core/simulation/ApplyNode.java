@@ -102,7 +102,7 @@ final class ApplyNode extends Node {
   private Reach reach(Lane lane) {
     Progress stored = lane.claim.row().progress();
     return lane.answerDue.isEmpty() && !cluster.isStalled(lane.claim.channel())
-        ? lane.worker.reach(clearance(lane))
+        ? lane.worker.coast(clearance(lane))
         : new Reach(stored.reach(), stored.applied().lsn());
   }
 

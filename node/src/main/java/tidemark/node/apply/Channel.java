@@ -24,6 +24,11 @@ final class Channel {
   /** In rests. A revision can take long, and every channel asks. */
   private static final int LONGEST_BARRIER_REST = 50;
 
+  /** Wide rows and chunks cost by their size; and no row is smaller than some bytes. */
+  private static final double LEAST_EFFORT_PER_BYTE = 1.0 / 512;
+
+  private static final double MOST_EFFORT_PER_BYTE = 1.0 / 8;
+
   /** A clearance, and the queue's end that goes with it. */
   record Grant(Clearance clearance, QueueEnd end) {}
 
@@ -35,6 +40,7 @@ final class Channel {
   volatile Grant grant = new Grant(Clearance.NONE, QueueEnd.UNKNOWN);
   volatile Reach reach = Reach.NONE;
   private volatile long finishedBytes;
+  private volatile double effortPerByte = 1.0 / 64;
   volatile String trouble = "";
 
   boolean inLane;
@@ -79,7 +85,7 @@ final class Channel {
    */
   void coast() {
     if (!inLane && claim.isPresent() && relay().isEmpty()) {
-      reach = worker().reach(grant.clearance());
+      reach = worker().coast(grant.clearance());
     }
   }
 
@@ -124,14 +130,28 @@ final class Channel {
     return claim.isEmpty() || !relay().isEmpty() || worker().hasWork(grant.clearance());
   }
 
-  /** Roughly what a turn would take on. A staged transaction is of any size. */
-  long backlogBytes() {
+  /** Learns what the channel's frames cost, from the effort that brought it this far. */
+  void filled(Progress further, long effort) {
+    long bytes = further.cursor().frame().bytes() - position().progress().cursor().frame().bytes();
+    if (bytes > 0) {
+      double latest =
+          Math.min(MOST_EFFORT_PER_BYTE, Math.max(LEAST_EFFORT_PER_BYTE, (double) effort / bytes));
+      double before = effortPerByte;
+      effortPerByte = before + (latest - before) / 8;
+    }
+  }
+
+  /** Roughly what a turn would take on; see {@link Batch#effort}. A staged part is of any size. */
+  long backlog() {
     if (claim.isEmpty()) {
       return 0;
     }
-    return isAmidPart()
-        ? Integer.MAX_VALUE
-        : grant.end().tail().bytes() - position().progress().cursor().frame().bytes();
+    return isAmidPart() ? Integer.MAX_VALUE : waitingEffort();
+  }
+
+  /** The same for what has not been committed, which may be asked while a lane has the channel. */
+  long waitingEffort() {
+    return (long) (effortPerByte * Math.max(0, grant.end().tail().bytes() - finishedBytes));
   }
 
   boolean isAmidPart() {

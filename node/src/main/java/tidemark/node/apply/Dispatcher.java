@@ -18,8 +18,13 @@ import tidemark.node.task.Signal;
 
 /** Decides which channels a free lane takes next. It goes round them, so that none starves. */
 final class Dispatcher {
-  /** A turn stops gathering channels at this much work, and the rest goes to the next lane. */
-  private static final long TURN_BYTES = 12 << 10;
+  /**
+   * A turn gathers a lane's share of all that waits, within these bounds; see {@link Batch#effort}.
+   * Below the first, the cost of a transaction would outweigh that of its rows.
+   */
+  private static final long LEAST_TURN = 160;
+
+  private static final long MOST_TURN = 2000;
 
   private static final int TURN_CHANNELS = 256;
   private static final long READ_AHEAD_BYTES = 48 << 20;
@@ -43,6 +48,7 @@ final class Dispatcher {
   private final Deque<Condition> idle = new ArrayDeque<>();
 
   private int next;
+  private long turnEffort = LEAST_TURN;
   private int patientTurns;
 
   /** Starts anywhere, so that the gate sees a change when a new dispatcher follows an old one. */
@@ -65,12 +71,15 @@ final class Dispatcher {
   void clear(Message.Cleared cleared) {
     lock.lock();
     try {
+      long waiting = 0;
       for (int i = 0; i < channels.size(); i++) {
         QueueEnd end = cleared.ends().get(i);
         channels.get(i).grant =
             new Channel.Grant(new Clearance(cleared.gate(), cleared.limit(), end.tail()), end);
         channels.get(i).coast();
+        waiting += channels.get(i).waitingEffort();
       }
+      turnEffort = Math.max(LEAST_TURN, Math.min(MOST_TURN, waiting / placement.connections()));
       announce();
       wakeIfNeeded(System.nanoTime());
     } finally {
@@ -166,19 +175,19 @@ final class Dispatcher {
 
   private List<Channel> gather(long now) {
     List<Channel> group = new ArrayList<>();
-    long bytes = 0;
+    long effort = 0;
     for (int seen = 0;
-        seen < channels.size() && bytes < TURN_BYTES && group.size() < TURN_CHANNELS;
+        seen < channels.size() && effort < turnEffort && group.size() < TURN_CHANNELS;
         seen++) {
       Channel channel = channels.get(next);
       if (isReady(channel, now)) {
-        long size = channel.strikes > 0 ? TURN_BYTES : channel.backlogBytes();
-        if (size >= TURN_BYTES && !group.isEmpty()) {
+        long size = channel.strikes > 0 ? turnEffort : channel.backlog();
+        if (!group.isEmpty() && (size >= turnEffort || effort + size / 2 > turnEffort)) {
           break;
         }
         channel.inLane = true;
         group.add(channel);
-        bytes += size;
+        effort += size;
       }
       next = (next + 1) % channels.size();
     }

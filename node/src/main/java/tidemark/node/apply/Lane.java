@@ -78,8 +78,10 @@ final class Lane {
     for (int i = 0; i < channels.size(); i++) {
       Channel channel = channels.get(i);
       int steps = batch.stepCount();
+      long effort = batch.effort();
       Progress progress =
           channel.worker().fill(batch, grants.get(i).clearance(), session, turn.batchBytes());
+      channel.filled(progress, batch.effort() - effort);
       // Removing chunks that were wholly rolled back is work that the progress does not show.
       if (!progress.equals(channel.position().progress()) || batch.stepCount() > steps) {
         moved.put(channel, channel.position().next(progress));

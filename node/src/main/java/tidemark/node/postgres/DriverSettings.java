@@ -59,6 +59,8 @@ record DriverSettings(String url, Properties properties) {
     properties.put("assumeMinServerVersion", "10");
     properties.put("tcpKeepAlive", "true");
     properties.put("prepareThreshold", "1");
+    // A batch then takes one system call, and not several.
+    properties.put("maxSendBufferSize", "65536");
     properties.put("logServerErrorDetail", "false");
     properties.put("socketFactory", AbortableSockets.class.getName());
     properties.putAll(more);

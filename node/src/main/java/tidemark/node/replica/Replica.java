@@ -22,6 +22,13 @@ public final class Replica {
       SET enable_nestloop = on; SET max_parallel_workers_per_gather = 0; SET work_mem = '32MB'
       """;
 
+  /**
+   * While the server's log still grows, whoever begins a file of it fills that with zeros first,
+   * and all commits wait. Files that are reused are not affected.
+   */
+  private static final String SPARSE_LOG =
+      "SELECT set_config('wal_init_zero', 'off', false) WHERE has_parameter_privilege('wal_init_zero', 'SET')";
+
   private final Copy copy;
   private final Database database;
   private final long queues;
@@ -40,6 +47,7 @@ public final class Replica {
   Session openForKeys(Scope scope, String purpose) throws SQLException, UnbuiltException {
     Session session = open(scope, purpose).impatient(SILENCE);
     session.execute(PLANS);
+    session.execute(SPARSE_LOG);
     return session;
   }
 
