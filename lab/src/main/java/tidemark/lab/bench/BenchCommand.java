@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 import tidemark.lab.bank.Bank;
 import tidemark.lab.bank.BankLoad;
 import tidemark.lab.bench.BenchOptions.Peer;
@@ -31,9 +33,11 @@ import tidemark.node.Json;
     description = "Measures lag, drain rate and cost on this machine, checking reads throughout.")
 public final class BenchCommand implements Callable<Integer> {
   @Mixin private BenchOptions options;
+  @Spec private CommandSpec spec;
 
   @Override
   public Integer call() {
+    options.imply(spec.commandLine().getParseResult());
     options.check();
     System.err.println("seed " + options.seed);
     return Scratch.exitCodeOf(this::run);
@@ -100,6 +104,7 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Result tidemark(Stage stage, Readers readers) {
+    stage.configureReplica(options.replicaSettings);
     LoadedSource source = stage.source();
     LocalCluster.Builder cluster = cluster(source.uri(), stage).plan(source.plan(options.channels));
     options.settings.forEach(cluster::set);

@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 import tidemark.lab.bank.BankLoad;
 import tidemark.lab.bench.Phases.Phase;
 import tidemark.lab.rig.Postgres;
@@ -84,6 +86,14 @@ final class BenchOptions {
   int warmUp = 15;
 
   @Option(
+      names = "--time",
+      paramLabel = "FACTOR",
+      description = "Scales the times of the workload's phases and batches (default: 1).")
+  double time = 1;
+
+  @Mixin CompanyOptions company;
+
+  @Option(
       names = "--backlog",
       paramLabel = "N",
       description = "Transactions to drain (default: 1,000,000).")
@@ -116,6 +126,12 @@ final class BenchOptions {
   Map<String, String> settings = new LinkedHashMap<>();
 
   @Option(
+      names = "--replica-set",
+      paramLabel = "NAME=VALUE",
+      description = "A setting for Tidemark's replica, such as shared_buffers=512MB. Repeatable.")
+  Map<String, String> replicaSettings = new LinkedHashMap<>();
+
+  @Option(
       names = "--peers",
       split = ",",
       paramLabel = "PEER",
@@ -130,6 +146,16 @@ final class BenchOptions {
   @Option(names = "--json", description = "End with one line of JSON.")
   boolean json;
 
+  /** The bank day has other defaults. */
+  void imply(ParseResult given) {
+    if (company.day) {
+      workload = given.hasMatchedOption("--workload") ? workload : "bank-day";
+      phases = given.hasMatchedOption("--phases") ? phases : EnumSet.of(Phase.LAG);
+      seconds = given.hasMatchedOption("--seconds") ? seconds : 1800;
+      replicaSettings.putIfAbsent("shared_buffers", "512MB");
+    }
+  }
+
   /** Finds every mistake that can be found before a server is started. */
   void check() {
     require(seconds >= 1 && backlog >= 1, "--seconds and --backlog must be at least 1");
@@ -140,6 +166,10 @@ final class BenchOptions {
     require(
         !phases.contains(Phase.COPY) || peersToRun().stream().allMatch(Peer.NATIVE::equals),
         "the copy phase has no peer but native");
+    require(company.isWellFormed(), "--readers takes three counts, and --stall one");
+    require(
+        company.plan().isEmpty() || (source == Source.GENERATOR && layout().servers() == 1),
+        "--readers, --stall and --day need the generator, and a replica of one server");
     require(warmUp >= 0, "--warm-up cannot be negative");
     require(channels >= 1, "--channels must be at least 1");
     require(rate.stream().allMatch(each -> each > 0), "--rate must be above 0");
@@ -173,14 +203,23 @@ final class BenchOptions {
 
   Workload generatorWorkload() {
     Workload loaded = Workload.load(keys == BankLoad.Keys.UNIFORM ? "bank-uniform" : workload);
-    return loaded.withSeed(seed).withSize(size).withRate(rate.orElse(loaded.rate().perSecond()));
+    return loaded
+        .withSeed(seed)
+        .withTime(time)
+        .withSize(size)
+        .withRate(rate.orElse(loaded.rate().perSecond()));
   }
 
   Phases phases() {
     boolean uneven = source == Source.POSTGRES && phases.contains(Phase.LAG);
     long beforeBacklog = uneven ? (long) (bankLoad().rate() * (warmUp + seconds + 3)) : 0;
     return new Phases(
-        phases, Duration.ofSeconds(warmUp), Duration.ofSeconds(seconds), backlog, beforeBacklog);
+        phases,
+        Duration.ofSeconds(warmUp),
+        Duration.ofSeconds(seconds),
+        backlog,
+        beforeBacklog,
+        company.plan());
   }
 
   Postgres.Version version() {

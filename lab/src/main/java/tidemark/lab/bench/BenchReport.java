@@ -2,6 +2,7 @@ package tidemark.lab.bench;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Map;
 import tidemark.lab.checker.CheckReport.Violation;
@@ -57,6 +58,7 @@ record BenchReport(
   /** For peers only: every read of Tidemark is held against the source's exact state. */
   record Torn(long lookUps, long lookUpsTorn, long audits, long auditsTorn) {}
 
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   record Lag(
       double seconds,
       double warmUpSeconds,
@@ -71,7 +73,8 @@ record BenchReport(
       boolean grows,
       long neverSeen,
       Map<String, Cost> roles,
-      List<LagReport.Second> timeline) {}
+      List<LagReport.Second> timeline,
+      @JsonUnwrapped Company.Report company) {}
 
   record Drain(
       long transactions,

@@ -2,14 +2,18 @@ package tidemark.lab.bench;
 
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import tidemark.lab.bench.BenchReport.Cost;
 import tidemark.lab.bench.BenchReport.Result;
 import tidemark.lab.bench.BenchReport.Torn;
+import tidemark.lab.checker.Timings;
 
 /** The report for people: a row for each figure and a column for each replicator. */
 final class BenchTable {
@@ -66,6 +70,33 @@ final class BenchTable {
     row("seconds above 1 s", "%,.1f", result -> result.lag().secondsAbove1s());
     row("grows", "%s", result -> result.lag().grows() ? "YES" : "no");
     costs(result -> result.lag().roles());
+    results.stream()
+        .flatMap(result -> Stream.ofNullable(result.lag().company()))
+        .forEach(this::company);
+  }
+
+  private void company(Company.Report report) {
+    LongSummaryStatistics undo =
+        report.samples().stream().mapToLong(Company.Sample::undoMb).summaryStatistics();
+    line("  undo MB, least / most", List.of(undo.getMin() + " / " + undo.getMax()));
+    line("Readers, mean / p99 ms", List.of("view", "plain", "ratio"));
+    report.readers().forEach(this::readers);
+  }
+
+  private void readers(String kind, Timings.Pair pair) {
+    String ratio = String.format(Locale.ROOT, "%.2f", pair.ratio());
+    line("  " + kind, List.of(times(pair.view()), times(pair.plain()), ratio));
+    if (!pair.view().join().isEmpty()) {
+      text.append("    %s; plain: %s%n".formatted(pair.view().join(), pair.plain().join()));
+    }
+  }
+
+  private static String times(Timings.Side side) {
+    return String.format(
+        Locale.ROOT,
+        side.meanMs() < 10 ? "%.2f / %.2f" : "%.0f / %.0f",
+        side.meanMs(),
+        side.p99Ms());
   }
 
   private void drain() {

@@ -1,6 +1,7 @@
 package tidemark.lab.bench;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -12,7 +13,12 @@ import java.util.Set;
  *     that way every replicator drains the very same ones
  */
 record Phases(
-    Set<Phase> wanted, Duration warmUp, Duration length, long backlog, long beforeBacklog) {
+    Set<Phase> wanted,
+    Duration warmUp,
+    Duration length,
+    long backlog,
+    long beforeBacklog,
+    Optional<Company.Plan> company) {
   enum Phase {
     LAG,
     DRAIN,

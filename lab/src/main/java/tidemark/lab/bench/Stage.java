@@ -45,6 +45,14 @@ final class Stage implements AutoCloseable {
     replicaUsage = site::usage;
   }
 
+  void configureReplica(Map<String, String> settings) {
+    for (Site.Server server : settings.isEmpty() ? List.<Site.Server>of() : site.servers()) {
+      server.postgres().configure(settings);
+      server.postgres().stop();
+      server.postgres().restart();
+    }
+  }
+
   void adoptReplica(Postgres server, String database) {
     closers.push(server::close);
     servers.add(server);

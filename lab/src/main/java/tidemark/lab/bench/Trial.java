@@ -89,12 +89,17 @@ final class Trial {
     source.startLoad();
     Wait.sleep(phases.warmUp());
     Meter meter = new Meter(this::usageByRole);
-    try (LagProbe probe = checker.probeLag(source)) {
+    try (LagProbe probe = checker.probeLag(source);
+        Company company =
+            phases.company().isPresent()
+                ? new Company(phases, stage, checker, this::usageByRole)
+                : null) {
       Counts before = source.counts();
       watch(meter, phases.length());
       Counts after = source.counts();
       double seconds = meter.seconds();
       Map<String, Cost> costs = meter.costs();
+      Company.Report observed = company == null ? null : company.finish();
       end = source.stopLoad();
       await(end);
       LagReport lag = probe.finish(STALL);
@@ -112,7 +117,8 @@ final class Trial {
           grows(lag.timeline()),
           lag.neverSeen(),
           costs,
-          lag.timeline());
+          lag.timeline(),
+          observed);
     }
   }
 

@@ -64,6 +64,11 @@ public final class Checker implements AutoCloseable {
     return LagProbe.start(new Outsider(replicaUri, findings), source);
   }
 
+  /** Starts a crowd, whose findings count here. */
+  public Crowd admit(Crowd.Size size, Crowd.Venue venue, Question.Source questions) {
+    return new Crowd(venue, questions, findings, size);
+  }
+
   /** Adds a reader of key ranges, which need every shard, to see how long it goes unanswered. */
   public Witness witness() {
     return spawnWitness(new Outsider(replicaUri, findings), () -> ReadKind.RANGE);

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.LoadedSource;
+import tidemark.lab.checker.Question;
 import tidemark.lab.checker.Truth;
 import tidemark.lab.generator.Control.Action;
 import tidemark.lab.workload.TableSpec;
@@ -51,6 +52,10 @@ public final class GeneratorSource implements LoadedSource {
 
   public Workload workload() {
     return workload;
+  }
+
+  public Question.Source questions() {
+    return new Questions(Layout.of(workload), truth::answerAt);
   }
 
   /** How far the generator has been told that it may forget its log. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -62,6 +63,16 @@ final class GeneratorTruth implements Truth {
   @Override
   public String probe() {
     return probe;
+  }
+
+  /**
+   * Works an answer out along with the short reads, however long the replica takes over its own.
+   */
+  CompletableFuture<String> answerAt(Lsn lsn, Function<Model, String> question) {
+    CompletableFuture<Optional<String>> answer = new CompletableFuture<>();
+    long due = System.nanoTime() + HOLD_NANOS;
+    held.add(new Held(lsn, due, () -> Optional.of(forShortReads.at(lsn.bits(), question)), answer));
+    return answer.thenApply(Optional::orElseThrow);
   }
 
   /** Gives the verdicts that have been held back long enough. Called by one thread. */

@@ -77,17 +77,17 @@ record Query(String sql, Function<Model, String> expected) {
     }
   }
 
-  private static String rowText(Rows rows) {
+  static String rowText(Rows rows) {
     return rows.definition().columns().stream()
         .map(column -> quote(column.name()))
         .collect(Collectors.joining(", ", "concat_ws('|', ", ")"));
   }
 
-  private static String name(Rows rows) {
+  static String name(Rows rows) {
     return "public." + quote(rows.spec().name());
   }
 
-  private static String quote(String name) {
+  static String quote(String name) {
     return '"' + name + '"';
   }
 }

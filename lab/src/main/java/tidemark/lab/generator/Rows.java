@@ -60,7 +60,11 @@ final class Rows {
 
   /** A row's term in its table's checksum, cheap both here and in SQL. */
   long checksum(long key, int stamp) {
-    return (key / keysPerId()) ^ number(bits(key, stamp, summed));
+    return (key / keysPerId()) ^ summed(key, stamp);
+  }
+
+  long summed(long key, int stamp) {
+    return number(bits(key, stamp, summed));
   }
 
   /** The whole row, with a separator between the values. */

@@ -58,7 +58,7 @@ class BenchTest {
 
   @Test
   void runsAWorkloadFromTheGenerator() throws IOException {
-    try (LabRun bench = LabRun.of(TINY + " --set apply.connections=2")) {
+    try (LabRun bench = LabRun.of(TINY + " --set apply.connections=2 --readers 4,4,1 --stall 1")) {
       JsonNode report = bench.json();
 
       assertThat(report.get("results").fieldNames()).toIterable().containsExactly("tidemark");
@@ -71,6 +71,9 @@ class BenchTest {
           "apply",
           "replica",
           "bench");
+      JsonNode lag = report.at("/results/tidemark/lag");
+      assertThat(lag.at("/readers/snapshot_sum/plain/mean_ms").asDouble()).isPositive();
+      assertThat(lag.at("/samples/0/peak_mb").has("apply")).isTrue();
     }
   }
 

@@ -1,0 +1,103 @@
+package tidemark.lab.checker;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
+import tidemark.core.log.Lsn;
+
+/** One of a crowd. It puts each question to the views and to plain tables, in one snapshot. */
+final class Visitor implements AutoCloseable {
+  private final Connection connection;
+  private final Findings findings;
+  private final Timings timings;
+  private final UnaryOperator<String> onPlainTables;
+
+  Visitor(String uri, Findings findings, Timings timings, UnaryOperator<String> onPlainTables)
+      throws SQLException {
+    this.findings = findings;
+    this.timings = timings;
+    this.onPlainTables = onPlainTables;
+    connection = new Heads(uri).connect();
+    execute("SET TimeZone = 'UTC'");
+    connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    connection.setAutoCommit(false);
+  }
+
+  /** Returns the LSN that it sees until {@link #commit}. */
+  Lsn begin() throws SQLException {
+    Lsn floor = findings.highest();
+    long began = System.nanoTime();
+    try (PreparedStatement statement =
+        connection.prepareStatement("SELECT tidemark.consistent_lsn()::text")) {
+      Lsn lsn = Lsn.parse(rows(statement.executeQuery()).get(0));
+      findings.answered(lsn, floor, began);
+      return lsn;
+    }
+  }
+
+  /** Returns the views' answer. Whichever goes second finds warm pages, so a coin decides. */
+  String time(String kind, Question question) throws SQLException {
+    String plain = onPlainTables.apply(question.sql());
+    boolean viewFirst = ThreadLocalRandom.current().nextBoolean();
+    long start = System.nanoTime();
+    List<String> first = run(viewFirst ? question.sql() : plain, question);
+    long middle = System.nanoTime();
+    List<String> second = run(viewFirst ? plain : question.sql(), question);
+    long end = System.nanoTime();
+    long viewNanos = viewFirst ? middle - start : end - middle;
+    timings.took(kind, viewNanos, end - start - viewNanos);
+    if (question.sql().contains(" JOIN ")) {
+      timings.planned(kind, joinOf(question.sql(), question), joinOf(plain, question));
+    }
+    return String.join(";", viewFirst ? first : second);
+  }
+
+  void commit() throws SQLException {
+    connection.commit();
+  }
+
+  private String joinOf(String sql, Question question) throws SQLException {
+    return run("EXPLAIN " + sql, question).stream()
+        .filter(line -> line.contains(" Join ") || line.contains("Nested Loop"))
+        .map(line -> line.replaceAll("^\\W*(.*?) +\\(.* rows=(\\d+) .*", "$1 of $2 rows"))
+        .findFirst()
+        .orElse("");
+  }
+
+  private List<String> run(String sql, Question question) throws SQLException {
+    if (question.parameter().isEmpty()) {
+      try (Statement statement = connection.createStatement()) {
+        return rows(statement.executeQuery(sql));
+      }
+    }
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.setLong(1, question.parameter().getAsLong());
+      return rows(statement.executeQuery());
+    }
+  }
+
+  private static List<String> rows(ResultSet result) throws SQLException {
+    List<String> rows = new ArrayList<>();
+    while (result.next()) {
+      rows.add(result.getString(1));
+    }
+    return rows;
+  }
+
+  private void execute(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}
