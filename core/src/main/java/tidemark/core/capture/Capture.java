@@ -13,6 +13,7 @@ import tidemark.core.log.Offset;
 import tidemark.core.log.Tail;
 import tidemark.core.revision.Notice;
 import tidemark.core.routing.Plan;
+import tidemark.core.routing.Share;
 import tidemark.core.schema.Catalog;
 import tidemark.core.source.Event;
 
@@ -46,7 +47,7 @@ public final class Capture {
   /**
    * What the queues held when this attempt took them over.
    *
-   * @param ends the end of each channel's queue, and then that of the manifests
+   * @param ends the end of each of the share's queues, in its order
    */
   public record Recovered(long attempt, List<Offset> ends, Marks marks) {}
 
@@ -56,7 +57,11 @@ public final class Capture {
     QUEUES_FULL
   }
 
+  /** How many channels show at a time that their way is open, however many there are. */
+  private static final int HEARTBEATS = 40;
+
   private final Settings settings;
+  private final Share share;
   private final Consumer<Frame> queues;
   private final Marks marks;
   private final Senders senders;
@@ -70,6 +75,7 @@ public final class Capture {
   /** The highest mark that an earlier attempt left in a channel's queue. */
   private Moment readBefore = Moment.ZERO;
 
+  private int nextHeartbeat;
   private long unacknowledgedBytes;
   private long framesSent;
   private long parkedBytes;
@@ -87,12 +93,13 @@ public final class Capture {
           queues.accept(frame);
         };
     marks = recovered.marks();
+    share = marks.share();
     read = marks.lowest();
-    senders = new Senders(recovered.attempt(), recovered.ends(), read);
+    senders = new Senders(share, recovered.attempt(), recovered.ends(), read);
     schema = new Schema(subject);
     notices = new NoticeReader(subject, schema);
     open = new OpenTransactions(new Splitter(schema, notices), senders, settings.heldBytes());
-    for (int channel = 0; channel < senders.channels(); channel++) {
+    for (int channel : share.channels()) {
       Sender sender = senders.of(channel);
       queuedBytes += sender.durable().bytes();
       readBefore = readBefore.max(sender.durable().mark());
@@ -142,20 +149,28 @@ public final class Capture {
    * Frames all that has been read. Cuts go on while throttled: the marks that they carry are what
    * lets the queues drain.
    *
-   * @param everyChannel send heartbeats also where a manifest would do, to see that the way is open
+   * @param heartbeats send some also where a manifest would do, to see that the way is open. The
+   *     channels take turns, so that a thousand quiet ones cost no more than a few.
    */
-  public void cut(boolean everyChannel) {
-    boolean vouching = settings.manifests() && !senders.of(senders.channels()).isCongested();
+  public void cut(boolean heartbeats) {
+    boolean vouching = settings.manifests() && !senders.of(share.manifests()).isCongested();
     senders.cut(
         read,
         channel ->
-            everyChannel
+            (heartbeats && isNextToBeat(channel))
                 || !vouching
                 || marks.owesBeyond(channel, senders.of(channel).sent().mark()),
         queues);
     if (vouching) {
       senders.cutManifest(read, queues);
     }
+    if (heartbeats) {
+      nextHeartbeat = (nextHeartbeat + HEARTBEATS) % share.size();
+    }
+  }
+
+  private boolean isNextToBeat(int channel) {
+    return Math.floorMod(share.indexOf(channel) - nextHeartbeat, share.size()) < HEARTBEATS;
   }
 
   /** The frame is durable. Each queue's frames must be acknowledged in order. */
@@ -163,12 +178,12 @@ public final class Capture {
     senders.of(frame.queue()).acknowledged(frame);
     marks.durable(frame);
     unacknowledgedBytes -= frame.sizeBytes();
-    if (frame.queue() < senders.channels()) {
+    if (frame.queue() != share.manifests()) {
       queuedBytes += frame.sizeBytes();
     }
   }
 
-  /** The replica has durably taken this many bytes out of all channels' queues since they began. */
+  /** The replica has durably taken this many bytes out of the share's channels since they began. */
   public void applied(long bytes) {
     appliedBytes = bytes;
   }
@@ -232,6 +247,15 @@ public final class Capture {
 
   public Moment lowestMark() {
     return marks.lowest();
+  }
+
+  public Share share() {
+    return share;
+  }
+
+  /** See {@link Marks#vouched}. */
+  public Moment vouched() {
+    return marks.vouched();
   }
 
   public Tail tail(int channel) {

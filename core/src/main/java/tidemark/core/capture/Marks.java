@@ -9,6 +9,7 @@ import tidemark.core.log.ByteReader;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Item;
 import tidemark.core.log.Moment;
+import tidemark.core.routing.Share;
 
 /**
  * Each channel's mark, from durable frames only (rule 1).
@@ -23,6 +24,7 @@ public final class Marks {
 
   private record Debt(Moment from, Moment to) {}
 
+  private final Share share;
   private final List<Moment> own;
   private final List<Deque<Debt>> debts = new ArrayList<>();
   private Moment vouched;
@@ -30,45 +32,60 @@ public final class Marks {
   /**
    * Starts from what the queues hold; the caller then replays the manifests that are left.
    *
-   * @param own the mark of each channel's last frame
+   * @param own the mark of the last frame of each of the share's channels
    * @param firstManifest where the manifests begin. Earlier ones were trimmed, which happens only
    *     below the gate, so no channel owes anything there.
    */
-  public Marks(List<Moment> own, Moment firstManifest) {
+  public Marks(Share share, List<Moment> own, Moment firstManifest) {
+    this.share = share;
     this.own = new ArrayList<>(own);
     own.forEach(mark -> debts.add(new ArrayDeque<>()));
     vouched = firstManifest;
   }
 
+  public Share share() {
+    return share;
+  }
+
   /** Counts a frame that is durable. Each queue's frames must come in order. */
   public void durable(Frame frame) {
-    if (frame.queue() == own.size()) {
+    if (frame.queue() == share.manifests()) {
       vouch(frame);
       return;
     }
-    own.set(frame.queue(), frame.mark());
-    Deque<Debt> owed = debts.get(frame.queue());
+    int index = share.indexOf(frame.queue());
+    own.set(index, frame.mark());
+    Deque<Debt> owed = debts.get(index);
     while (!owed.isEmpty() && frame.mark().covers(owed.getFirst().to())) {
       owed.removeFirst();
     }
   }
 
   public Moment of(int channel) {
-    Debt first = debts.get(channel).peekFirst();
-    return own.get(channel).max(first == null ? vouched : first.from());
+    return at(share.indexOf(channel));
   }
 
   public Moment lowest() {
     Moment lowest = Moment.MAX;
-    for (int channel = 0; channel < own.size(); channel++) {
-      lowest = lowest.min(of(channel));
+    for (int index = 0; index < own.size(); index++) {
+      lowest = lowest.min(at(index));
     }
     return lowest;
   }
 
+  /** How far the manifests reach: the least mark of any channel that owes nothing. */
+  public Moment vouched() {
+    return vouched;
+  }
+
+  private Moment at(int index) {
+    Debt first = debts.get(index).peekFirst();
+    return own.get(index).max(first == null ? vouched : first.from());
+  }
+
   /** Whether the channel would still owe a frame after one with this mark. */
   boolean owesBeyond(int channel, Moment mark) {
-    Debt last = debts.get(channel).peekLast();
+    Debt last = debts.get(share.indexOf(channel)).peekLast();
     return last != null && !mark.covers(last.to());
   }
 
@@ -79,13 +96,13 @@ public final class Marks {
         || manifest.channels().length() > own.size()) {
       throw body.corrupt("it is not a list of channels");
     }
-    manifest.channels().stream().forEach(channel -> owe(channel, frame.mark()));
+    manifest.channels().stream().forEach(index -> owe(index, frame.mark()));
     vouched = frame.mark();
   }
 
-  private void owe(int channel, Moment to) {
-    if (!own.get(channel).covers(to)) {
-      Deque<Debt> owed = debts.get(channel);
+  private void owe(int index, Moment to) {
+    if (!own.get(index).covers(to)) {
+      Deque<Debt> owed = debts.get(index);
       Moment from = owed.size() < MAX_DEBTS ? vouched : owed.removeLast().from();
       owed.addLast(new Debt(from, to));
     }

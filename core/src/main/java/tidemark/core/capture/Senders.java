@@ -9,9 +9,14 @@ import tidemark.core.log.Frame;
 import tidemark.core.log.Item;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
+import tidemark.core.routing.Share;
 
-/** The sender of every channel and of the manifests, and what they hold between them. */
+/**
+ * The sender of every channel of a share and of its manifests, and what they hold between them.
+ * What is meant for another channel is dropped: another capture reads it too.
+ */
 final class Senders {
+  private final Share share;
   private final List<Sender> channels = new ArrayList<>();
   private final Sender manifests;
 
@@ -21,12 +26,13 @@ final class Senders {
   private long openBytes;
 
   /** {@code ends} has an offset for each channel, and then one for the manifests. */
-  Senders(long attempt, List<Offset> ends, Moment resumeAt) {
-    int count = ends.size() - 1;
-    for (int channel = 0; channel < count; channel++) {
-      channels.add(new Sender(channel, attempt, ends.get(channel)));
+  Senders(Share share, long attempt, List<Offset> ends, Moment resumeAt) {
+    this.share = share;
+    int count = share.size();
+    for (int index = 0; index < count; index++) {
+      channels.add(new Sender(share.queue(index), attempt, ends.get(index)));
     }
-    manifests = new Sender(count, attempt, ends.get(count));
+    manifests = new Sender(share.manifests(), attempt, ends.get(count));
     if (!manifests.hasSent(resumeAt)) {
       // The next manifest spans log that this attempt will not read, so it can vouch for no one.
       named.set(0, count);
@@ -35,10 +41,13 @@ final class Senders {
 
   /** Queues a part, unless an earlier attempt did. Returns whether it was new. */
   boolean commit(int channel, Item.Part part) {
-    if (!manifests.hasSent(part.commit())) {
-      named.set(channel);
+    if (!share.holds(channel)) {
+      return false;
     }
-    if (channels.get(channel).hasSent(part.commit())) {
+    if (!manifests.hasSent(part.commit())) {
+      named.set(share.indexOf(channel));
+    }
+    if (of(channel).hasSent(part.commit())) {
       return false;
     }
     add(channel, part);
@@ -46,7 +55,7 @@ final class Senders {
   }
 
   void add(int channel, Item item) {
-    openBytes += channels.get(channel).add(item);
+    openBytes += share.holds(channel) ? of(channel).add(item) : 0;
   }
 
   /**
@@ -54,9 +63,9 @@ final class Senders {
    * and it has something new to tell.
    */
   void cut(Moment read, IntPredicate wantsHeartbeat, Consumer<Frame> queues) {
-    for (int channel = 0; channel < channels.size(); channel++) {
-      Sender sender = channels.get(channel);
-      if (sender.hasItems() || (canTell(sender, read) && wantsHeartbeat.test(channel))) {
+    for (int index = 0; index < channels.size(); index++) {
+      Sender sender = channels.get(index);
+      if (sender.hasItems() || (canTell(sender, read) && wantsHeartbeat.test(share.queue(index)))) {
         sender.cut(read, queues);
       }
     }
@@ -76,11 +85,7 @@ final class Senders {
   }
 
   Sender of(int queue) {
-    return queue == channels.size() ? manifests : channels.get(queue);
-  }
-
-  int channels() {
-    return channels.size();
+    return queue == share.manifests() ? manifests : channels.get(share.indexOf(queue));
   }
 
   long openBytes() {

@@ -8,6 +8,9 @@ import tidemark.core.log.Tail;
 public final class Gate {
   private final Tail[] tails;
 
+  /** Asked for far more often than it changes; -1 when it has to be looked for again. */
+  private int laggard = -1;
+
   public Gate(int channels) {
     tails = new Tail[channels];
     Arrays.fill(tails, Tail.UNKNOWN);
@@ -15,6 +18,16 @@ public final class Gate {
 
   public void report(int channel, Tail tail) {
     tails[channel] = tails[channel].merge(tail);
+    laggard = -1;
+  }
+
+  /** The frames that have been reported for the channel are all that it has up to this mark. */
+  public void vouch(int channel, Moment mark) {
+    Tail known = tails[channel];
+    if (!known.mark().covers(mark)) {
+      tails[channel] = new Tail(known.frames(), known.bytes(), mark);
+      laggard = -1;
+    }
   }
 
   public Tail tail(int channel) {
@@ -27,10 +40,12 @@ public final class Gate {
 
   /** The channel that the others wait for; the lowest-numbered one in a tie. */
   public int laggard() {
-    int laggard = 0;
-    for (int channel = 1; channel < tails.length; channel++) {
-      if (!tails[channel].mark().covers(tails[laggard].mark())) {
-        laggard = channel;
+    if (laggard < 0) {
+      laggard = 0;
+      for (int channel = 1; channel < tails.length; channel++) {
+        if (!tails[channel].mark().covers(tails[laggard].mark())) {
+          laggard = channel;
+        }
       }
     }
     return laggard;

@@ -6,7 +6,7 @@ import tidemark.core.ProblemException;
  * What a sender appends to its queue. It says: with me, the queue holds every part of its channel
  * up to my mark. A frame with an empty body is a heartbeat.
  *
- * @param queue the channel's number; the manifests' queue comes after the last channel
+ * @param queue the channel's number; the manifests' queues come after the last channel
  * @param attempt which reading of the source's log wrote it; a new one voids all open streams
  * @param start where the queue ended before, with the previous mark: the link of the chain
  * @param continues the body goes on in the next frame, as it must for a value larger than a frame

@@ -48,7 +48,10 @@ public sealed interface Item {
     }
   }
 
-  /** Names every channel that may have a part between the frame's previous mark and its mark. */
+  /**
+   * Names every channel that may have a part between the frame's previous mark and its mark, by its
+   * place in its capture's share.
+   */
   record Manifest(BitSet channels) implements Item {
     @Override
     public void writeTo(ByteWriter out) {

@@ -36,8 +36,16 @@ public final class PartitionHash {
   public int slice(Tuple row, int modulus) {
     long hash = 0;
     for (int i = 0; i < positions.length; i++) {
-      hash ^=
-          column(row, positions[i], types[i]) + 0x49a0f4dd15e5a8e3L + (hash << 54) + (hash >>> 7);
+      hash = combine(hash, column(row, positions[i], types[i]));
+    }
+    return (int) Long.remainderUnsigned(hash, modulus);
+  }
+
+  /** As {@link #slice}, for a key that is all integers, and at hand as numbers. */
+  public static int slice(long[] key, int modulus) {
+    long hash = 0;
+    for (long value : key) {
+      hash = combine(hash, integer(value));
     }
     return (int) Long.remainderUnsigned(hash, modulus);
   }
@@ -65,6 +73,16 @@ public final class PartitionHash {
         .toArray();
   }
 
+  private static long combine(long hash, long column) {
+    return hash ^ (column + 0x49a0f4dd15e5a8e3L + (hash << 54) + (hash >>> 7));
+  }
+
+  /** Folded so that a value hashes alike in all three integer widths. */
+  private static long integer(long value) {
+    int high = (int) (value >> 32);
+    return Lookup3.ofInt((int) value ^ (value >= 0 ? high : ~high));
+  }
+
   private static long column(Tuple row, int position, int type) {
     if (TEXTS.contains(type)) {
       return Lookup3.ofBytes(row.array(), row.from(position), row.to(position));
@@ -74,10 +92,7 @@ public final class PartitionHash {
         byte[] bytes = HexFormat.of().parseHex(row.text(position).replace("-", ""));
         return Lookup3.ofBytes(bytes, 0, bytes.length);
       }
-      // Folded so that a value hashes alike in all three integer widths.
-      long value = Long.parseLong(row.text(position));
-      int high = (int) (value >> 32);
-      return Lookup3.ofInt((int) value ^ (value >= 0 ? high : ~high));
+      return integer(Long.parseLong(row.text(position)));
     } catch (IllegalArgumentException e) {
       throw new CorruptException("a row's key", "Its value does not fit its type.");
     }

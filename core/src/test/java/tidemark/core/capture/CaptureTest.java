@@ -11,6 +11,7 @@ import tidemark.core.Fixtures;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Offset;
+import tidemark.core.routing.Share;
 import tidemark.core.source.Event;
 
 class CaptureTest {
@@ -58,7 +59,7 @@ class CaptureTest {
   }
 
   private static Capture recover(Offset first, Offset second) {
-    Marks marks = new Marks(List.of(first.mark(), second.mark()), EMPTY.mark());
+    Marks marks = new Marks(Share.whole(2), List.of(first.mark(), second.mark()), EMPTY.mark());
     return new Capture(
         new Capture.Settings(1 << 20, 1 << 20, 1 << 20, CAP_BYTES, false),
         Fixtures.subject(2, Map.of(7, List.of(0, 1))),

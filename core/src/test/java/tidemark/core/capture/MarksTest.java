@@ -13,13 +13,14 @@ import tidemark.core.log.CorruptException;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Item;
 import tidemark.core.log.Offset;
+import tidemark.core.routing.Share;
 
 class MarksTest {
   private static final int BUSY = 0;
   private static final int QUIET = 1;
   private static final int MANIFESTS = 2;
 
-  private final Marks marks = new Marks(List.of(at(0), at(0)), at(0));
+  private final Marks marks = new Marks(Share.whole(2), List.of(at(0), at(0)), at(0));
 
   @Test
   void aSilentChannelHoldsTheLowestMark() {

@@ -14,6 +14,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.core.log.Tail;
+import tidemark.core.routing.Share;
 import tidemark.core.source.Event;
 import tidemark.core.source.PgOutput;
 
@@ -67,7 +68,7 @@ final class CaptureNode extends Node {
 
   private void recover() {
     List<Moment> own = ends.subList(0, channels).stream().map(Offset::mark).toList();
-    Marks marks = new Marks(own, queues.manifests().begin().mark());
+    Marks marks = new Marks(Share.whole(channels), own, queues.manifests().begin().mark());
     queues.manifests().untrimmed().forEach(marks::durable);
     world.reachIf(queues.manifests().begin().frames() > 0, Rare.MANIFESTS_TRIMMED_BEFORE_RECOVERY);
     world.reachIf(

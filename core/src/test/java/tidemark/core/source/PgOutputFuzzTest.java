@@ -28,6 +28,7 @@ import tidemark.core.log.Item;
 import tidemark.core.log.Offset;
 import tidemark.core.log.Tuple;
 import tidemark.core.routing.Router;
+import tidemark.core.routing.Share;
 
 /**
  * The protocol has no checksum, so damage can turn one valid message into another. A right result
@@ -180,7 +181,7 @@ class PgOutputFuzzTest {
   }
 
   private static Capture capture(List<Frame> frames) {
-    Marks marks = new Marks(List.of(at(1), at(1)), at(1));
+    Marks marks = new Marks(Share.whole(2), List.of(at(1), at(1)), at(1));
     return new Capture(
         new Capture.Settings(400, 1, Long.MAX_VALUE, Long.MAX_VALUE, true),
         SUBJECT,

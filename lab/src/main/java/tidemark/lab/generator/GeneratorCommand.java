@@ -2,7 +2,6 @@ package tidemark.lab.generator;
 
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -11,24 +10,19 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
-import tidemark.lab.checker.CheckReport;
-import tidemark.lab.checker.Checker;
-import tidemark.lab.checker.LagProbe;
-import tidemark.lab.checker.LagReport;
 import tidemark.lab.generator.Control.Action;
 import tidemark.lab.workload.Workload;
 import tidemark.node.Json;
 
 /** {@code tidemark generator}, and the subcommands that steer one that is running. */
-@Command(name = "generator", description = "Serves a synthetic source log, until it is killed.")
+@Command(
+    name = "generator",
+    subcommands = CheckCommand.class,
+    description = "Serves a synthetic source log, until it is killed.")
 public final class GeneratorCommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofMinutes(5);
 
   private record Summary(boolean running, String end, String released, long commits, long rows) {}
-
-  private record Verdict(CheckReport check, LagReport lag) {}
 
   @Spec private CommandSpec command;
 
@@ -93,28 +87,6 @@ public final class GeneratorCommand implements Callable<Integer> {
   @Command(description = "Prints where the log ends and how much of it is released.")
   void status(@Parameters(paramLabel = "URI") String uri) {
     steer(uri, Action.STATUS, 0);
-  }
-
-  @Command(description = "Runs the load for a while, checks a replica and prints the findings.")
-  int check(
-      @Parameters(paramLabel = "URI") String uri,
-      @Parameters(paramLabel = "REPLICA") String replica,
-      @Option(names = "--seconds", defaultValue = "30") int seconds)
-      throws InterruptedException {
-    try (GeneratorSource source = GeneratorSource.connect(uri);
-        Checker checker = Checker.start(replica, source.truth(), source.workload().readers())) {
-      if (!checker.awaitLsn(Lsn.ZERO, PATIENCE)) {
-        throw new ProblemException("the replica cannot be read", checker.report().toString(), "");
-      }
-      LagProbe probe = checker.probeLag(source);
-      source.startLoad();
-      Thread.sleep(Duration.ofSeconds(seconds).toMillis());
-      Lsn end = source.stopLoad();
-      LagReport lag = probe.finish(PATIENCE);
-      CheckReport report = checker.finish(end, PATIENCE);
-      print(Json.write(new Verdict(report, lag)));
-      return report.violations() == 0 ? 0 : 1;
-    }
   }
 
   private Workload chosenWorkload() {

@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,10 +18,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
+import tidemark.core.routing.Plan;
+import tidemark.core.routing.Share;
 import tidemark.lab.workload.Workload;
 import tidemark.node.Json;
 
@@ -34,7 +36,7 @@ public final class GeneratorServer implements AutoCloseable {
   private final String uri;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final Set<Socket> connections = ConcurrentHashMap.newKeySet();
-  private final AtomicReference<Socket> streaming = new AtomicReference<>(new Socket());
+  private final Map<Integer, Socket> streaming = new ConcurrentHashMap<>();
   private final CountDownLatch closed = new CountDownLatch(1);
   private Optional<Model> copied = Optional.empty();
 
@@ -138,7 +140,8 @@ public final class GeneratorServer implements AutoCloseable {
       }
       case 'P' -> answer.int64(log.present()).drainTo(out);
       case 'C' -> copy(in.readLong(), in.readInt(), in.readInt(), in.readInt(), out);
-      case 'S' -> stream(in.readLong(), socket, in);
+      case 'S' -> stream(in.readLong(), 0, Optional.empty(), socket, in);
+      case 'H' -> streamShare(in.readLong(), socket, in);
       case Control.REQUEST -> {
         Control.Command command = Json.read(Blocks.text(in), Control.Command.class);
         Blocks.put(answer, Json.write(log.obey(command))).drainTo(out);
@@ -186,12 +189,24 @@ public final class GeneratorServer implements AutoCloseable {
     return copied.orElseThrow();
   }
 
-  private void stream(long lsn, Socket socket, DataInputStream in) throws IOException {
+  private void streamShare(long lsn, Socket socket, DataInputStream in) throws IOException {
+    int number = in.readInt();
+    int count = in.readInt();
+    Plan plan = Json.read(Blocks.text(in), Plan.class);
+    if (number < 0 || number >= count) {
+      throw new ProblemException("there is no share %d of %d".formatted(number, count), "", "");
+    }
+    Sieve sieve = new Sieve(log.layout(), plan, new Share(number, count, plan.channels()));
+    stream(lsn, number, Optional.of(sieve), socket, in);
+  }
+
+  private void stream(long lsn, int share, Optional<Sieve> sieve, Socket socket, DataInputStream in)
+      throws IOException {
     Cursor cursor = log.seek(lsn);
-    end(streaming.getAndSet(socket));
+    Optional.ofNullable(streaming.put(share, socket)).ifPresent(GeneratorServer::end);
     socket.getOutputStream().write('K');
     threads.execute(() -> takeReleases(socket, in));
-    new Walsender(log, cursor, socket.getOutputStream()).run(() -> !socket.isClosed());
+    new Walsender(log, cursor, socket.getOutputStream(), sieve).run(() -> !socket.isClosed());
   }
 
   private void takeReleases(Socket socket, DataInputStream in) {

@@ -31,6 +31,7 @@ public final class GeneratorSource implements LoadedSource {
   private final Map<Integer, Lsn> batchEnds = new HashMap<>();
   private Timeline timeline;
   private long horizon;
+  private long steeredMicros;
   private volatile boolean open = true;
 
   private GeneratorSource(String uri, Control.Status status) {
@@ -80,6 +81,11 @@ public final class GeneratorSource implements LoadedSource {
     return new Lsn(schedule.lsn());
   }
 
+  /** When the generator had the last backlog. Working out where that ends takes us longer. */
+  synchronized long steeredMicros() {
+    return steeredMicros;
+  }
+
   /** The key of a table that ordinary transactions favour most when the load begins. */
   public long favouriteKey(String table) {
     int index = workload.tables().stream().map(TableSpec::name).toList().indexOf(table);
@@ -118,6 +124,7 @@ public final class GeneratorSource implements LoadedSource {
   public synchronized Lsn buildBacklog(long transactions) {
     stopLoad();
     timeline = Control.send(uri, Action.BACKLOG, transactions).timeline();
+    steeredMicros = LoadedSource.nowMicros();
     return end();
   }
 

@@ -3,6 +3,7 @@ package tidemark.lab.generator;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.BitSet;
+import java.util.Optional;
 import tidemark.core.schema.Table;
 import tidemark.lab.checker.LoadedSource;
 
@@ -11,7 +12,10 @@ final class Messages implements Changes {
   private static final long POSTGRES_EPOCH_MICROS = 946_684_800_000_000L;
   private static final int NOT_STREAMING = 0;
 
+  private record Begin(int xid, long at, long end, long micros) {}
+
   private final Layout layout;
+  private final Optional<Sieve> sieve;
   private final long bytesPerRow;
   private final Bytes out = new Bytes();
   private final BitSet described = new BitSet();
@@ -21,7 +25,12 @@ final class Messages implements Changes {
   private long sentMicros = LoadedSource.nowMicros();
   private int block;
 
-  Messages(Layout layout) {
+  /** The ordinary transaction that has begun, for as long as none of it has been written. */
+  private Optional<Begin> unwritten = Optional.empty();
+
+  /** With a sieve, only its rows are written, and only the transactions that have any. */
+  Messages(Layout layout, Optional<Sieve> sieve) {
+    this.sieve = sieve;
     this.layout = layout;
     this.bytesPerRow = layout.bytesPerRow();
   }
@@ -31,6 +40,7 @@ final class Messages implements Changes {
   }
 
   void flush(OutputStream socket) throws IOException {
+    writeLeftOut();
     out.drainTo(socket);
   }
 
@@ -45,19 +55,43 @@ final class Messages implements Changes {
   }
 
   void keepalive(long end) {
+    writeLeftOut();
     block = out.beginBlock();
     out.int8('k').int64(end).int64(sentMicros - POSTGRES_EPOCH_MICROS).int8(0);
     close();
   }
 
   void begin(int xid, long end, long micros) {
-    open('B', lsn).int64(end - Step.END_RECORD).int64(micros - POSTGRES_EPOCH_MICROS).int32(xid);
-    close();
+    unwritten = Optional.of(new Begin(xid, lsn, end, micros));
+    if (sieve.isEmpty()) {
+      writeBegin();
+    }
   }
 
   void commit(long end, long micros) {
-    open('C', end);
-    closeCommit(end, micros);
+    if (unwritten.isEmpty()) {
+      open('C', end);
+      closeCommit(end, micros);
+    }
+  }
+
+  private void writeBegin() {
+    if (unwritten.isPresent()) {
+      Begin begin = unwritten.get();
+      unwritten = Optional.empty();
+      open('B', begin.at()).int64(begin.end() - Step.END_RECORD);
+      out.int64(begin.micros() - POSTGRES_EPOCH_MICROS).int32(begin.xid());
+      close();
+    }
+  }
+
+  /** The last transaction that was left out is sent empty: its LSN and time move the marks. */
+  private void writeLeftOut() {
+    if (unwritten.isPresent()) {
+      Begin last = unwritten.get();
+      writeBegin();
+      commit(last.end(), last.micros());
+    }
   }
 
   /**
@@ -66,6 +100,7 @@ final class Messages implements Changes {
    * @param describedInStream the tables described within this streamed transaction so far
    */
   void streamStart(int xid, int subXid, boolean first, BitSet describedInStream) {
+    writeLeftOut();
     open('S', lsn).int32(xid).int8(first ? 1 : 0);
     close();
     streamedXid = subXid;
@@ -80,17 +115,24 @@ final class Messages implements Changes {
   }
 
   void streamCommit(int xid, long end, long micros) {
+    writeLeftOut();
     open('c', end).int32(xid);
     closeCommit(end, micros);
   }
 
   void streamAbort(int xid, int subXid) {
+    writeLeftOut();
     open('A', lsn).int32(xid).int32(subXid);
     close();
   }
 
   @Override
   public void change(int table, Operation operation, long key, int stamp) {
+    if (sieve.isPresent() && !sieve.get().keeps(table, key)) {
+      lsn += bytesPerRow;
+      return;
+    }
+    writeBegin();
     Rows rows = layout.rows().get(table);
     if (!describedHere.get(table)) {
       relation(rows.definition());

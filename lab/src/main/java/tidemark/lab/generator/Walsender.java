@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import tidemark.lab.checker.LoadedSource;
@@ -28,11 +29,11 @@ final class Walsender {
 
   private long keepaliveDue;
 
-  Walsender(SourceLog log, Cursor cursor, OutputStream socket) {
+  Walsender(SourceLog log, Cursor cursor, OutputStream socket, Optional<Sieve> sieve) {
     this.log = log;
     this.cursor = cursor;
     this.socket = socket;
-    this.messages = new Messages(log.layout());
+    this.messages = new Messages(log.layout(), sieve);
   }
 
   void run(BooleanSupplier wanted) throws IOException {

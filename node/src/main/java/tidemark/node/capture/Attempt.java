@@ -1,11 +1,11 @@
 package tidemark.node.capture;
 
+import java.util.Collections;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -20,6 +20,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.core.log.Tail;
+import tidemark.core.routing.Share;
 import tidemark.core.schema.Catalog;
 import tidemark.node.Notices;
 import tidemark.node.cluster.GateLinks;
@@ -41,7 +42,7 @@ import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Task;
 
-/** One capture attempt's hold on the queues. */
+/** One capture attempt's hold on the queues of its share. */
 final class Attempt {
   private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
   private static final int PARALLELISM = 64;
@@ -61,22 +62,27 @@ final class Attempt {
   private static final long SMALLEST_ROLLOVER_BYTES = 256 << 10;
 
   private final Setup setup;
+  private final Share share;
   private final long number;
   private final Inflow inflow = new Inflow();
+
+  /** In the share's order. */
   private final List<QueueWriter> writers;
+
   private final Pacer pacer;
   private final Feed feed;
   private final Moment highestMark;
 
   /** What all attempts of a node use; {@code folder} is its data directory. */
-  record Means(Config config, Ledgers ledgers, Path folder, Feed feed) {}
+record Means(Config config, Ledgers ledgers, Path folder, Feed feed, int share) {}
 
-  Attempt(Scope scope, Means means, Archive archive, long number) throws Exception {
+  Attempt(Scope scope, Means means, Archive archive, long epoch) throws Exception {
     Config config = means.config();
     Ledgers ledgers = means.ledgers();
     setup = archive.setup();
-    this.number = number;
-    feed = means.feed();
+    share = setup.share(means.share());
+    number = share.attempt(epoch);
+ feed = means.feed();
     ScheduledExecutorService background = Executors.newScheduledThreadPool(PARALLELISM);
     scope.own(background::shutdownNow);
     Parking parking = new Parking(means.folder());
@@ -96,7 +102,7 @@ final class Attempt {
                 background,
                 this::acknowledged,
                 scope::fail,
-                WINDOW_BYTES / setup.channels(),
+                WINDOW_BYTES / share.size(),
                 parking));
     List<Offset> ends = writers.stream().map(QueueWriter::end).toList();
     highestMark = ends.stream().map(Offset::mark).reduce(Moment.ZERO, Moment::max);
@@ -111,7 +117,7 @@ final class Attempt {
                 HELD_BYTES,
                 CUT_BYTES,
                 UNACKNOWLEDGED_BYTES,
-                config.queue().capBytes(),
+                config.queue().capBytes() / share.count(),
                 config.queue().manifests()),
             new Capture.Subject(
                 archive.at(marks.lowest().lsn()),
@@ -119,13 +125,14 @@ final class Attempt {
                 Notices.CODEC,
                 (commit, catalog) -> keep(archive, commit, catalog)),
             new Capture.Recovered(number, ends, marks),
-            frame -> writers.get(frame.queue()).append(frame));
+            frame -> writers.get(share.indexOf(frame.queue())).append(frame));
     // Until the gate says more: what has been trimmed was applied.
-    capture.applied(channels().mapToLong(channel -> writers.get(channel).start().bytes()).sum());
-    pacer = new Pacer(capture, inflow, parking, config.tick());
+    capture.applied(channels().mapToLong(index -> writers.get(index).start().bytes()).sum());
+    pacer = new Pacer(capture, inflow, parking, Collections.max(List.of(config.tick(), config.round())));
     scope.spawn("pacer", pacer::run);
     scope.keep(new Retry("trimming the queues"), unused -> keepTrimming());
-    scope.keepSoon(new Retry("sweeping the queues"), unused -> ledgers.sweep(number, writers));
+    scope.keepSoon(
+        new Retry("sweeping the queues"), unused -> ledgers.sweep(share, number, writers));
   }
 
   private void acknowledged(Frame frame) {
@@ -159,27 +166,13 @@ final class Attempt {
   }
 
   private void report(Scope scope, Link link) throws IOException {
-    scope.spawn("marks", () -> link.keepSending(pacer.marksChanged(), this::marks));
+    Reporter reporter = new Reporter(share, pacer, feed, writers);
+    scope.spawn("marks", () -> link.keepSending(pacer.marksChanged(), reporter));
     while (true) {
       pacer.durable(link.receive(Message.Durable.class));
     }
   }
 
-  private Message marks() {
-    Pacer.State state = pacer.state(setup.channels());
-    feed.flush(); // The frames set out ahead of the marks that announce them.
-    List<QueueEnd> ends = new ArrayList<>();
-    List<Message.Trouble> troubles = new ArrayList<>();
-    for (int channel = 0; channel < setup.channels(); channel++) {
-      // The segment is read after the tail, so it is never older.
-      ends.add(new QueueEnd(state.tails().get(channel), writers.get(channel).segment()));
-      Optional<String> trouble = writers.get(channel).trouble();
-      if (trouble.isPresent()) {
-        troubles.add(new Message.Trouble(channel, trouble.get()));
-      }
-    }
-    return new Message.Marks(state.read(), ends, troubles, state.throttle());
-  }
 
   private List<QueueWriter> takeOver(Scope scope, Config.Queue queue, QueueWriter.Shared shared)
       throws Exception {
@@ -188,13 +181,14 @@ final class Attempt {
         Math.min(
             queue.rolloverBytes(),
             Math.max(SMALLEST_ROLLOVER_BYTES, queue.capBytes() / setup.channels()));
-    QueueWriter[] taken = new QueueWriter[setup.channels() + 1];
+    QueueWriter[] taken = new QueueWriter[share.size() + 1];
     Moment start = new Moment(setup.start(), 0);
     List<Task> tasks = new ArrayList<>();
     for (int i = 0; i < taken.length; i++) {
       int index = i;
-      long size = index < setup.channels() ? rollover : MANIFEST_ROLLOVER_BYTES;
-      tasks.add(() -> taken[index] = scope.own(new QueueWriter(shared, index, start, size)));
+      long size = index < share.size() ? rollover : MANIFEST_ROLLOVER_BYTES;
+      tasks.add(
+          () -> taken[index] = scope.own(new QueueWriter(shared, share.queue(index), start, size)));
     }
     scope.runAll("recover", PARALLELISM, tasks);
     return List.of(taken);
@@ -204,12 +198,13 @@ final class Attempt {
    * A lone queue node has no other to catch up from. If it went on from an old end, the workers
    * would stop at frames that do not fit their cursors. This says so sooner, and says what to do.
    */
-  private static void checkNotRolledBack(Scope parent, Config config, List<Offset> ends) {
+  private void checkNotRolledBack(Scope parent, Config config, List<Offset> ends) {
     try (Scope scope = parent.own(new Scope())) {
       List<Long> taken =
           new Installation(new Database("replica", config.replica()).open(scope, "check"))
               .framesTaken();
-      if (IntStream.range(0, taken.size()).anyMatch(i -> taken.get(i) > ends.get(i).frames())) {
+      if (!taken.isEmpty()
+          && channels().anyMatch(i -> taken.get(share.queue(i)) > ends.get(i).frames())) {
         throw new ProblemException(
             "the queues are an old copy",
             "They end before frames that the replica has applied.",
@@ -222,13 +217,13 @@ final class Attempt {
   }
 
   private Marks recoverMarks(Ledgers ledgers, List<Offset> ends) throws Exception {
-    int queue = setup.channels();
-    Offset end = ends.get(queue);
-    Offset next = writers.get(queue).start();
+    int queue = share.manifests();
+    Offset end = ends.get(share.size());
+    Offset next = manifests().start();
     Marks marks =
-        new Marks(channels().mapToObj(channel -> ends.get(channel).mark()).toList(), next.mark());
+        new Marks(share, channels().mapToObj(i -> ends.get(i).mark()).toList(), next.mark());
     QueueEnd known =
-        new QueueEnd(new Tail(end.frames(), end.bytes(), end.mark()), writers.get(queue).segment());
+        new QueueEnd(new Tail(end.frames(), end.bytes(), end.mark()), manifests().segment());
     QueueReader reader = new QueueReader(ledgers, queue);
     while (next.frames() < end.frames()) {
       for (Frame manifest : reader.read(next.frames(), known, Frame.MAX_BODY_BYTES).get()) {
@@ -244,16 +239,21 @@ final class Attempt {
     while (true) {
       Thread.sleep(TRIM_MILLIS);
       Moment gate = pacer.lowestMark();
-      writers.get(setup.channels()).trim(end -> gate.covers(end.mark()));
+      manifests().trim(end -> gate.covers(end.mark()));
       List<Long> finished = pacer.durable().frames();
-      for (int channel = 0; channel < finished.size(); channel++) {
-        long frames = finished.get(channel);
-        writers.get(channel).trim(end -> end.frames() <= frames);
+      for (int index = 0; index < finished.size(); index++) {
+        long frames = finished.get(index);
+        writers.get(index).trim(end -> end.frames() <= frames);
       }
     }
   }
 
+  private QueueWriter manifests() {
+    return writers.get(share.size());
+  }
+
+  /** The places of the share's channels. */
   private IntStream channels() {
-    return IntStream.range(0, setup.channels());
+    return IntStream.range(0, share.size());
   }
 }

@@ -6,6 +6,7 @@ import tidemark.node.cluster.Candidate;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Leadership;
 import tidemark.node.cluster.Notes;
+import tidemark.node.cluster.Post;
 import tidemark.node.cluster.Switchboard;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
@@ -20,7 +21,10 @@ import tidemark.node.source.Source;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
-/** Waits to lead capture, and then makes one attempt after another. */
+/**
+ * Waits to lead the capture of its share, and then makes one attempt after another. The first
+ * share's capture also does what is done only once: the first copy, and the notes for the status.
+ */
 public final class CaptureRole {
   private final Config config;
   private final Member self;
@@ -28,6 +32,8 @@ public final class CaptureRole {
   private final Ledgers ledgers;
   private final Candidate candidate;
   private final Feed feed;
+  private final Post post;
+
 
   public CaptureRole(
       Config config,
@@ -40,6 +46,8 @@ public final class CaptureRole {
     this.coordinator = coordinator;
     this.ledgers = ledgers;
     feed = new Feed(switchboard);
+    post = Post.of(config, self, Member.Role.CAPTURE);
+
     candidate = new Candidate(config, self, Member.Role.CAPTURE, coordinator).listen(switchboard);
   }
 
@@ -54,31 +62,37 @@ public final class CaptureRole {
         scope -> {
           coordinator.awaitConnection();
           ledgers.connect();
-          if (config.membersWith(Member.Role.CAPTURE).size() > 1) {
+          if (post.candidates(config).size() > 1) {
             rehearse(scope, leading);
           }
         });
     Leadership leadership = candidate.lead(term);
     leading.set(true);
     Notes notes = new Notes();
-    term.keep(new Retry("capture's notes"), scope -> notes.keepWriting(coordinator));
+    if (post.share() == 0) {
+      term.keep(new Retry("capture's notes"), scope -> notes.keepWriting(coordinator));
+    }
     Source source = Source.of(config);
     term.keep(
         new Retry("capture", notes::obstacle),
         scope -> {
           Setup setup =
-              new Preparation(config, source, notes).prepare(scope, coordinator, leadership);
+              post.share() == 0
+                  ? new Preparation(config, source, notes).prepare(scope, coordinator, leadership)
+                  : Setup.await(coordinator).checkFits(config);
           SequenceWatch.start(scope, config, setup.queues());
           Attempt attempt =
               new Attempt(
                   scope,
-                  new Attempt.Means(config, ledgers, self.dataDir(), feed),
+new Attempt.Means(config, ledgers, self.dataDir(), feed, post.share()),
                   new Archive(coordinator, setup),
                   leadership.nextEpoch());
           attempt.report(scope, config, self);
           Lineage lineage = new Lineage(config, setup, coordinator, leadership, attempt);
-          new Reader(source, setup, attempt.pacer(), lineage, notes)
-              .start(scope, config.queue().copies() > 1);
+          Source own = source.limitedTo(setup.plan(), setup.share(post.share()));
+          // One of several knows only its own marks, but the consistent LSN is below everyone's.
+          new Reader(own, setup, attempt.pacer(), lineage, notes)
+              .start(scope, config.queue().copies() > 1 && config.captures() == 1);
           Resync resync = new Resync(config, source, setup.slot(), attempt.pacer(), notes);
           scope.keep(new Retry("copying tables again", notes::resync), unused -> resync.run());
           scope.join();

@@ -11,6 +11,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tail;
 import tidemark.core.revision.Notice;
+import tidemark.core.routing.Share;
 import tidemark.core.schema.Catalog;
 import tidemark.core.source.Event;
 import tidemark.node.cluster.Message;
@@ -36,7 +37,7 @@ final class Pacer {
    */
   private static final long IDLE_NANOS = Duration.ofMillis(100).toNanos();
 
-  record State(Moment read, List<Tail> tails, String throttle) {}
+  record State(Moment read, Moment vouched, List<Tail> tails, String throttle) {}
 
   private final Capture capture;
   private final Inflow inflow;
@@ -120,9 +121,11 @@ final class Pacer {
     return durable;
   }
 
-  synchronized State state(int channels) {
-    List<Tail> tails = IntStream.range(0, channels).mapToObj(capture::tail).toList();
-    return new State(capture.read(), tails, throttle().orElse(""));
+  synchronized State state() {
+    Share share = capture.share();
+    List<Tail> tails =
+        IntStream.range(0, share.size()).map(share::queue).mapToObj(capture::tail).toList();
+    return new State(capture.read(), capture.vouched(), tails, throttle().orElse(""));
   }
 
   synchronized Optional<String> throttle() {

@@ -31,7 +31,7 @@ public final class Candidate {
 
   private final Coordinator coordinator;
   private final Office office;
-  private final Member.Role role;
+  private final Post post;
   private final Member self;
   private final List<Member> rivals;
 
@@ -40,16 +40,16 @@ public final class Candidate {
 
   public Candidate(Config config, Member self, Member.Role role, Coordinator coordinator) {
     this.coordinator = coordinator;
-    this.role = role;
+    post = Post.of(config, self, role);
     this.self = self;
-    office = new Office(coordinator.client(), role);
-    rivals = config.membersWith(role).stream().filter(other -> !other.equals(self)).toList();
+    office = new Office(coordinator.client(), post);
+    rivals = post.candidates(config).stream().filter(other -> !other.equals(self)).toList();
   }
 
   /** From now on, leaders can reach this node. */
   public Candidate listen(Switchboard switchboard) {
     switchboard.route(
-        hello -> hello instanceof Message.Pulse pulse && pulse.role().equals(role.toString()),
+        hello -> hello instanceof Message.Pulse pulse && pulse.role().equals(post.toString()),
         (scope, link, hello) -> answer(link, (Message.Pulse) hello));
     return this;
   }
@@ -73,7 +73,7 @@ public final class Candidate {
         Optional<Office.Term> won = office.take(seen, self.name());
         if (won.isPresent()) {
           if (!free) {
-            LOG.info("{} has fallen silent; taking over as {}", seen.term().node(), role);
+            LOG.info("{} has fallen silent; taking over as {}", seen.term().node(), post);
           }
           return begin(scope, won.get(), beatNanos);
         }
@@ -98,7 +98,7 @@ public final class Candidate {
   private synchronized Leadership begin(Scope scope, Office.Term term, long beatNanos) {
     latestTerm = term.number();
     long heardNanos = pulseNanos - beatNanos > 0 ? pulseNanos : beatNanos;
-    Leadership leadership = new Leadership(coordinator, role, term, heardNanos);
+    Leadership leadership = new Leadership(coordinator, post, term, heardNanos);
     leadership.hold(scope, rivals);
     return leadership;
   }

@@ -1,6 +1,7 @@
 package tidemark.node.cluster;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -11,7 +12,7 @@ import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
 /**
- * One term as the leader of a role. It lasts until another node has taken over, however long
+ * One term as the holder of a post. It lasts until another node has taken over, however long
  * ZooKeeper is away. Its writes take effect only while it lasts.
  */
 public final class Leadership {
@@ -22,7 +23,7 @@ public final class Leadership {
 
   private final Coordinator coordinator;
   private final CuratorFramework client;
-  private final Member.Role role;
+  private final Post post;
   private final Office office;
   private final Office.Term term;
   private final long predecessorsAssuredNanos;
@@ -33,12 +34,12 @@ public final class Leadership {
   private long beatNanos;
   private boolean over;
 
-  Leadership(Coordinator coordinator, Member.Role role, Office.Term term, long heardNanos) {
+  Leadership(Coordinator coordinator, Post post, Office.Term term, long heardNanos) {
     this.coordinator = coordinator;
-    this.role = role;
+    this.post = post;
     this.term = term;
     client = coordinator.client();
-    office = new Office(client, role);
+    office = new Office(client, post);
     predecessorsAssuredNanos = heardNanos;
     beatNanos = heardNanos;
   }
@@ -47,13 +48,13 @@ public final class Leadership {
   void hold(Scope scope, List<Member> rivals) {
     rivals.forEach(rival -> confirmedNanos.put(rival, beatNanos));
     scope.own(this::resign);
-    keep(scope, "holding the lead of " + role, unused -> keepBeating(!rivals.isEmpty()));
+    keep(scope, "holding the lead of " + post, unused -> keepBeating(!rivals.isEmpty()));
     for (Member rival : rivals) {
-      keep(scope, "the spare %s %s".formatted(role, rival.name()), link -> pulse(link, rival));
+      keep(scope, "the spare %s %s".formatted(post, rival.name()), link -> pulse(link, rival));
     }
   }
 
-  /** Higher than that of any earlier term of this role. */
+  /** Higher than that of any earlier term of this post. */
   public int number() {
     return term.number();
   }
@@ -79,19 +80,22 @@ public final class Leadership {
     return predecessorsAssuredNanos;
   }
 
-  /** A number higher than any that a leader of this role has had. */
+  /** A number higher than any that a leader of this post has had. */
   public long nextEpoch() throws Exception {
     synchronized (office) {
-      String path = epochPath(role);
+      String path = epochPath(post);
       Coordinator.Versioned<Long> last = coordinator.readOrCreate(path, 0L, Long.class);
       replace(path, last.version(), last.value() + 1);
       return last.value() + 1;
     }
   }
 
-  /** The latest epoch of any role, read at a time when this term still lasted. */
-  public long latestEpoch(Member.Role other) throws Exception {
-    long latest = coordinator.read(epochPath(other), Long.class).orElse(0L);
+  /** The latest epochs of any posts, read at a time when this term still lasted. */
+  public List<Long> latestEpochs(List<Post> posts) throws Exception {
+    List<Long> latest = new ArrayList<>();
+    for (Post other : posts) {
+      latest.add(coordinator.read(epochPath(other), Long.class).orElse(0L));
+    }
     confirm();
     return latest;
   }
@@ -131,8 +135,8 @@ public final class Leadership {
             .forPath(Coordinator.ROOT + path, Coordinator.encode(value)));
   }
 
-  private static String epochPath(Member.Role role) {
-    return "/epoch/" + role;
+  private static String epochPath(Post post) {
+    return "/epoch/" + post;
   }
 
   /** Tries again after any failure but the end of the term. */
@@ -166,12 +170,12 @@ public final class Leadership {
   /** Each pulse waits for its answer, so a leader that can only send falls silent too. */
   private void pulse(Scope scope, Member rival) throws IOException, InterruptedException {
     Link link = Link.connect(scope, rival.linkAddress());
-    Message.Pulse pulse = new Message.Pulse(role.toString(), term.number());
+    Message.Pulse pulse = new Message.Pulse(post.toString(), term.number());
     for (; ; Thread.sleep(PULSE_MILLIS)) {
       long sentNanos = System.nanoTime();
       link.send(pulse);
       if (!link.receive(Message.Pulse.class).equals(pulse)) {
-        throw new DeposedException(role.toString());
+        throw new DeposedException(post.toString());
       }
       synchronized (this) {
         confirmedNanos.put(rival, sentNanos);

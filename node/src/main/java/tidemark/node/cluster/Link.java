@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import tidemark.node.security.Identity;
 import tidemark.node.task.Scope;
@@ -66,9 +67,20 @@ public final class Link {
   /** Sends the current state for ever: when {@code changed} is raised, and regularly besides. */
   public void keepSending(Signal changed, Supplier<Message> state)
       throws IOException, InterruptedException {
+    keepSending(changed, 1, state);
+  }
+
+  /** Likewise, but at most once in each slot of time. All links' slots begin together. */
+  public void keepSending(Signal changed, long slotNanos, Supplier<Message> state)
+      throws IOException, InterruptedException {
     while (true) {
+      long now = System.nanoTime();
+      long nextSlot = now - Math.floorMod(now, slotNanos) + slotNanos;
       send(state.get());
       changed.await(REPEAT_NANOS);
+      for (long left; (left = nextSlot - System.nanoTime()) > 0; ) {
+        LockSupport.parkNanos(left);
+      }
     }
   }
 

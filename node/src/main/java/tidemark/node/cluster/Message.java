@@ -35,13 +35,18 @@ public sealed interface Message {
 
   record StatusAnswer(String json) implements Message {}
 
+  /** The end of one channel's queue. */
+  record End(int channel, QueueEnd end) {}
+
   /**
-   * From capture to the gate.
+   * From a capture to the gate.
    *
    * @param read how far the source's log has been read
+   * @param vouched the mark of each of its channels that is not among the {@code ends}. Such a one
+   *     has had no frame since it was last named on this link, so a quiet channel takes no room.
    * @param throttle why reading has stopped; empty if it has not
    */
-  record Marks(Moment read, List<QueueEnd> ends, List<Trouble> troubles, String throttle)
+  record Marks(Moment read, Moment vouched, List<End> ends, List<Trouble> troubles, String throttle)
       implements Message {
     public static final String QUEUES_FULL = "the queues have reached their cap";
   }
@@ -49,7 +54,7 @@ public sealed interface Message {
   /**
    * From the gate to capture: what the replica has durably finished.
    *
-   * @param frames for each channel; none until the gate has heard from the replica
+   * @param frames for each channel of its share; none until the gate has heard from the replica
    */
   record Durable(Lsn consistent, List<Long> frames, long bytes) implements Message {
     public static final Durable UNKNOWN = new Durable(Lsn.ZERO, List.of(), 0);

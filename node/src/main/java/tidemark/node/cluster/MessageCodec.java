@@ -31,7 +31,8 @@ final class MessageCodec {
       out.int8('S').text(answer.json());
     } else if (message instanceof Message.Marks marks) {
       marks.read().writeTo(out.int8('M'));
-      out.list(marks.ends(), QueueEnd::writeTo).list(marks.troubles(), MessageCodec::write);
+      marks.vouched().writeTo(out);
+      out.list(marks.ends(), MessageCodec::write).list(marks.troubles(), MessageCodec::write);
       out.text(marks.throttle());
     } else if (message instanceof Message.Durable durable) {
       out.int8('D').int64(durable.consistent().bits());
@@ -67,7 +68,12 @@ final class MessageCodec {
           case 's' -> new Message.StatusRequest();
           case 'S' -> new Message.StatusAnswer(in.text());
           case 'M' ->
-              new Message.Marks(Moment.read(in), in.list(QueueEnd::read), troubles(in), in.text());
+              new Message.Marks(
+                  Moment.read(in),
+                  Moment.read(in),
+                  in.list(MessageCodec::end),
+                  troubles(in),
+                  in.text());
           case 'D' ->
               new Message.Durable(new Lsn(in.int64()), in.list(ByteReader::varint), in.varint());
           case 'C' -> new Message.Clearances(in.list(MessageCodec::cleared));
@@ -79,6 +85,14 @@ final class MessageCodec {
         };
     in.expectSeal();
     return message;
+  }
+
+  private static void write(Message.End end, ByteWriter out) {
+    end.end().writeTo(out.int16(end.channel()));
+  }
+
+  private static Message.End end(ByteReader in) {
+    return new Message.End(in.int16(), QueueEnd.read(in));
   }
 
   private static void write(Message.Trouble trouble, ByteWriter out) {

@@ -7,10 +7,9 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.data.Stat;
-import tidemark.node.config.Member;
 
 /**
- * What ZooKeeper holds about who leads a role. None of it is tied to a session, so it outlasts any
+ * What ZooKeeper holds about who holds a post. None of it is tied to a session, so it outlasts any
  * trouble of ZooKeeper's own.
  */
 final class Office {
@@ -24,14 +23,14 @@ final class Office {
   record Sight(Term term, int beats) {}
 
   private final CuratorFramework client;
-  private final Member.Role role;
+  private final Post post;
   private final String holderPath;
   private final String beatPath;
 
-  Office(CuratorFramework client, Member.Role role) {
+  Office(CuratorFramework client, Post post) {
     this.client = client;
-    this.role = role;
-    holderPath = Coordinator.ROOT + "/office/" + role;
+    this.post = post;
+    holderPath = Coordinator.ROOT + "/office/" + post;
     beatPath = holderPath + "/beat";
   }
 
@@ -90,7 +89,7 @@ final class Office {
 
   void confirm(Term term) throws Exception {
     if (!look().term().equals(term)) {
-      throw new DeposedException(role.toString());
+      throw new DeposedException(post.toString());
     }
   }
 

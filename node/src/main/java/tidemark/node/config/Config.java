@@ -12,6 +12,7 @@ import tidemark.core.gate.Skew;
  * A whole replicator's settings. {@code docs/reference.md} explains each.
  *
  * @param channels empty unless the operator chose; the first start then takes 40
+ * @param captures how many share the channels, each with a stream of its own from the source
  * @param plan the channels of some tables, by qualified name
  * @param tick the shortest time between two cuts
  * @param tls the folder of certificates, if the links between nodes use TLS
@@ -21,6 +22,7 @@ public record Config(
     SourceUri source,
     List<Site> sites,
     OptionalInt channels,
+    int captures,
     Map<String, List<Integer>> plan,
     Selection selection,
     Duration tick,
@@ -30,6 +32,9 @@ public record Config(
     Optional<Existing> existing,
     List<Member> members) {
   public static final int DEFAULT_CHANNELS = 40;
+
+/** The gate's time for one copy or one apply node in a round, with room. */
+private static final Duration TURN = Duration.ofNanos(250_000);
 
   /**
    * The {@code [queue]} section.
@@ -81,6 +86,20 @@ public record Config(
     return members.stream().filter(member -> member.roles().contains(role)).toList();
   }
 
+  /** The capture nodes are dealt out to the shares in turn, in the order of their names. */
+  public int shareOf(Member capture) {
+    return membersWith(Member.Role.CAPTURE).indexOf(capture) % captures;
+  }
+
+  /**
+   * The least time between two clearances, and so between two cuts. Each comes back to the gate as
+   * a message from every apply node and a commit on every copy. So the round grows with their
+   * number, and the gate's work does not.
+   */
+  public Duration round() {
+    return TURN.multipliedBy(Math.max(0, copies().size() + membersWith(Member.Role.APPLY).size() - 2));
+  }
+
   /** Whether one process is the whole cluster. Then nothing can fail over, so nothing hurries. */
   public boolean isAlone() {
     return members.size() == 1;
@@ -100,21 +119,24 @@ public record Config(
 
   public Config withMembers(List<Member> others) {
     return new Config(
-        source, sites, channels, plan, selection, tick, queue, apply, tls, existing, others);
+        source, sites, channels, captures, plan, selection, tick, queue, apply, tls, existing,
+        others);
   }
 
   public Config withSites(List<Site> others) {
     return new Config(
-        source, others, channels, plan, selection, tick, queue, apply, tls, existing, members);
+        source, others, channels, captures, plan, selection, tick, queue, apply, tls, existing,
+        members);
   }
 
   public Config withSelection(Selection other) {
     return new Config(
-        source, sites, channels, plan, other, tick, queue, apply, tls, existing, members);
+        source, sites, channels, captures, plan, other, tick, queue, apply, tls, existing, members);
   }
 
   public Config withTls(Optional<Path> folder) {
     return new Config(
-        source, sites, channels, plan, selection, tick, queue, apply, folder, existing, members);
+        source, sites, channels, captures, plan, selection, tick, queue, apply, folder, existing,
+        members);
   }
 }

@@ -80,6 +80,7 @@ public final class ConfigFile {
     Selection selection =
         new Selection(patterns("include", flags.include()), patterns("exclude", flags.exclude()));
     Duration tick = root.get("tick", ConfigFile::duration).orElse(Duration.ofMillis(1));
+ int captures = captures(source, members, channels.orElse(Config.DEFAULT_CHANNELS));
     List<Site> sites = SitesReader.read(root, replica);
     checkSites(members, sites);
     Config.Queue queue = queue(root.section("queue"), members);
@@ -92,6 +93,7 @@ public final class ConfigFile {
         source.orElseThrow(),
         sites,
         chosen,
+        captures,
         plan,
         selection,
         tick,
@@ -100,6 +102,19 @@ public final class ConfigFile {
         tls,
         existing,
         members);
+  }
+
+  private int captures(Optional<SourceUri> source, List<Member> members, int channels) {
+    long nodes = members.stream().filter(m -> m.roles().contains(Member.Role.CAPTURE)).count();
+    int most = (int) Math.max(1, Math.min(nodes, channels));
+    int captures = root.get("captures", Section.number(1, most)).orElse(1);
+    if (captures > 1 && source.filter(DatabaseUri.class::isInstance).isPresent()) {
+      root.complain(
+          "captures",
+          "PostgreSQL is read by one capture",
+          "Remove this line: each would make it decode its whole log, and one keeps up with that.");
+    }
+    return captures;
   }
 
   private List<String> patterns(String key, List<String> flag) {

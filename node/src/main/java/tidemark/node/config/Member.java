@@ -22,7 +22,10 @@ public record Member(
     Path dataDir) {
   public static final int PORTS = 5;
 
-  /** What a node can do. Capture and gate have one leader each; the others share their work. */
+  /**
+   * What a node can do. The gate has one leader, and capture one for each share; the others share
+   * their work.
+   */
   public enum Role {
     COORDINATION,
     QUEUE,

@@ -3,6 +3,7 @@ package tidemark.node.gate;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import tidemark.core.routing.Share;
 import tidemark.node.Json;
 import tidemark.node.cluster.Candidate;
 import tidemark.node.cluster.Coordinator;
@@ -18,6 +19,7 @@ import tidemark.node.queue.Ledgers;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
+import tidemark.node.task.Signal;
 
 /** Waits to lead the gate, and then serves its links. Until then it keeps them waiting. */
 public final class GateRole {
@@ -147,13 +149,21 @@ public final class GateRole {
     if (hello instanceof Message.CaptureHello capture
         && capture.queues() == queues
         && first instanceof Message.Marks marks) {
-      scope.spawn("durable", () -> link.keepSending(hub.captureJoined(), hub::durable));
+      Share share = hub.intake().shareOf(capture);
+      Signal changed = hub.captureJoined(share);
+      scope.spawn(
+          "durable",
+          () ->
+              link.keepSending(
+                  changed, hub.roundNanos() * share.count(), () -> hub.durable(share)));
       for (Message.Marks next = marks; ; next = link.receive(Message.Marks.class)) {
         hub.marks(capture, next);
       }
     } else if (hello instanceof Message.ApplyHello apply && apply.queues() == queues) {
       Placer.Seat seat = scope.own(hub.placer().join(apply.node()));
-      scope.spawn("cleared", () -> link.keepSending(seat.changed(), () -> hub.clearances(seat)));
+      scope.spawn(
+          "cleared",
+          () -> link.keepSending(seat.changed(), hub.roundNanos(), () -> hub.clearances(seat)));
       while (true) {
         Message.Reaches reaches = link.receive(Message.Reaches.class);
         hub.reaches(seat.placements(), reaches);

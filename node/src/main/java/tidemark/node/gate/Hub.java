@@ -8,28 +8,34 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
+import tidemark.core.routing.Share;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
+import tidemark.node.config.Member;
 import tidemark.node.replica.PublishSession;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Signal;
 
 /** What the gate's leader knows. Its links and its keepers meet here. */
 final class Hub {
+  
+
   private final Setup setup;
   private final Intake intake;
   private final List<SiteState> sites;
   private final Map<String, SiteState> siteOfCopy = new HashMap<>();
   private final Map<String, CopyState> copies = new LinkedHashMap<>();
   private final Placer placer;
-  private volatile Signal captureNews = new Signal();
+  private final Map<Integer, Signal> captureNews = new ConcurrentHashMap<>();
+  private final long roundNanos;
 
   Hub(Setup setup, Config config) {
     this.setup = setup;
-    intake = new Intake(setup.channels());
+    intake = new Intake(setup);
     sites =
         config.sites().stream()
             .map(site -> new SiteState(site, config.apply(), setup.channels(), setup.catalog()))
@@ -41,6 +47,7 @@ final class Hub {
       }
     }
     placer = new Placer(config, sites);
+    roundNanos = Math.max(1, config.round().toNanos());
   }
 
   Setup setup() {
@@ -59,10 +66,15 @@ final class Hub {
     return placer;
   }
 
-  /** Returns the signal that says when capture should hear {@link #durable} again. */
-  Signal captureJoined() {
+  /** The least time between two messages on a link: {@link Config#round}. */
+  long roundNanos() {
+    return roundNanos;
+  }
+
+  /** Returns the signal that says when this capture should hear {@link #durable} again. */
+  Signal captureJoined(Share share) {
     Signal fresh = new Signal();
-    captureNews = fresh;
+    captureNews.put(share.number(), fresh);
     return fresh;
   }
 
@@ -116,13 +128,13 @@ final class Hub {
   }
 
   void cursorsChanged() {
-    captureNews.raise();
+    captureNews.values().forEach(Signal::raise);
   }
 
   /** What every copy that still depends on the queues has finished (rule 3). */
-  Message.Durable durable() {
-    Long[] frames = new Long[setup.channels()];
-    long[] bytes = new long[setup.channels()];
+  Message.Durable durable(Share share) {
+    Long[] frames = new Long[share.size()];
+    long[] bytes = new long[share.size()];
     Arrays.fill(frames, Long.MAX_VALUE);
     Arrays.fill(bytes, Long.MAX_VALUE);
     Lsn consistent = Lsn.MAX;
@@ -134,14 +146,22 @@ final class Hub {
       consistent = consistent.min(copy.consistent().lsn());
       for (int i = 0; i < copy.channels().size(); i++) {
         int channel = copy.channels().get(i);
-        frames[channel] = Math.min(frames[channel], known.get().frames().get(i));
-        bytes[channel] = Math.min(bytes[channel], known.get().bytes().get(i));
+        if (share.holds(channel)) {
+          int index = share.indexOf(channel);
+          frames[index] = Math.min(frames[index], known.get().frames().get(i));
+          bytes[index] = Math.min(bytes[index], known.get().bytes().get(i));
+        }
       }
     }
     // Two copies that change phase between our looks could each seem given up for the other.
     return Arrays.asList(frames).contains(Long.MAX_VALUE)
         ? Message.Durable.UNKNOWN
         : new Message.Durable(consistent, List.of(frames), Arrays.stream(bytes).sum());
+  }
+
+  /** What they have finished of all channels together. */
+  Message.Durable durable() {
+    return durable(Share.whole(setup.channels()));
   }
 
   /**

@@ -2,49 +2,82 @@ package tidemark.node.gate;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import tidemark.core.gate.Gate;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tail;
+import tidemark.core.routing.Share;
 import tidemark.node.cluster.Message;
 import tidemark.node.queue.QueueEnd;
+import tidemark.node.setup.Setup;
 
-/** What the gate has heard from capture. */
+/** What the gate has heard from the captures. */
 final class Intake {
-  /** Capture's latest report, for the status. */
+  /** A capture's latest report, for the status. */
   record Heard(String node, Message.Marks marks, long atNanos) {}
 
   private final Gate gate;
   private final QueueEnd.Segment[] segments;
-  private long attempt;
-  private Optional<Heard> heard = Optional.empty();
+  private final Setup setup;
+
+  /** For each share, its latest attempt and what that has last said. */
+  private final long[] attempts;
+
+  private final Map<Integer, Heard> heard = new HashMap<>();
   private Optional<Heard> throttled = Optional.empty();
 
-  Intake(int channels) {
+  Intake(Setup setup) {
+    this.setup = setup;
+    attempts = new long[setup.captures()];
+    int channels = setup.channels();
     gate = new Gate(channels);
     segments = new QueueEnd.Segment[channels];
     Arrays.fill(segments, QueueEnd.Segment.NONE);
   }
 
-  /** Returns whether any tail moved. A deposed capture's marks are as true as any, only older. */
+  Share shareOf(Message.CaptureHello capture) {
+    return setup.share(Math.floorMod(capture.attempt(), setup.captures()));
+  }
+
+  /**
+   * Returns whether the workers have more to do: the gate has moved, or a queue has grown while its
+   * mark stood still, as with chunks. A deposed capture's marks are as true as any, only older.
+   */
   synchronized boolean take(Message.CaptureHello from, Message.Marks marks) throws IOException {
-    if (marks.ends().size() != segments.length) {
-      throw new IOException("capture's report does not fit the plan");
+    Share share = shareOf(from);
+    Moment before = gate.position();
+    boolean grown = false;
+    BitSet named = new BitSet();
+    for (Message.End each : marks.ends()) {
+      int channel = each.channel();
+      if (channel >= segments.length || !share.holds(channel)) {
+        throw new IOException("capture's report does not fit the plan");
+      }
+      Tail known = gate.tail(channel);
+      Tail tail = each.end().tail();
+      grown |=
+          tail.frames() > known.frames()
+              && (share.count() == 1 || known.mark().covers(tail.mark()));
+      gate.report(channel, tail);
+      segments[channel] = segments[channel].later(each.end().segment());
+      named.set(channel);
     }
-    boolean moved = false;
-    for (int channel = 0; channel < segments.length; channel++) {
-      Tail before = gate.tail(channel);
-      gate.report(channel, marks.ends().get(channel).tail());
-      segments[channel] = segments[channel].later(marks.ends().get(channel).segment());
-      moved |= !gate.tail(channel).equals(before);
+    for (int channel = share.number(); channel < segments.length; channel += share.count()) {
+      if (!named.get(channel)) {
+        gate.vouch(channel, marks.vouched());
+      }
     }
-    if (from.attempt() >= attempt) {
-      attempt = from.attempt();
-      heard = Optional.of(new Heard(from.node(), marks, System.nanoTime()));
-      throttled = marks.throttle().isEmpty() ? throttled : heard;
+    if (from.attempt() >= attempts[share.number()]) {
+      attempts[share.number()] = from.attempt();
+      Heard now = new Heard(from.node(), marks, System.nanoTime());
+      heard.put(share.number(), now);
+      throttled = marks.throttle().isEmpty() ? throttled : Optional.of(now);
     }
-    return moved;
+    return grown || !gate.position().equals(before);
   }
 
   synchronized Message.Cleared clear(Message.Placement placement, Moment limit) {
@@ -56,11 +89,23 @@ final class Intake {
     return new QueueEnd(gate.tail(channel), segments[channel]);
   }
 
-  /** Only the marks of capture's latest attempt are sure to cover all that was ever published. */
-  synchronized Optional<Moment> gateAsOf(long latestAttempt) {
-    return attempt > 0 && attempt >= latestAttempt
-        ? Optional.of(gate.position())
-        : Optional.empty();
+  /**
+   * Only the marks of each share's latest attempt are sure to cover all that was ever published.
+   *
+   * @param epochs the latest of each share
+   */
+  synchronized Optional<Moment> gateAsOf(List<Long> epochs) {
+    for (int share = 0; share < attempts.length; share++) {
+      if (!heard.containsKey(share)
+          || attempts[share] < setup.share(share).attempt(epochs.get(share))) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(gate.position());
+  }
+
+  int captures() {
+    return attempts.length;
   }
 
   synchronized Moment gate() {
@@ -75,8 +120,9 @@ final class Intake {
     return gate.tail(channel);
   }
 
+  /** From the capture that the others wait for. */
   synchronized Optional<Heard> heard() {
-    return heard;
+    return Optional.ofNullable(heard.get(gate.laggard() % attempts.length));
   }
 
   synchronized Optional<Heard> lastThrottled() {

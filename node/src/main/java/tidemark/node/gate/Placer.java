@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -19,7 +18,7 @@ import tidemark.node.task.Signal;
 
 /**
  * Shares the copies' channels among the apply nodes that have a link, anew whenever one comes or
- * goes. A copy gets several nodes if there are enough, and otherwise a node gets several copies.
+ * goes. The {@link Roster} says which nodes a copy gets.
  */
 final class Placer {
   private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
@@ -109,24 +108,18 @@ final class Placer {
 
   private Map<CopyState, List<Seat>> crews(SiteState site, List<Seat> present) {
     Optional<String> name = Optional.of(site.site().name());
-    boolean hasOwn =
-        config.membersWith(Member.Role.APPLY).stream().anyMatch(node -> node.site().equals(name));
-    Map<String, Seat> latest = new TreeMap<>();
-    present.stream()
-        .filter(seat -> seat.node.site().equals(hasOwn ? name : Optional.empty()))
-        .forEach(seat -> latest.put(seat.node.name(), seat));
-    List<Seat> pool = List.copyOf(latest.values());
+    List<Member> all = config.membersWith(Member.Role.APPLY);
+    boolean hasOwn = all.stream().anyMatch(node -> node.site().equals(name));
+    List<Member> nodes =
+        all.stream().filter(node -> node.site().equals(hasOwn ? name : Optional.empty())).toList();
+    Map<String, Seat> latest = new HashMap<>();
+    present.forEach(seat -> latest.put(seat.node.name(), seat));
+    Map<Copy, List<Member>> crews = new Roster(site.site().copies(), nodes).crews(latest.keySet());
     Map<CopyState, List<Seat>> wanted = new LinkedHashMap<>();
-    int copies = site.copies().size();
-    for (int i = 0; i < copies; i++) {
-      CopyState copy = site.copies().get(i);
-      if (pool.isEmpty() || copy.phase() == CopyState.Phase.BUILDING) {
-        wanted.put(copy, List.of());
-      } else if (pool.size() < copies) {
-        wanted.put(copy, List.of(pool.get(i % pool.size())));
-      } else {
-        wanted.put(copy, pool.subList(pool.size() * i / copies, pool.size() * (i + 1) / copies));
-      }
+    for (CopyState copy : site.copies()) {
+      List<Member> crew =
+          copy.phase() == CopyState.Phase.BUILDING ? List.of() : crews.get(copy.copy());
+      wanted.put(copy, crew.stream().map(node -> latest.get(node.name())).toList());
     }
     return wanted;
   }

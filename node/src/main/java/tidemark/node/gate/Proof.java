@@ -1,8 +1,11 @@
 package tidemark.node.gate;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import tidemark.core.log.Moment;
 import tidemark.node.cluster.Leadership;
+import tidemark.node.cluster.Post;
 import tidemark.node.config.Member;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -10,17 +13,23 @@ import tidemark.node.task.Scope;
 /** Rule 7: finds a gate that a server must reach before it may answer, from this moment on. */
 final class Proof {
   private final Intake intake;
-  private volatile long latestAttempt = Long.MAX_VALUE;
+  private volatile Optional<List<Long>> epochs = Optional.empty();
 
   /** ZooKeeper is asked on a thread of its own, so that publishing never waits for it. */
   Proof(Scope scope, Intake intake, Leadership leadership) {
     this.intake = intake;
     scope.keep(
         new Retry("confirming the gate"),
-        unused -> latestAttempt = leadership.latestEpoch(Member.Role.CAPTURE));
+        unused -> {
+          List<Post> captures =
+              IntStream.range(0, intake.captures())
+                  .mapToObj(share -> new Post(Member.Role.CAPTURE, share))
+                  .toList();
+          epochs = Optional.of(leadership.latestEpochs(captures));
+        });
   }
 
   Optional<Moment> gate() {
-    return intake.gateAsOf(latestAttempt);
+    return epochs.flatMap(intake::gateAsOf);
   }
 }

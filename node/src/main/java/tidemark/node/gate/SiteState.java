@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
@@ -25,6 +26,7 @@ final class SiteState {
   private final Site site;
   private final Config.Apply settings;
   private final List<CopyState> copies;
+  private final Map<Integer, List<CopyState>> byShard;
   private final Catalogs catalogs;
   private final Signal due = new Signal();
   private final Deque<Sample> history = new ArrayDeque<>();
@@ -43,6 +45,7 @@ final class SiteState {
     this.site = site;
     this.settings = settings;
     copies = site.copies().stream().map(copy -> new CopyState(copy, channels)).toList();
+    byShard = copies.stream().collect(Collectors.groupingBy(copy -> copy.copy().shard().number()));
     copies.forEach(copy -> read.putIfAbsent(copy.copy().shard().number(), copy));
   }
 
@@ -59,7 +62,7 @@ final class SiteState {
   }
 
   List<CopyState> copiesOf(int shard) {
-    return copies.stream().filter(copy -> copy.copy().shard().number() == shard).toList();
+    return byShard.get(shard);
   }
 
   /** The copy that answers readers for the shard. */

@@ -26,6 +26,7 @@ import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieClient;
 import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.apache.bookkeeper.versioning.Versioned;
+import tidemark.core.routing.Share;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.config.Config;
 import tidemark.node.config.Existing;
@@ -132,16 +133,17 @@ public final class Ledgers implements AutoCloseable {
   }
 
   /**
-   * Tidies up after earlier attempts, which may have ended half way through a change of ledgers:
-   * deletes their ledgers that are in no chain, and closes the others, so that they can be
+   * Tidies up after a share's earlier attempts, which may have ended half way through a change of
+   * ledgers: deletes their ledgers that are in no chain, and closes the others, so that they can be
    * repaired.
    */
-  public void sweep(long attempt, List<QueueWriter> writers) throws Exception {
+  public void sweep(Share share, long attempt, List<QueueWriter> writers) throws Exception {
     Set<Long> chained = new HashSet<>();
     writers.forEach(writer -> chained.addAll(writer.ledgers()));
     for (Versioned<LedgerMetadata> found : all()) {
       LedgerMetadata ledger = found.getValue();
-      if (Long.parseLong(new String(ledger.getCustomMetadata().get(ATTEMPT), UTF_8)) >= attempt) {
+      long maker = Long.parseLong(new String(ledger.getCustomMetadata().get(ATTEMPT), UTF_8));
+      if (maker >= attempt || !share.hasMade(maker)) {
         continue;
       }
       if (!chained.contains(ledger.getLedgerId())) {

@@ -32,6 +32,10 @@ final class Repair {
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
   private static final long ROUND_MILLIS = 2000;
   private static final long HURRIED_ROUND_MILLIS = 300;
+
+  /** Each node reads the record of every ledger in a round. All together read no more than this. */
+  private static final long RECORDS_PER_SECOND = 500;
+
   private static final long WRITER_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final Ledgers ledgers;
@@ -45,6 +49,7 @@ final class Repair {
 
   private final long startNanos = System.nanoTime();
   private boolean writerIsGone;
+  private long restMillis = ROUND_MILLIS;
   private long fetched;
   private boolean announced;
 
@@ -72,7 +77,17 @@ final class Repair {
         fetched = 0;
         announced = true;
       }
-      Thread.sleep(complete ? ROUND_MILLIS : HURRIED_ROUND_MILLIS);
+      rest(complete ? restMillis : Math.max(HURRIED_ROUND_MILLIS, restMillis / 8));
+    }
+  }
+
+  /** The coming or going of a node cuts it short. */
+  private void rest(long millis) throws Exception {
+    Set<BookieId> before = ledgers.register().writable();
+    for (long left = millis;
+        left > 0 && ledgers.register().writable().equals(before);
+        left -= ROUND_MILLIS) {
+      Thread.sleep(Math.min(left, ROUND_MILLIS));
     }
   }
 
@@ -90,6 +105,8 @@ final class Repair {
     List<Long> due = new ArrayList<>(inLimbo);
     all.keySet().stream().filter(id -> !inLimbo.contains(id)).sorted().forEach(due::add);
     Ensembles ensembles = ledgers.ensembles();
+    long records = (long) all.size() * ensembles.present().size();
+    restMillis = Math.max(ROUND_MILLIS, 1000 * records / RECORDS_PER_SECOND);
     boolean complete = true;
     for (long id : due) {
       try {

@@ -27,7 +27,6 @@ import tidemark.node.cluster.DeposedException;
 import tidemark.node.cluster.Leadership;
 import tidemark.node.cluster.Notes;
 import tidemark.node.config.Config;
-import tidemark.node.config.ConfigException;
 import tidemark.node.config.Copy;
 import tidemark.node.postgres.Database;
 import tidemark.node.replica.Installation;
@@ -70,11 +69,7 @@ public final class Preparation {
       throws Exception {
     Optional<Setup> known = coordinator.read(Setup.PATH, Setup.class);
     if (known.isPresent()) {
-      List<Problem> conflicts = known.get().conflictsWith(config);
-      if (!conflicts.isEmpty()) {
-        throw new ConfigException(conflicts);
-      }
-      return known.get();
+      return known.get().checkFits(config);
     }
     List<Problem> outages = Preflight.check(config, true);
     if (!outages.isEmpty()) {
@@ -129,6 +124,7 @@ public final class Preparation {
                 catalog,
                 config.selection(),
                 config.shards(),
+                config.captures(),
                 List.of(plan),
                 0,
                 Lsn.ZERO)

@@ -8,6 +8,7 @@ import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Plan;
+import tidemark.core.routing.Share;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
@@ -36,6 +37,7 @@ public record Setup(
     Catalog catalog,
     Selection selection,
     int shards,
+    int captures,
     List<Plan> plans,
     long queues,
     Lsn start) {
@@ -43,6 +45,7 @@ public record Setup(
   static final String PATH = "/setup";
 
   public Setup {
+    captures = Math.max(1, captures); // Not stored before there could be several.
     if (format != FORMAT) {
       throw new ConfigException(
           "the replicator's state is in format " + format,
@@ -62,6 +65,16 @@ public record Setup(
 
   static Optional<Setup> in(Installation.Stored stored) {
     return stored.setup().map(json -> Json.read(json, Setup.class));
+}
+
+  /** Fails if the configuration has been changed in what the queues depend on. */
+  public Setup checkFits(Config config) {
+    List<Problem> conflicts = conflictsWith(config);
+    if (!conflicts.isEmpty()) {
+      throw new ConfigException(conflicts);
+    }
+    return this;
+
   }
 
   public Plan plan() {
@@ -72,9 +85,22 @@ public record Setup(
     return plan().channels();
   }
 
+  public Share share(int number) {
+    return new Share(number, captures, channels());
+  }
+
   Setup withNewQueues(Lsn from, Catalog there) {
     return new Setup(
-        format, id, slot, there, selection, shards, plans, new SecureRandom().nextLong(), from);
+        format,
+        id,
+        slot,
+        there,
+        selection,
+        shards,
+        captures,
+        plans,
+        new SecureRandom().nextLong(),
+        from);
   }
 
   /** The plan decides what each queue holds, so the configuration cannot change it afterwards. */
@@ -94,6 +120,13 @@ public record Setup(
           new Problem(
               "the number of shards cannot change",
               "The replica was set up with " + shards + ".",
+              hint));
+    }
+    if (config.captures() != captures) {
+      problems.add(
+          new Problem(
+              "the number of captures cannot change",
+              "The replica was set up with " + captures + ".",
               hint));
     }
     if (!config.selection().equals(selection)) {

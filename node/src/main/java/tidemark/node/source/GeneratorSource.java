@@ -16,6 +16,8 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Lsn;
+import tidemark.core.routing.Plan;
+import tidemark.core.routing.Share;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
@@ -37,8 +39,24 @@ final class GeneratorSource implements Source {
 
   private final SourceUri.Generator uri;
 
+  /** What follows the LSN in a request for one share of the log; empty for all of it. */
+  private final byte[] limit;
+
   GeneratorSource(SourceUri.Generator uri) {
+    this(uri, new byte[0]);
+  }
+
+  private GeneratorSource(SourceUri.Generator uri, byte[] limit) {
     this.uri = uri;
+    this.limit = limit;
+  }
+
+  @Override
+  public Source limitedTo(Plan plan, Share share) {
+    byte[] json = Json.write(plan).getBytes(UTF_8);
+    ByteWriter request = new ByteWriter(json.length).int32(share.number()).int32(share.count());
+    request.int32(json.length).bytes(json, 0, json.length);
+    return share.count() == 1 ? this : new GeneratorSource(uri, request.toArray());
   }
 
   @Override
@@ -163,7 +181,8 @@ final class GeneratorSource implements Source {
       @Override
       public Stream from(Lsn lsn) throws IOException {
         SlotProblems.checkNotAhead(released, lsn);
-        return new Exchange(scope, new ByteWriter(9).int8('S').int64(lsn.bits()));
+        ByteWriter request = new ByteWriter(9).int8(limit.length == 0 ? 'S' : 'H');
+        return new Exchange(scope, request.int64(lsn.bits()).bytes(limit, 0, limit.length));
       }
     };
   }

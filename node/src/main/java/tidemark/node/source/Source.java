@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
+import tidemark.core.routing.Plan;
+import tidemark.core.routing.Share;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.core.source.Event;
@@ -141,6 +143,11 @@ public interface Source {
   Log log(Scope scope, Slot slot) throws IOException, SQLException;
 
   Watch watch(Scope scope, Slot slot);
+
+  /** The same source, whose log may leave out the rows that are not on the share's channels. */
+  default Source limitedTo(Plan plan, Share share) {
+    return this;
+  }
 
   /** Nothing, if the schema of this source never changes. */
   default Optional<Recopying> recopying(Scope scope, Slot slot) throws SQLException {

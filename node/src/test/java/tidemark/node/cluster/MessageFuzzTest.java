@@ -39,7 +39,12 @@ class MessageFuzzTest {
         new Message.Pulse("gate", 3),
         new Message.StatusRequest(),
         new Message.StatusAnswer("{}"),
-        new Message.Marks(moment, ends, troubles, "the queues are full"),
+        new Message.Marks(
+            moment,
+            Moment.ZERO,
+            List.of(new Message.End(999, ends.get(0))),
+            troubles,
+            "the queues are full"),
         new Message.Durable(moment.lsn(), List.of(0L, 1L << 33), 1L << 41),
         new Message.Clearances(
             List.of(
