@@ -15,7 +15,10 @@ import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.task.Scope;
 
-/** A shift's link to every node that could capture any of its channels. Whichever leads fills the trays. */
+/**
+ * A shift's link to every node that could capture any of its channels. Whichever leads fills the
+ * trays.
+ */
 final class FeedLinks {
   private static final Logger LOG = LoggerFactory.getLogger(FeedLinks.class);
   private static final long PAUSE_MILLIS = 500;
@@ -30,7 +33,10 @@ final class FeedLinks {
 
   void keep(Scope scope, Config config) {
     for (Member capture : config.membersWith(Member.Role.CAPTURE)) {
-      if (channels.keySet().stream().anyMatch(id -> id % config.captures() == config.shareOf(capture))) {scope.spawn("feed from " + capture.name(), () -> keepCalling(capture));}
+      if (channels.keySet().stream()
+          .anyMatch(id -> id % config.captures() == config.shareOf(capture))) {
+        scope.spawn("feed from " + capture.name(), () -> keepCalling(capture));
+      }
     }
   }
 

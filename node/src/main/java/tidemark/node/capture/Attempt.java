@@ -1,10 +1,10 @@
 package tidemark.node.capture;
 
-import java.util.Collections;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -74,7 +74,7 @@ final class Attempt {
   private final Moment highestMark;
 
   /** What all attempts of a node use; {@code folder} is its data directory. */
-record Means(Config config, Ledgers ledgers, Path folder, Feed feed, int share) {}
+  record Means(Config config, Ledgers ledgers, Path folder, Feed feed, int share) {}
 
   Attempt(Scope scope, Means means, Archive archive, long epoch) throws Exception {
     Config config = means.config();
@@ -82,7 +82,7 @@ record Means(Config config, Ledgers ledgers, Path folder, Feed feed, int share) 
     setup = archive.setup();
     share = setup.share(means.share());
     number = share.attempt(epoch);
- feed = means.feed();
+    feed = means.feed();
     ScheduledExecutorService background = Executors.newScheduledThreadPool(PARALLELISM);
     scope.own(background::shutdownNow);
     Parking parking = new Parking(means.folder());
@@ -128,7 +128,9 @@ record Means(Config config, Ledgers ledgers, Path folder, Feed feed, int share) 
             frame -> writers.get(share.indexOf(frame.queue())).append(frame));
     // Until the gate says more: what has been trimmed was applied.
     capture.applied(channels().mapToLong(index -> writers.get(index).start().bytes()).sum());
-    pacer = new Pacer(capture, inflow, parking, Collections.max(List.of(config.tick(), config.round())));
+    pacer =
+        new Pacer(
+            capture, inflow, parking, Collections.max(List.of(config.tick(), config.round())));
     scope.spawn("pacer", pacer::run);
     scope.keep(new Retry("trimming the queues"), unused -> keepTrimming());
     scope.keepSoon(
@@ -172,7 +174,6 @@ record Means(Config config, Ledgers ledgers, Path folder, Feed feed, int share) 
       pacer.durable(link.receive(Message.Durable.class));
     }
   }
-
 
   private List<QueueWriter> takeOver(Scope scope, Config.Queue queue, QueueWriter.Shared shared)
       throws Exception {

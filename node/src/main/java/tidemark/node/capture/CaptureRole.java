@@ -34,7 +34,6 @@ public final class CaptureRole {
   private final Feed feed;
   private final Post post;
 
-
   public CaptureRole(
       Config config,
       Member self,
@@ -84,7 +83,7 @@ public final class CaptureRole {
           Attempt attempt =
               new Attempt(
                   scope,
-new Attempt.Means(config, ledgers, self.dataDir(), feed, post.share()),
+                  new Attempt.Means(config, ledgers, self.dataDir(), feed, post.share()),
                   new Archive(coordinator, setup),
                   leadership.nextEpoch());
           attempt.report(scope, config, self);

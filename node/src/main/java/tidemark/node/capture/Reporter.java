@@ -14,7 +14,7 @@ import tidemark.node.queue.QueueWriter;
 final class Reporter implements Supplier<Message> {
   private final Share share;
   private final Pacer pacer;
-private final Feed feed;
+  private final Feed feed;
   private final List<QueueWriter> writers;
 
   /** The frames, and the number of the segment, that this link was last told of each channel. */
@@ -26,7 +26,8 @@ private final Feed feed;
   /** {@code writers} are in the share's order. */
   Reporter(Share share, Pacer pacer, Feed feed, List<QueueWriter> writers) {
     this.share = share;
-    this.pacer = pacer; this.feed = feed;
+    this.pacer = pacer;
+    this.feed = feed;
     this.writers = writers;
     frames = new long[share.size()];
     segments = new long[share.size()];
@@ -35,7 +36,7 @@ private final Feed feed;
   @Override
   public Message get() {
     Pacer.State state = pacer.state();
-feed.flush(); // The frames set out ahead of the marks that announce them.
+    feed.flush(); // The frames set out ahead of the marks that announce them.
 
     List<Message.End> ends = new ArrayList<>();
     List<Message.Trouble> troubles = new ArrayList<>();

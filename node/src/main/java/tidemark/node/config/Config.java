@@ -33,8 +33,8 @@ public record Config(
     List<Member> members) {
   public static final int DEFAULT_CHANNELS = 40;
 
-/** The gate's time for one copy or one apply node in a round, with room. */
-private static final Duration TURN = Duration.ofNanos(250_000);
+  /** The gate's time for one copy or one apply node in a round, with room. */
+  private static final Duration TURN = Duration.ofNanos(250_000);
 
   /**
    * The {@code [queue]} section.
@@ -97,7 +97,8 @@ private static final Duration TURN = Duration.ofNanos(250_000);
    * number, and the gate's work does not.
    */
   public Duration round() {
-    return TURN.multipliedBy(Math.max(0, copies().size() + membersWith(Member.Role.APPLY).size() - 2));
+    return TURN.multipliedBy(
+        Math.max(0, copies().size() + membersWith(Member.Role.APPLY).size() - 2));
   }
 
   /** Whether one process is the whole cluster. Then nothing can fail over, so nothing hurries. */

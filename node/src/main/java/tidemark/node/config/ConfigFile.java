@@ -80,7 +80,7 @@ public final class ConfigFile {
     Selection selection =
         new Selection(patterns("include", flags.include()), patterns("exclude", flags.exclude()));
     Duration tick = root.get("tick", ConfigFile::duration).orElse(Duration.ofMillis(1));
- int captures = captures(source, members, channels.orElse(Config.DEFAULT_CHANNELS));
+    int captures = captures(source, members, channels.orElse(Config.DEFAULT_CHANNELS));
     List<Site> sites = SitesReader.read(root, replica);
     checkSites(members, sites);
     Config.Queue queue = queue(root.section("queue"), members);

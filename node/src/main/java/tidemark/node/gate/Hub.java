@@ -15,14 +15,12 @@ import tidemark.core.routing.Share;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
-import tidemark.node.config.Member;
 import tidemark.node.replica.PublishSession;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Signal;
 
 /** What the gate's leader knows. Its links and its keepers meet here. */
 final class Hub {
-  
 
   private final Setup setup;
   private final Intake intake;

@@ -65,7 +65,7 @@ public record Setup(
 
   static Optional<Setup> in(Installation.Stored stored) {
     return stored.setup().map(json -> Json.read(json, Setup.class));
-}
+  }
 
   /** Fails if the configuration has been changed in what the queues depend on. */
   public Setup checkFits(Config config) {
@@ -74,7 +74,6 @@ public record Setup(
       throw new ConfigException(conflicts);
     }
     return this;
-
   }
 
   public Plan plan() {
