@@ -6,6 +6,11 @@ package tidemark.core;
  * @param hint what to do about it; empty if there is nothing to do but wait
  */
 public record Problem(String message, String detail, String hint) {
+  /** The same, said of one server among many. */
+  public Problem about(String subject) {
+    return new Problem(subject + ": " + message, detail, hint);
+  }
+
   @Override
   public String toString() {
     return message

@@ -17,10 +17,12 @@ import tidemark.node.security.CertificateFolder;
 
 @Command(
     name = "certs",
-    description = "Make the certificates that a cluster lacks, and renew those that end soon.")
+    description = "Make the certificates that a cluster lacks, and renew those that end soon.",
+    footer = {"%nExample:", "  tidemark certs --config cluster.toml"})
 final class CertsCommand implements Callable<Integer> {
   @Option(
-      names = "--config",
+      names = {"-c", "--config"},
+      defaultValue = Place.USUAL_FILE,
       paramLabel = "FILE",
       required = true,
       description = "The cluster file, with a [tls] section.")

@@ -33,7 +33,15 @@ import tidemark.node.task.Scope;
 
 @Command(
     name = "destroy",
-    description = "Remove Tidemark from the source, and its queues. The replica is left as it is.")
+    description = {
+      "Remove Tidemark from the source, and its queues.",
+      "It lists them and asks first. The replica is left as it is."
+    },
+    footer = {
+      "%nExamples:",
+      "  tidemark destroy",
+      "  tidemark destroy --source postgresql://postgres@db1/ledger   # all else is lost"
+    })
 final class DestroyCommand implements Callable<Integer> {
   /** {@code others} are the slots of other replicators, which stay. */
   private record Removed(

@@ -20,7 +20,11 @@ final class GrantsCommand implements Callable<Integer> {
   @Option(names = "--source", paramLabel = "URI", description = "With the role as its user.")
   private Optional<String> source = Optional.empty();
 
-  @Option(names = "--config", paramLabel = "FILE", description = "For the source, and the tables.")
+  @Option(
+      names = {"-c", "--config"},
+      defaultValue = Place.USUAL_FILE,
+      paramLabel = "FILE",
+      description = "For the source, and the tables.")
   private Optional<Path> file = Optional.empty();
 
   @Mixin private TablePatterns tables;

@@ -1,12 +1,13 @@
 package tidemark.node.cli;
 
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
+import tidemark.node.config.ConfigFile;
+import tidemark.node.config.Local;
 import tidemark.node.config.Member;
 import tidemark.node.security.CertificateFolder;
 import tidemark.node.security.Identity;
@@ -18,6 +19,8 @@ final class Listen {
 
   @Option(names = "--insecure", description = "Allow listening beyond loopback without TLS.")
   private boolean insecure;
+
+  private Optional<InetSocketAddress> inFile = Optional.empty();
 
   /** Takes on the node's certificate or, without TLS, makes sure that it may do without. */
   void secure(Config config, Member self) {
@@ -39,15 +42,16 @@ final class Listen {
     }
   }
 
+  /** Without the option, goes by the configuration file. */
+  void orAsIn(Optional<Path> file) {
+    inFile = ConfigFile.local(file).listen();
+  }
+
   Optional<InetSocketAddress> address() {
-    return listen.map(
-        text -> {
-          Matcher form = Pattern.compile("(.*):(\\d{1,5})").matcher(text);
-          if (!form.matches() || Integer.parseInt(form.group(2)) > 65535) {
-            throw new ConfigException("--listen is not valid", "", "Write it as 127.0.0.1:8080.");
-          }
-          String host = form.group(1).isEmpty() ? Ports.LOOPBACK : form.group(1);
-          return new InetSocketAddress(host, Integer.parseInt(form.group(2)));
-        });
+    try {
+      return listen.map(Local::address).or(() -> inFile);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("--listen is not valid", "", e.getMessage());
+    }
   }
 }

@@ -1,7 +1,6 @@
 package tidemark.node.cli;
 
-import java.nio.file.Path;
-import java.util.Optional;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
@@ -10,15 +9,7 @@ import tidemark.node.security.Identity;
 
 /** The options by which a command finds a replicator. */
 final class Locator {
-  @Option(
-      names = "--data-dir",
-      paramLabel = "DIR",
-      description = "Of \"tidemark run\" (default: ${DEFAULT-VALUE}).",
-      defaultValue = DataDir.DEFAULT)
-  Path dataDir;
-
-  @Option(names = "--config", paramLabel = "FILE", description = "Of a cluster.")
-  private Optional<Path> file = Optional.empty();
+  @Mixin private Place place;
 
   @Option(names = "--json", description = "Print JSON.")
   boolean json;
@@ -28,8 +19,10 @@ final class Locator {
    * alone, and has no members.
    */
   Config databases() {
-    return file.filter(path -> !DataDir.wasUsed(dataDir))
-        .map(path -> ConfigFile.read(file, ConfigFile.Flags.NONE))
+    return place
+        .file()
+        .filter(path -> !DataDir.wasUsed(place.dataDir()))
+        .map(path -> ConfigFile.read(place.file(), ConfigFile.Flags.NONE))
         .filter(read -> read.members().isEmpty())
         .orElseGet(this::config);
   }
@@ -37,9 +30,11 @@ final class Locator {
   /** Also takes on a certificate, if the replicator's nodes ask for one. */
   Config config() {
     Config config =
-        file.map(path -> ConfigFile.read(file, ConfigFile.Flags.NONE))
+        place
+            .file()
+            .map(path -> ConfigFile.read(place.file(), ConfigFile.Flags.NONE))
             .filter(read -> !read.members().isEmpty())
-            .orElseGet(() -> DataDir.recall(dataDir));
+            .orElseGet(() -> DataDir.recall(place.dataDir()));
     config
         .tls()
         .map(CertificateFolder::new)

@@ -10,10 +10,18 @@ import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.Member;
 
-@Command(name = "node", description = "Run one member of a cluster.")
+@Command(
+    name = "node",
+    description = "Run one member of a cluster.",
+    footer = {
+      "%nExample:",
+      "  tidemark node --config cluster.toml --name n1",
+      "%nGive every node the same file. They may start in any order."
+    })
 final class NodeCommand implements Callable<Integer> {
   @Option(
-      names = "--config",
+      names = {"-c", "--config"},
+      defaultValue = Place.USUAL_FILE,
       paramLabel = "FILE",
       required = true,
       description = "The cluster file.")
@@ -32,6 +40,7 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     Config config = ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
     Member self = config.member(name);
+    listen.orAsIn(Optional.of(file));
     listen.secure(config, self);
     try (DataDir folder = new DataDir(self.dataDir())) {
       Node.run(config, self, listen.address());

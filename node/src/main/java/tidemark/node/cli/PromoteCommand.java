@@ -26,7 +26,15 @@ import tidemark.node.task.Task;
 
 @Command(
     name = "promote",
-    description = "Turn the replica into an ordinary writable database. Run again, it resumes.")
+    description = {
+      "Turn the replica into an ordinary writable database.",
+      "Run again, it resumes."
+    },
+    footer = {
+      "%nExamples:",
+      "  tidemark promote                 # stops the source's writers; loses nothing",
+      "  tidemark promote --source-lost   # after a disaster"
+    })
 final class PromoteCommand implements Callable<Integer> {
   @Mixin private Locator locator;
 
@@ -51,7 +59,9 @@ final class PromoteCommand implements Callable<Integer> {
     Optional<Config> config =
         replica.isPresent() ? Optional.empty() : Optional.of(locator.databases());
     List<DatabaseUri> servers =
-        config.map(this::servers).orElseGet(() -> Promotion.serversBehind(replicaUri()));
+        config
+            .map(this::servers)
+            .orElseGet(() -> Promotion.serversBehind(Arguments.replica(replica.get())));
     try (Scope scope = new Scope()) {
       scope.runAll("promote", 1, List.of(() -> promote(scope, config, servers)));
       return 0;
@@ -115,24 +125,13 @@ final class PromoteCommand implements Callable<Integer> {
   }
 
   private List<DatabaseUri> servers(Config config) {
-    List<Site> sites =
-        config.sites().stream().filter(each -> site.map(each.name()::equals).orElse(true)).toList();
-    if (sites.size() != 1) {
+    if (site.isEmpty() && config.sites().size() > 1) {
       throw new ConfigException(
-          site.map(name -> "there is no site " + name).orElse("there are several sites"),
+          "there are several sites",
           "They are: " + config.sites().stream().map(Site::name).toList() + ".",
           "Give --site one of those.");
     }
-    return Stream.concat(
-            sites.get(0).heads().stream(), sites.get(0).copies().stream().map(Copy::uri))
-        .toList();
-  }
-
-  private DatabaseUri replicaUri() {
-    try {
-      return DatabaseUri.parse(replica.orElseThrow());
-    } catch (IllegalArgumentException e) {
-      throw new ConfigException("the replica URI is not valid", e.getMessage(), "");
-    }
+    Site chosen = site.map(config::site).orElse(config.sites().get(0));
+    return Stream.concat(chosen.heads().stream(), chosen.copies().stream().map(Copy::uri)).toList();
   }
 }

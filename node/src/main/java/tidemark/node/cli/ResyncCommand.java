@@ -18,6 +18,7 @@ import tidemark.node.Json;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.Copy;
+import tidemark.node.monitor.StatusClient;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.Installation;
@@ -26,13 +27,15 @@ import tidemark.node.setup.Setup;
 import tidemark.node.source.Recopying;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
+import tidemark.node.terminal.ProgressBar;
 
 @Command(
     name = "resync",
     description = {
       "Copy tables from the source again.",
       "Meanwhile they raise SQLSTATE 40001 on the replica, and all other tables go on."
-    })
+    },
+    footer = {"%nExample:", "  tidemark resync public.accounts public.holds"})
 final class ResyncCommand implements Callable<Integer> {
   private static final long LOOK_MILLIS = 500;
 
@@ -59,8 +62,8 @@ final class ResyncCommand implements Callable<Integer> {
       if (!locator.json) {
         System.out.println("Asked for a new copy of " + String.join(", ", names) + ".");
       }
-      while (!noWait && !onAnyCopy(config, copy -> isDone(copy, asked, tables))) {
-        Thread.sleep(LOOK_MILLIS);
+      if (!noWait) {
+        await(config, asked, tables);
       }
       if (locator.json) {
         System.out.println(Json.write(new Result(names, asked.toString(), !noWait)));
@@ -121,14 +124,35 @@ final class ResyncCommand implements Callable<Integer> {
     }
   }
 
-  private static Optional<Boolean> isDone(Session copy, Lsn asked, List<Integer> tables)
+  private static void await(Config config, Lsn asked, List<Integer> tables)
+      throws InterruptedException {
+    try (ProgressBar bar = new ProgressBar()) {
+      for (long done;
+          (done = onAnyCopy(config, copy -> done(copy, asked, tables))) < tables.size(); ) {
+        String news =
+            StatusClient.ask(config)
+                .map(
+                    status ->
+                        status.waitingFor() == null
+                            ? String.join(" ", status.warnings())
+                            : status.summary())
+                .orElse("Tidemark is not running.");
+        bar.update(
+            (double) done / tables.size(),
+            "%d of %d tables. %s".formatted(done, tables.size(), news));
+        Thread.sleep(LOOK_MILLIS);
+      }
+    }
+  }
+
+  /** How many of the tables have been copied. */
+  private static Optional<Long> done(Session copy, Lsn asked, List<Integer> tables)
       throws SQLException {
     Optional<Lsn> consistent = new Installation(copy).consistent();
-    if (consistent.isEmpty()) {
-      return Optional.empty();
+    if (consistent.isEmpty() || !consistent.get().covers(asked)) {
+      return consistent.map(early -> 0L);
     }
     Catalog catalog = new Revisions(copy).at(consistent.get()).catalog();
-    return Optional.of(
-        consistent.get().covers(asked) && tables.stream().noneMatch(catalog::isClosed));
+    return Optional.of(tables.stream().filter(table -> !catalog.isClosed(table)).count());
   }
 }

@@ -8,10 +8,8 @@ import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
-import tidemark.node.config.ConfigFile;
 import tidemark.node.config.Member;
 import tidemark.node.setup.Preflight;
 import tidemark.node.setup.Reservation;
@@ -21,36 +19,24 @@ import tidemark.node.task.Scope;
     name = "run",
     description = "Copy a database and follow it, on this machine. Run again, it resumes.",
     footer = {
-      "%nExample:",
+      "%nExamples:",
       "  tidemark run --source postgresql://postgres@db1/ledger \\",
-      "               --replica postgresql://postgres@db2/ledger"
+      "               --replica postgresql://postgres@db2/ledger",
+      "  tidemark run --source 'host=db1 dbname=ledger' --replica service=replica \\",
+      "               --exclude 'public.tmp_*' --listen 127.0.0.1:8080",
+      "  tidemark run --config tidemark.toml",
+      "%nWhile it is stopped the source keeps its log, so end with \"tidemark destroy\"."
     })
 final class RunCommand implements Callable<Integer> {
-  @Option(names = "--source", paramLabel = "URI", description = "The database to copy.")
-  private Optional<String> source = Optional.empty();
-
-  @Option(names = "--replica", paramLabel = "URI", description = "An empty database to copy into.")
-  private Optional<String> replica = Optional.empty();
-
-  @Option(names = "--channels", paramLabel = "N", description = "From 1 to 1000 (default: 40).")
-  private Optional<Integer> channels = Optional.empty();
-
-  @Option(
-      names = "--data-dir",
-      paramLabel = "DIR",
-      description = "For the queues (default: ${DEFAULT-VALUE}).",
-      defaultValue = DataDir.DEFAULT)
-  private Path dataDir;
-
-  @Option(names = "--config", paramLabel = "FILE", description = "More settings; flags beat it.")
-  private Optional<Path> file = Optional.empty();
-
-  @Mixin private TablePatterns tables;
+  @Mixin private Databases databases;
+  @Mixin private Place place;
   @Mixin private Listen listen;
 
   @Override
   public Integer call() throws Exception {
-    Config given = ConfigFile.read(file, tables.with(source, replica, channels));
+    Config given = databases.read(place);
+    Path dataDir = place.dataDir();
+    listen.orAsIn(place.file());
     if (!given.members().isEmpty()) {
       throw new ConfigException(
           "the configuration describes a cluster",
@@ -72,6 +58,7 @@ final class RunCommand implements Callable<Integer> {
 
   private void run(Config given, boolean resuming, Optional<InetSocketAddress> address)
       throws Exception {
+    Path dataDir = place.dataDir();
     try (DataDir folder = new DataDir(dataDir)) {
       if (resuming) {
         Preflight.checkMove(DataDir.recall(dataDir).replica(), given.replica());

@@ -1,10 +1,17 @@
 package tidemark.node.cli;
 
+import java.time.Duration;
+import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+import tidemark.core.Problem;
 import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
 import tidemark.node.config.ConfigException;
 
 /** The {@code tidemark} command. */
@@ -13,19 +20,39 @@ import tidemark.node.config.ConfigException;
     version = "tidemark 0.1.0",
     description = "Copies a PostgreSQL database over many channels, whole transactions only.",
     subcommands = {
+      CheckCommand.class,
+      PlanCommand.class,
       RunCommand.class,
       NodeCommand.class,
       StatusCommand.class,
+      WaitCommand.class,
+      PauseCommand.class,
+      ResumeCommand.class,
       VerifyCommand.class,
-      PromoteCommand.class,
       ResyncCommand.class,
+      PromoteCommand.class,
       DestroyCommand.class,
       CertsCommand.class,
-      GrantsCommand.class
+      GrantsCommand.class,
+      CompletionCommand.class,
+      HelpCommand.class
     },
+    abbreviateSynopsis = true,
+    sortOptions = false,
+    usageHelpAutoWidth = true,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT)
 public final class Tidemark {
+  private static final String[] EXAMPLES = {
+    "%nExamples:",
+    "  tidemark run --source postgresql://db1/ledger --replica postgresql://db2/ledger",
+    "  tidemark status --watch",
+    "  tidemark help wait",
+    "%nDatabases are named as for psql: by a URI or key=value pairs, with the PG*",
+    "variables, ~/.pgpass and ~/.pg_service.conf for the rest.",
+    "Exit codes: 0 fine, 1 failed, 2 bad usage or configuration."
+  };
+
   private Tidemark() {}
 
   public static void main(String[] arguments) {
@@ -40,10 +67,12 @@ public final class Tidemark {
     for (Object command : more) {
       line.addSubcommand(command);
     }
-    CommandLine.IParameterExceptionHandler usual = line.getParameterExceptionHandler();
+    // Not in the annotation, from which the subcommands would inherit it.
+    line.getCommandSpec().usageMessage().footer(EXAMPLES);
     return line.setCaseInsensitiveEnumValuesAllowed(true)
-        .setParameterExceptionHandler(
-            (mistake, given) -> usual.handleParseException(withoutPasswords(mistake), given))
+        .registerConverter(Lsn.class, Arguments::lsn)
+        .registerConverter(Duration.class, Arguments::duration)
+        .setParameterExceptionHandler((mistake, given) -> explain(mistake))
         .setExecutionExceptionHandler(
             (failure, command, parsed) -> {
               if (!(failure instanceof ProblemException known)) {
@@ -55,15 +84,32 @@ public final class Tidemark {
         .execute(Secrets.restore(arguments));
   }
 
-  /** The parser quotes what it does not understand, which may be a URI. */
-  private static ParameterException withoutPasswords(ParameterException mistake) {
+  private static int explain(ParameterException mistake) {
+    CommandLine command = mistake.getCommandLine();
+    if (mistake.getMessage().contains("Missing required subcommand")) {
+      command.usage(command.getErr());
+      return 2;
+    }
+    // The parser quotes what it does not understand, which may be a URI.
     String safe =
         mistake
             .getMessage()
             .replaceAll("(://[^:/\\s]*:)\\S*@", "$1***@")
             .replaceAll("(?s)password\\s*=.*", "password=***");
-    return safe.equals(mistake.getMessage())
-        ? mistake
-        : new ParameterException(mistake.getCommandLine(), safe);
+    String hint =
+        guess(mistake) + "See \"" + command.getCommandSpec().qualifiedName() + " --help\".";
+    command.getErr().println("ERROR: " + new Problem(safe, "", hint));
+    return 2;
+  }
+
+  private static String guess(ParameterException mistake) {
+    if (!(mistake instanceof UnmatchedArgumentException unknown)) {
+      return "";
+    } else if (!unknown.getSuggestions().isEmpty()) {
+      return "Did you mean " + unknown.getSuggestions().get(0) + "? ";
+    }
+    return mistake.getCommandLine().getCommandSpec().options().stream()
+        .map(OptionSpec::longestName)
+        .collect(Collectors.joining(", ", "The options are ", ". "));
   }
 }

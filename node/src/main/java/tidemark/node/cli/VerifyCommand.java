@@ -16,7 +16,13 @@ import tidemark.node.verify.Verification;
 
 @Command(
     name = "verify",
-    description = "Compare the source and the replica at one LSN, and name the rows that differ.")
+    description = "Compare the source and the replica at one LSN, and name the rows that differ.",
+    footer = {
+      "%nExamples:",
+      "  tidemark verify",
+      "  tidemark verify --config cluster.toml --table public.accounts --json",
+      "%nThe exit code is 0 only if all was compared, and is the same."
+    })
 final class VerifyCommand implements Callable<Integer> {
   private static final int MOST_ROWS = 1000;
 

@@ -57,6 +57,11 @@ public final class Link {
     socket.setSoTimeout(hasSpare ? SILENCE_WITH_A_SPARE_MILLIS : SILENCE_MILLIS);
   }
 
+  /** For an answer that takes its time. */
+  public void expectWithin(Duration time) throws IOException {
+    socket.setSoTimeout((int) time.toMillis());
+  }
+
   public void send(Message message) throws IOException {
     byte[] bytes = message.encode();
     out.writeInt(bytes.length);

@@ -35,6 +35,21 @@ public sealed interface Message {
 
   record StatusAnswer(String json) implements Message {}
 
+  /** From {@code tidemark pause} and {@code resume}. */
+  record PauseRequest(boolean pause) implements Message {}
+
+  /**
+   * The gate's answer to that.
+   *
+   * @param at where the gate is held, or was until now; zero if it was not
+   * @param refusal why nothing has been done; empty if it has
+   */
+  record PauseAnswer(Lsn at, String refusal) implements Message {
+    public static PauseAnswer refused(String why) {
+      return new PauseAnswer(Lsn.ZERO, why);
+    }
+  }
+
   /** The end of one channel's queue. */
   record End(int channel, QueueEnd end) {}
 

@@ -29,6 +29,10 @@ final class MessageCodec {
       out.int8('s');
     } else if (message instanceof Message.StatusAnswer answer) {
       out.int8('S').text(answer.json());
+    } else if (message instanceof Message.PauseRequest request) {
+      out.int8('z').flag(request.pause());
+    } else if (message instanceof Message.PauseAnswer answer) {
+      out.int8('Z').int64(answer.at().bits()).text(answer.refusal());
     } else if (message instanceof Message.Marks marks) {
       marks.read().writeTo(out.int8('M'));
       marks.vouched().writeTo(out);
@@ -67,6 +71,8 @@ final class MessageCodec {
           case 'p' -> new Message.Pulse(in.text(), in.int32());
           case 's' -> new Message.StatusRequest();
           case 'S' -> new Message.StatusAnswer(in.text());
+          case 'z' -> new Message.PauseRequest(in.flag());
+          case 'Z' -> new Message.PauseAnswer(new Lsn(in.int64()), in.text());
           case 'M' ->
               new Message.Marks(
                   Moment.read(in),

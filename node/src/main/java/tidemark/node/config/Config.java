@@ -61,6 +61,18 @@ public record Config(
     return sites.stream().flatMap(site -> site.copies().stream()).toList();
   }
 
+  public Site site(String name) {
+    return sites.stream()
+        .filter(site -> site.name().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new ConfigException(
+                    "there is no site " + name,
+                    "They are: " + sites.stream().map(Site::name).toList() + ".",
+                    "Give --site one of those."));
+  }
+
   public Copy copy(String name) {
     return copies().stream()
         .filter(copy -> copy.name().equals(name))

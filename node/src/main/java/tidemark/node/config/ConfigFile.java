@@ -55,6 +55,12 @@ public final class ConfigFile {
         flags);
   }
 
+  /** Its mistakes are reported by {@link #read}. */
+  public static Local local(Optional<Path> file) {
+    ConfigFile reader = new ConfigFile(file);
+    return Local.read(reader.root, reader.folder);
+  }
+
   /** Two databases, and nothing else chosen. */
   public static Config defaults(SourceUri source, DatabaseUri replica) {
     return new ConfigFile(Optional.empty())
@@ -87,6 +93,7 @@ public final class ConfigFile {
     Optional<Existing> existing = Existing.read(root, folder);
     Config.Apply apply = apply(root.section("apply"));
     Optional<Path> tls = tls(root.section("tls"));
+    Local.read(root, folder);
     root.finish();
     OptionalInt chosen = channels.map(OptionalInt::of).orElse(OptionalInt.empty());
     return new Config(

@@ -25,7 +25,7 @@ public final class Quantity {
         .orElseThrow(() -> new IllegalArgumentException("It must be a size such as \"64MB\"."));
   }
 
-  static Duration duration(String text) {
+  public static Duration duration(String text) {
     return parse(text, MICROS)
         .map(micros -> Duration.of(micros, ChronoUnit.MICROS))
         .orElseThrow(() -> new IllegalArgumentException("It must be a time such as \"5ms\"."));

@@ -14,7 +14,7 @@ public record Site(String name, List<DatabaseUri> heads, List<Copy> copies) {
   /** The name of the site that the top-level {@code replica} setting makes. */
   public static final String DEFAULT = "replica";
 
-  static Site ofOneServer(String name, DatabaseUri uri) {
+  public static Site ofOneServer(String name, DatabaseUri uri) {
     return new Site(name, List.of(), List.of(new Copy(name, Shard.WHOLE, 0, uri, false)));
   }
 
@@ -28,6 +28,11 @@ public record Site(String name, List<DatabaseUri> heads, List<Copy> copies) {
       }
     }
     return new Site(name, heads, copies);
+  }
+
+  /** Where readers connect. */
+  public List<DatabaseUri> entrances() {
+    return heads.isEmpty() ? List.of(copies.get(0).uri()) : heads;
   }
 
   public int shards() {

@@ -26,7 +26,7 @@ public final class GateRole {
   private static final long DOUBT_MILLIS = 500;
 
   /** A term from the time when it can serve links. They end with its scope. */
-  private record Open(Scope scope, Term term, Diagnosis diagnosis) {}
+  private record Open(Scope scope, Term term, Diagnosis diagnosis, Pause pause) {}
 
   private final Config config;
   private final Member self;
@@ -53,6 +53,9 @@ public final class GateRole {
     switchboard.route(
         Message.StatusRequest.class::isInstance, (scope, link, hello) -> tellStatus(link));
     switchboard.route(
+        Message.PauseRequest.class::isInstance,
+        (scope, link, hello) -> pause(scope, link, (Message.PauseRequest) hello));
+    switchboard.route(
         hello -> hello instanceof Message.CaptureHello || hello instanceof Message.ApplyHello,
         this::serve);
   }
@@ -75,8 +78,9 @@ public final class GateRole {
       Term term = new Term(config, coordinator, ledgers, leadership, hub);
       lookout.identify(hub.setup().id());
       Diagnosis diagnosis = new Diagnosis(config, hub, lookout);
+      Pause pause = new Pause(term);
       synchronized (this) {
-        open = Optional.of(new Open(scope, term, diagnosis));
+        open = Optional.of(new Open(scope, term, diagnosis, pause));
         notifyAll();
       }
       scope.keep(new Retry("placing channels"), unused -> hub.placer().run(leadership::nextEpoch));
@@ -118,6 +122,15 @@ public final class GateRole {
           open.map(ready -> ready.diagnosis().report())
               .orElseGet(() -> Report.of(lookout.get().preparing()));
       link.send(new Message.StatusAnswer(Json.write(report)));
+    }
+  }
+
+  private void pause(Scope scope, Link link, Message.PauseRequest request) throws Exception {
+    Optional<Open> ready = open;
+    if (ready.isPresent()) {
+      link.send(ready.get().pause().answer(scope, request));
+    } else if (leading.isPresent()) {
+      link.send(Message.PauseAnswer.refused("It is still starting, or making the first copy."));
     }
   }
 

@@ -8,6 +8,7 @@ import static tidemark.node.monitor.Status.Cause.QUEUE;
 import static tidemark.node.monitor.Status.Cause.REPLICA;
 import static tidemark.node.monitor.Status.Cause.SOURCE;
 
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -32,12 +33,31 @@ record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> 
   Optional<Wait> find(Lag lag, long lagMillis) {
     boolean stuck = lag.isStuck(upstream.nowNanos());
     Moment consistent = lag.consistent();
-    return brokenReplica()
+    return paused()
+        .or(this::brokenReplica)
         .or(() -> stuck && !consistent.covers(upstream.gate()) ? apply(false) : Optional.empty())
         .or(this::brokenCapture)
         .or(() -> stuck ? beforeTheGate(lagMillis) : Optional.empty())
         .or(() -> lagMillis < BEHIND_MILLIS ? Optional.empty() : slowest(consistent, lagMillis))
         .or(this::closed);
+  }
+
+  /** Whatever else is broken is told too: it would still be so after a resume. */
+  private Optional<Wait> paused() {
+    Optional<Pause.Hold> held = hub.intake().held().filter(hold -> !site.isPromoted());
+    if (held.isEmpty()) {
+      return Optional.empty();
+    }
+    Instant since = Instant.ofEpochSecond(held.get().sinceMillis() / 1000);
+    String besides =
+        brokenReplica()
+            .or(this::brokenCapture)
+            .map(wait -> "; besides, " + wait.cause() + ": " + wait.reason())
+            .orElse("");
+    return blame(
+        Status.Cause.PAUSE,
+        "paused by an operator at %s since %s, until \"tidemark resume\"%s"
+            .formatted(held.get().at(), since, besides));
   }
 
   private Optional<Wait> brokenReplica() {

@@ -81,7 +81,7 @@ final class Hub {
     for (CopyState copy : copies.values()) {
       if (copy.phase() == CopyState.Phase.FOLLOWING
           && copy.consistent().covers(gate)
-          && marks.throttle().isEmpty()) {
+          && (marks.throttle().isEmpty() || intake.held().isPresent())) {
         copy.headway().content();
       }
     }

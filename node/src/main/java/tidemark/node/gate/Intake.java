@@ -30,6 +30,8 @@ final class Intake {
   private final Map<Integer, Heard> heard = new HashMap<>();
   private Optional<Heard> throttled = Optional.empty();
 
+  private Optional<Pause.Hold> held = Optional.empty();
+
   Intake(Setup setup) {
     this.setup = setup;
     attempts = new long[setup.captures()];
@@ -82,7 +84,7 @@ final class Intake {
 
   synchronized Message.Cleared clear(Message.Placement placement, Moment limit) {
     List<QueueEnd> ends = placement.channels().stream().map(this::end).toList();
-    return new Message.Cleared(placement, gate.position(), limit, ends);
+    return new Message.Cleared(placement, gate(), limit, ends);
   }
 
   synchronized QueueEnd end(int channel) {
@@ -101,15 +103,34 @@ final class Intake {
         return Optional.empty();
       }
     }
-    return Optional.of(gate.position());
+    return Optional.of(gate());
   }
 
   int captures() {
     return attempts.length;
   }
 
+  /** The lowest mark or, during a pause, no more than where that began. */
   synchronized Moment gate() {
-    return gate.position();
+    return held.isPresent() ? held.get().at().min(gate.position()) : gate.position();
+  }
+
+  synchronized void hold(Pause.Hold hold) {
+    held = Optional.of(hold);
+  }
+
+  /** Returns the hold, which may be an earlier one. */
+  synchronized Pause.Hold holdHere(long nowMillis) {
+    held = held.or(() -> Optional.of(new Pause.Hold(gate(), nowMillis)));
+    return held.get();
+  }
+
+  synchronized void release() {
+    held = Optional.empty();
+  }
+
+  synchronized Optional<Pause.Hold> held() {
+    return held;
   }
 
   synchronized int laggard() {

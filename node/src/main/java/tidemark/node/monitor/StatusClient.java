@@ -1,13 +1,7 @@
 package tidemark.node.monitor;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import tidemark.node.Json;
 import tidemark.node.cluster.Link;
 import tidemark.node.cluster.Message;
@@ -15,9 +9,7 @@ import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.task.Scope;
 
-/**
- * Asks for the status. Only the gate's leader answers, so it tries all that could be it at once.
- */
+/** Asks for the status. */
 public final class StatusClient {
   private StatusClient() {}
 
@@ -41,17 +33,6 @@ public final class StatusClient {
   }
 
   private static Optional<Report> askGates(Config config) throws InterruptedException {
-    List<Callable<Report>> questions = new ArrayList<>();
-    for (Member gate : config.membersWith(Member.Role.GATE)) {
-      questions.add(() -> ask(gate));
-    }
-    ExecutorService threads = Executors.newCachedThreadPool();
-    try {
-      return Optional.of(threads.invokeAny(questions));
-    } catch (ExecutionException e) {
-      return Optional.empty();
-    } finally {
-      threads.shutdownNow();
-    }
+    return Gates.askLeader(config, StatusClient::ask);
   }
 }

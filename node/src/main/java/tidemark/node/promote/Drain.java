@@ -9,6 +9,7 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
+import tidemark.node.monitor.PauseClient;
 import tidemark.node.monitor.Status;
 import tidemark.node.monitor.StatusClient;
 import tidemark.node.task.Scope;
@@ -94,7 +95,8 @@ public final class Drain {
   private Status awaitGate() throws InterruptedException {
     for (long since = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
       Optional<Status> status = StatusClient.ask(config);
-      if (status.filter(s -> s.capture() != null && !s.capture().isEmpty()).isPresent()) {
+      if (!endPause(status)
+          && status.filter(s -> s.capture() != null && !s.capture().isEmpty()).isPresent()) {
         return status.get();
       } else if (System.nanoTime() - since > STANDSTILL.toNanos()) {
         throw new ProblemException("cannot learn where the queues end", reason(), WITHOUT_QUEUES);
@@ -138,9 +140,19 @@ public final class Drain {
       }
       if (now - toldNanos > TELL_NANOS) {
         toldNanos = now;
+        endPause(StatusClient.ask(config));
         progress.say("  at %s of %s. %s".formatted(reach, target, reason()));
       }
     }
+  }
+
+  /** As in PostgreSQL, a promotion ends a pause. Returns whether there was one. */
+  private boolean endPause(Optional<Status> status) throws InterruptedException {
+    if (status.filter(known -> known.state() == Status.State.PAUSED).isEmpty()) {
+      return false;
+    }
+    PauseClient.resume(config).ifPresent(lsn -> progress.say("ending the pause at " + lsn));
+    return true;
   }
 
   private String reason() throws InterruptedException {

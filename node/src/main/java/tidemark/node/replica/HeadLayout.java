@@ -41,6 +41,8 @@ public record HeadLayout(
    */
   static final String DOOR = "tidemark_data.door";
 
+  static final String OPEN_DOOR = "CREATE TEXT SEARCH CONFIGURATION " + DOOR + " (COPY = simple)";
+
   /**
    * Estimates are asked of the shards, since the guard keeps a foreign table from being analyzed.
    */
@@ -92,6 +94,7 @@ public record HeadLayout(
                 Noticeboard.views(true),
                 "catalog",
                 Sql.literal(Json.write(Catalog.EMPTY)))));
+    script.add(Sql.template(HeadLayout.class, "wait.sql", Map.of()));
     return String.join(";\n", script);
   }
 
@@ -108,6 +111,11 @@ public record HeadLayout(
   void follow(Session session, Difference difference, Lsn since) throws SQLException {
     Views views = new Views(difference);
     views.vacate(session);
+    session.execute(steps(difference, views, since).forward());
+    Retirement.sweep(session, Catalog.EMPTY, Lsn.MAX);
+  }
+
+  Steps steps(Difference difference, Views views, Lsn since) {
     Retirement retirement = new Retirement(since, 0);
     Steps steps = new Steps();
     Set<Integer> changed = difference.tables();
@@ -124,8 +132,7 @@ public record HeadLayout(
       }
     }
     views.create(since, guard()).forEach(view -> steps.add(view, ""));
-    session.execute(steps.forward());
-    Retirement.sweep(session, Catalog.EMPTY, Lsn.MAX);
+    return steps;
   }
 
   private List<String> objects(Layout layout) {

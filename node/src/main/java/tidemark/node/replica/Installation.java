@@ -53,19 +53,33 @@ public final class Installation {
   public List<Problem> problems(int applyConnections) throws SQLException {
     List<Problem> problems =
         new ArrayList<>(session.problems(sql("check.sql"), applyConnections + OTHER_CONNECTIONS));
-    List<String> contents = exists(session) ? List.of() : contents();
-    if (!contents.isEmpty()) {
-      problems.add(
-          new Problem(
-              "the replica is not empty",
-              "It holds %s%s."
-                  .formatted(
-                      String.join(
-                          ", ", contents.subList(0, Math.min(contents.size(), NAMES_SHOWN))),
-                      contents.size() > NAMES_SHOWN ? " and more" : ""),
-              "Tidemark creates the tables itself. Give it a new database: CREATE DATABASE replica;"));
+    if (!exists(session)) {
+      problems.addAll(notEmpty());
     }
     return problems;
+  }
+
+  public List<Problem> headProblems() throws SQLException {
+    List<Problem> problems = new ArrayList<>(session.problems(sql("check-head.sql")));
+    if (!session.holds("SELECT to_regclass('tidemark_data.head') IS NOT NULL")) {
+      problems.addAll(notEmpty());
+    }
+    return problems;
+  }
+
+  private List<Problem> notEmpty() throws SQLException {
+    List<String> contents = contents();
+    return contents.isEmpty()
+        ? List.of()
+        : List.of(
+            new Problem(
+                "the replica is not empty",
+                "It holds %s%s."
+                    .formatted(
+                        String.join(
+                            ", ", contents.subList(0, Math.min(contents.size(), NAMES_SHOWN))),
+                        contents.size() > NAMES_SHOWN ? " and more" : ""),
+                "Tidemark creates the tables itself. Give it a new database: CREATE DATABASE replica;"));
   }
 
   public List<Problem> encodingProblems(String ofSource) throws SQLException {
@@ -132,7 +146,7 @@ public final class Installation {
     if (found.isEmpty()) {
       session.execute(
           "BEGIN; %s INSERT INTO tidemark_data.setup VALUES (%s, 0); COMMIT"
-              .formatted(sql("install.sql"), Sql.literal(id)));
+              .formatted(script(), Sql.literal(id)));
     } else if (!found.get().id().equals(id)) {
       throw new ProblemException(
           copy.uri() + " belongs to another Tidemark", "", "Give the copy a new, empty database.");
@@ -245,6 +259,10 @@ public final class Installation {
 
   static SQLException overtaken() {
     return new SQLException("another node has taken over preparing the replica", "40001");
+  }
+
+  static String script() {
+    return sql("install.sql") + sql("wait.sql");
   }
 
   private static String sql(String resource) {

@@ -60,6 +60,11 @@ public record Layout(Table table) {
     return Sql.template(Layout.class, "table.sql", values) + routines(List.of());
   }
 
+  /** One of the source's indexes, on the current rows and on those in undo. */
+  String indexBoth(String definition) {
+    return index("", current(), definition) + "; " + index("", undo(), definition);
+  }
+
   String drop() {
     return "%s; DROP TABLE %s CASCADE".formatted(dropRoutines(), versions());
   }

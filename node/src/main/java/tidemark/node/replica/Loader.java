@@ -130,7 +130,7 @@ public final class Loader {
     executeEach(views.replace(since));
     executeEach(texts(RETIRED_SCHEMAS));
     execute(Revisions.begin(catalog, since));
-    execute("CREATE TEXT SEARCH CONFIGURATION " + HeadLayout.DOOR + " (COPY = simple)");
+    execute(HeadLayout.OPEN_DOOR);
   }
 
   private void createTypes(Catalog catalog) throws SQLException {
@@ -203,10 +203,7 @@ public final class Loader {
   private void index(Table table, int nth, String settings) throws SQLException {
     Layout layout = new Layout(table);
     String definition = table.indexes().get(nth);
-    String both =
-        layout.index("", layout.current(), definition)
-            + "; "
-            + layout.index("", layout.undo(), definition);
+    String both = layout.indexBoth(definition);
     try {
       pieces().once(table, 1 + nth, settings + both);
     } catch (SQLException e) {

@@ -8,13 +8,13 @@ import org.slf4j.LoggerFactory;
 import tidemark.node.cluster.CopyProgress;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Task;
+import tidemark.node.terminal.ProgressBar;
 
 /** Runs the steps of a copy, and keeps saying how far it is. */
 final class CopyMeter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CopyMeter.class);
   private static final String COPYING = "copying the existing rows";
   private static final long REPORT_MILLIS = 500;
-  private static final int REPORTS_PER_LOG_LINE = 10;
 
   private final String subject;
   private final Consumer<CopyProgress> listener;
@@ -80,13 +80,12 @@ final class CopyMeter implements AutoCloseable {
   }
 
   private void keepReporting() throws InterruptedException {
-    for (int reports = 1; ; reports++) {
-      CopyProgress now = progress();
-      listener.accept(now);
-      if (reports % REPORTS_PER_LOG_LINE == 0) {
-        LOG.info("{}: {}", subject, now);
+    try (ProgressBar bar = new ProgressBar(text -> LOG.info("{}: {}", subject, text))) {
+      for (; ; Thread.sleep(REPORT_MILLIS)) {
+        CopyProgress now = progress();
+        listener.accept(now);
+        bar.update(now.percent() / 100.0, now.toString());
       }
-      Thread.sleep(REPORT_MILLIS);
     }
   }
 

@@ -116,13 +116,20 @@ public final class Preflight {
     return found;
   }
 
+  /** What messages call a copy. */
+  static String label(Config config, Copy copy) {
+    return copy.uri().equals(config.replica()) ? "replica" : "copy " + copy.name();
+  }
+
+  static Problem about(Config config, Copy copy, Problem found) {
+    return copy.uri().equals(config.replica()) ? found : found.about(label(config, copy));
+  }
+
   private void checkShard(Scope scope, Copy copy) {
-    Database database = new Database("copy " + copy.name(), copy.uri());
+    Database database = new Database(label(config, copy), copy.uri());
     try {
       for (Problem found : problemsOf(new Installation(database.open(scope, "check")))) {
-        problems.add(
-            new Problem(
-                "copy " + copy.name() + ": " + found.message(), found.detail(), found.hint()));
+        problems.add(about(config, copy, found));
       }
     } catch (SQLException e) {
       failed(e, database.cannotUse(e));

@@ -61,6 +61,21 @@ public final class Footprint {
     }
   }
 
+  /** What {@link #install} and the making of the slot come to, for an operator to read. */
+  static String preview(Session session, String name, SourceCatalog catalog, DatabaseUri replica)
+      throws SQLException {
+    StringBuilder script = new StringBuilder("BEGIN;\n");
+    script.append(script(name, purpose(replica), catalog)).append("COMMIT;\n\n");
+    for (long table : catalog.unidentified(session)) {
+      String shown = session.text("SELECT ?::oid::regclass", table);
+      script.append(
+          "SELECT %s.admit(%s::regclass); -- Gives it a replica identity.\n"
+              .formatted(name, Sql.literal(shown)));
+    }
+    return script
+        + "SELECT pg_create_logical_replication_slot('%s', 'pgoutput');\n".formatted(name);
+  }
+
   /**
    * Runs a function that gives up on a table's lock rather than hold up the source, until it can.
    */

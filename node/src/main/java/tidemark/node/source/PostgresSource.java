@@ -49,6 +49,17 @@ final class PostgresSource implements Source {
   }
 
   @Override
+  public List<Problem> advice(Scope scope) throws SQLException {
+    return database.open(scope, "check").problems(catalog.query("check-advice.sql", Map.of()));
+  }
+
+  @Override
+  public Optional<String> script(Scope scope, String replicator) throws SQLException {
+    Session session = database.open(scope, "plan");
+    return Optional.of(Footprint.preview(session, Footprint.name(replicator, 1), catalog, replica));
+  }
+
+  @Override
   public boolean remembers(Scope scope, String slot, Lsn snapshot) throws SQLException {
     return Footprint.reaches(database.open(scope, "check"), slot, snapshot);
   }

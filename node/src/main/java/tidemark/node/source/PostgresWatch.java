@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
 import tidemark.node.config.ConfigException;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
@@ -22,12 +23,15 @@ final class PostgresWatch implements Source.Watch, AutoCloseable {
 
   private static final String RISKS = Sql.template(PostgresWatch.class, "check-slot.sql", Map.of());
 
+  private static final String NUDGE = Sql.template(PostgresWatch.class, "nudge.sql", Map.of());
+
   private final Database database;
   private final Source.Slot slot;
   private volatile Scope connection = new Scope();
   private volatile boolean closed;
   private Optional<Session> kept = Optional.empty();
   private long openedNanos;
+  private Lsn logEnd = Lsn.ZERO;
 
   PostgresWatch(Database database, Source.Slot slot) {
     this.database = database;
@@ -52,6 +56,7 @@ final class PostgresWatch implements Source.Watch, AutoCloseable {
     try {
       kept = Optional.of(database.open(connection, "watch").impatient(PostgresSource.SILENCE));
       openedNanos = System.nanoTime();
+      logEnd = Lsn.ZERO;
       return look(kept.get());
     } catch (SQLException e) {
       if (Database.isAway(e) || Thread.currentThread().isInterrupted()) {
@@ -67,7 +72,23 @@ final class PostgresWatch implements Source.Watch, AutoCloseable {
     } catch (ConfigException e) {
       throw new ProblemException(e.problems());
     }
+    nudge(session);
     return session.problems(RISKS, slot.name()).stream().findFirst();
+  }
+
+  /**
+   * Someone may be waiting for the LSN at which the log ends. On an idle source that can lie in a
+   * record which nothing flushes, or just past a page's header, so that it would not be sent.
+   */
+  private void nudge(Session session) throws SQLException {
+    try {
+      logEnd = Lsn.parse(session.text(NUDGE, logEnd.toString()));
+    } catch (SQLException e) {
+      if (Database.isAway(e)) {
+        throw e;
+      }
+      // It is a standby, or our role may not write messages. The next commit will do as well.
+    }
   }
 
   @Override

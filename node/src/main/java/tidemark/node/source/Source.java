@@ -127,6 +127,16 @@ public interface Source {
    */
   Inspection inspect(Scope scope, boolean mayHaveSlot) throws IOException, SQLException;
 
+  /** What does not stand in the way, but an operator should know. */
+  default List<Problem> advice(Scope scope) throws SQLException {
+    return List.of();
+  }
+
+  /** What a first start would run there, if anything. */
+  default Optional<String> script(Scope scope, String replicator) throws SQLException {
+    return Optional.empty();
+  }
+
   /** Whether it still has the past that an earlier attempt saw, with this slot, at this LSN. */
   boolean remembers(Scope scope, String slot, Lsn snapshot) throws SQLException;
 

@@ -15,6 +15,7 @@ import tidemark.node.config.ConfigException;
 import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.task.Scope;
+import tidemark.node.terminal.ProgressBar;
 
 /** One round for all tables, and a few more for those that changed under it. */
 public final class Verification {
@@ -73,12 +74,15 @@ public final class Verification {
     // Any others have been dropped since the last round.
     ids.forEach(outcomes::remove);
     ids.retainAll(Set.copyOf(tables));
-    for (int table : tables) {
-      progress.accept("comparing " + round.catalog().nameOf(table));
-      Round.Result result = round.compare(table);
-      outcomes.put(table, result.outcome());
-      if (result.isFinal()) {
-        ids.remove(table);
+    try (ProgressBar bar = new ProgressBar(progress)) {
+      for (int done = 0; done < tables.size(); done++) {
+        int table = tables.get(done);
+        bar.step((double) done / tables.size(), "comparing " + round.catalog().nameOf(table));
+        Round.Result result = round.compare(table);
+        outcomes.put(table, result.outcome());
+        if (result.isFinal()) {
+          ids.remove(table);
+        }
       }
     }
   }

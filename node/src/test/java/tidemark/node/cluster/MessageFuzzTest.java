@@ -38,6 +38,8 @@ class MessageFuzzTest {
         new Message.Welcome(3, -5),
         new Message.Pulse("gate", 3),
         new Message.StatusRequest(),
+        new Message.PauseRequest(true),
+        new Message.PauseAnswer(moment.lsn(), "no"),
         new Message.StatusAnswer("{}"),
         new Message.Marks(
             moment,

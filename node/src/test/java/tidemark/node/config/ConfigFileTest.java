@@ -71,6 +71,7 @@ class ConfigFileTest {
       channels = 0                               | from 1 to 1000
       queue.copies = 2                           | from 1 to 1
       queue.cap = "0MB"                          | a size
+      listen = "8080"                            | 127.0.0.1:8080
       queue = 3                                  | a [section]
       apply.skew = "1 day"                       | a time
       apply.conections = 3                       | Known here

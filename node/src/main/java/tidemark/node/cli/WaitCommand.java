@@ -1,0 +1,98 @@
+package tidemark.node.cli;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.node.Json;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigException;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Site;
+import tidemark.node.monitor.Arrival;
+import tidemark.node.postgres.Database;
+import tidemark.node.task.Scope;
+
+@Command(
+    name = "wait",
+    description = {
+      "Wait until readers of the replica see an LSN.",
+      "Without --lsn, that is all that the source has committed by now."
+    },
+    footer = {
+      "%nExamples:",
+      "  tidemark wait",
+      "  lsn=$(psql -qAt ledger -c 'UPDATE ...' -c 'SELECT pg_current_wal_insert_lsn()')",
+      "  tidemark wait --lsn $lsn --timeout 10s",
+      "%nIn SQL, on the replica: CALL tidemark.wait_for_lsn('16/B374D848', '10s');"
+    })
+final class WaitCommand implements Callable<Integer> {
+  private record Result(String lsn, String consistentLsn) {}
+
+  @Mixin private Locator locator;
+
+  @Option(names = "--lsn", paramLabel = "LSN", description = "Such as 16/B374D848.")
+  private Optional<Lsn> lsn = Optional.empty();
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      description = "Fail after so long, such as 10s or 5min (default: never).")
+  private Optional<Duration> timeout = Optional.empty();
+
+  @Option(names = "--site", paramLabel = "NAME", description = "Which (default: the first).")
+  private Optional<String> site = Optional.empty();
+
+  @Option(
+      names = "--replica",
+      paramLabel = "URI",
+      description = "With --lsn, on a machine that has no configuration.")
+  private Optional<String> replica = Optional.empty();
+
+  @Override
+  public Integer call() throws Exception {
+    if (replica.isPresent() && lsn.isEmpty()) {
+      throw new ConfigException("--replica needs --lsn", "", "");
+    }
+    Optional<Config> config =
+        replica.isPresent() ? Optional.empty() : Optional.of(locator.databases());
+    Site chosen =
+        config
+            .map(known -> site.map(known::site).orElse(known.sites().get(0)))
+            .orElseGet(() -> Site.ofOneServer(Site.DEFAULT, Arguments.replica(replica.get())));
+    Lsn target = lsn.orElseGet(() -> endOfLog(config.orElseThrow()));
+    Arrival arrival = Arrival.at(chosen, config.filter(known -> !known.members().isEmpty()));
+    Lsn reached =
+        arrival
+            .await(target, timeout)
+            .orElseThrow(
+                () ->
+                    new ProblemException(
+                        "the replica has not reached %s in time".formatted(target),
+                        arrival.explain(target),
+                        "See \"tidemark status\"."));
+    System.out.println(
+        locator.json
+            ? Json.write(new Result(target.toString(), reached.toString()))
+            : "Consistent at " + reached + ".");
+    return 0;
+  }
+
+  private static Lsn endOfLog(Config config) {
+    if (!(config.source() instanceof DatabaseUri uri)) {
+      throw new ConfigException("a generator's log has no present end", "", "Give --lsn.");
+    }
+    Database source = new Database("source", uri);
+    try (Scope scope = new Scope()) {
+      return Lsn.parse(source.open(scope, "wait").text("SELECT pg_current_wal_insert_lsn()::text"));
+    } catch (SQLException e) {
+      throw new ProblemException(List.of(source.cannotUse(e)));
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package tidemark.node.gate;
+
+import java.time.Duration;
+import java.util.Optional;
+import org.apache.zookeeper.KeeperException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.node.cluster.Message;
+import tidemark.node.task.Scope;
+
+/**
+ * An operator's hold on the gate. Capture goes on filling the queues, and to the workers it is as
+ * if a channel had stalled, so they need to know nothing of it.
+ *
+ * <p>It is held at a gate that has been {@linkplain Proof proved} to cover all that was ever
+ * published. So a server that restarts meanwhile may answer readers once it has got there.
+ */
+final class Pause {
+  private static final Logger LOG = LoggerFactory.getLogger(Pause.class);
+  private static final String PATH = "/pause";
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final long LOOK_MILLIS = 20;
+
+  /** Where the gate stands still, and since when by the clock. */
+  record Hold(Moment at, long sinceMillis) {}
+
+  /** Written as JSON, so the hold is null if there is none. */
+  private record Stored(Hold hold) {}
+
+  private final Term term;
+  private final Intake intake;
+
+  /** Takes over the hold of an earlier term. That must be done before anything is cleared. */
+  Pause(Term term) throws Exception {
+    this.term = term;
+    intake = term.hub().intake();
+    term.coordinator().read(PATH, Stored.class).map(Stored::hold).ifPresent(intake::hold);
+  }
+
+  /** A gate that has been replaced fails instead, and so lets its successor answer. */
+  synchronized Message.PauseAnswer answer(Scope scope, Message.PauseRequest request)
+      throws Exception {
+    try {
+      return request.pause() ? begin(scope) : end();
+    } catch (KeeperException e) {
+      return Message.PauseAnswer.refused("Coordination does not answer.");
+    }
+  }
+
+  /**
+   * The gate is held before that is stored, and let go only after, so a stored hold is never below
+   * what has been cleared. If storing fails, the gate stays held.
+   */
+  private Message.PauseAnswer begin(Scope scope) throws Exception {
+    Proof proof = new Proof(scope, intake, term.leadership());
+    for (long began = System.nanoTime(); proof.gate().isEmpty(); Thread.sleep(LOOK_MILLIS)) {
+      if (System.nanoTime() - began > PATIENCE.toNanos()) {
+        return Message.PauseAnswer.refused("The gate cannot learn where the queues end.");
+      }
+    }
+    Hold hold = intake.holdHere(System.currentTimeMillis());
+    term.leadership().write(PATH, new Stored(hold));
+    LOG.info("paused at {}", hold.at());
+    return new Message.PauseAnswer(hold.at().lsn(), "");
+  }
+
+  private Message.PauseAnswer end() throws Exception {
+    term.leadership().write(PATH, new Stored(null));
+    Optional<Hold> ended = intake.held();
+    intake.release();
+    term.hub().placer().wakeAll();
+    ended.ifPresent(hold -> LOG.info("resumed from {}", hold.at()));
+    return new Message.PauseAnswer(ended.map(hold -> hold.at().lsn()).orElse(Lsn.ZERO), "");
+  }
+}

@@ -1,0 +1,136 @@
+package tidemark.node.monitor;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import tidemark.core.log.Lsn;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigException;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Quantity;
+import tidemark.node.config.Site;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.task.Scope;
+import tidemark.node.task.Signal;
+import tidemark.node.terminal.ProgressBar;
+
+/**
+ * Waits until a site's readers see an LSN. It asks as they do, and never the gate, so a server that
+ * may not answer them (rule 7) does not count, however far it has applied.
+ */
+public final class Arrival {
+  private static final long ASK_MILLIS = 10;
+  private static final long RETRY_MILLIS = 200;
+  private static final long STATUS_MILLIS = 1000;
+  private static final long DRAW_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Duration SILENCE = Duration.ofSeconds(5);
+
+  /** A refusal by rule 7, and what a database says before Tidemark has been installed in it. */
+  private static final Set<String> PASSING = Set.of("40001", "3F000", "42883", "42P01", "53300");
+
+  private final Site site;
+  private final Optional<Config> replicator;
+  private final Signal news = new Signal();
+  private final AtomicReference<Optional<Lsn>> seen = new AtomicReference<>(Optional.empty());
+  private volatile String refusal = "The replica has not answered.";
+  private volatile Optional<Status> status = Optional.empty();
+
+  private Arrival(Site site, Optional<Config> replicator) {
+    this.site = site;
+    this.replicator = replicator;
+  }
+
+  /** The {@code replicator}, if it is known, is asked why it takes long. */
+  public static Arrival at(Site site, Optional<Config> replicator) {
+    return new Arrival(site, replicator);
+  }
+
+  /** Returns the consistent LSN that covers the target, or nothing if the time runs out. */
+  public Optional<Lsn> await(Lsn target, Optional<Duration> limit) throws Exception {
+    long began = System.nanoTime();
+    try (Scope scope = new Scope();
+        ProgressBar bar = new ProgressBar()) {
+      site.entrances().forEach(uri -> scope.spawn("asking", () -> keepAsking(scope, uri)));
+      replicator.ifPresent(config -> scope.spawn("status", () -> keepInformed(config)));
+      for (Optional<Lsn> first = Optional.empty(); ; news.await(DRAW_NANOS)) {
+        Optional<Lsn> now = seen.get();
+        long waited = System.nanoTime() - began;
+        first = first.or(() -> now);
+        if (now.filter(lsn -> lsn.covers(target)).isPresent()) {
+          return now;
+        } else if (scope.hasEnded()) {
+          scope.join();
+        } else if (limit.filter(time -> waited > time.toNanos()).isPresent()) {
+          return Optional.empty();
+        } else if (waited > 5 * DRAW_NANOS) {
+          bar.update(fraction(first, now, target), explain(target));
+        }
+      }
+    }
+  }
+
+  /** How far it is, and why it is no further. */
+  public String explain(Lsn target) {
+    Optional<Status.Wait> wait =
+        status.map(
+            known ->
+                known.site(site.name()).map(Status.Site::waitingFor).orElse(known.waitingFor()));
+    String position =
+        seen.get()
+            .map(
+                lsn ->
+                    "At %s, %s to go."
+                        .formatted(
+                            lsn, Quantity.showBytes(Math.max(0, target.bits() - lsn.bits()))))
+            .orElse(wait.isPresent() ? "" : refusal);
+    return (position + " " + wait.map(Sentence::reason).orElse("")).strip();
+  }
+
+  private double fraction(Optional<Lsn> first, Optional<Lsn> now, Lsn target) {
+    if (first.isEmpty() || now.isEmpty()) {
+      return status.map(Status::copying).map(copying -> copying.percent() / 100.0).orElse(0.0);
+    }
+    long start = first.get().bits();
+    return (double) (now.get().bits() - start) / (double) (target.bits() - start);
+  }
+
+  private void keepInformed(Config config) throws InterruptedException {
+    for (long pause = STATUS_MILLIS / 4; ; pause = STATUS_MILLIS) {
+      Thread.sleep(pause);
+      status = Optional.of(StatusClient.report(config).status());
+    }
+  }
+
+  private void keepAsking(Scope parent, DatabaseUri uri) throws InterruptedException {
+    Database database = new Database("replica", uri);
+    AtomicReference<Scope> current = new AtomicReference<>(new Scope());
+    parent.own(() -> current.get().close());
+    for (; ; Thread.sleep(RETRY_MILLIS)) {
+      current.getAndSet(new Scope()).close();
+      try {
+        keepAsking(database.open(current.get(), "wait").impatient(SILENCE));
+      } catch (SQLException e) {
+        if (!Database.isAway(e) && !PASSING.contains(Objects.toString(e.getSQLState()))) {
+          throw new ConfigException(List.of(database.cannotUse(e)));
+        }
+        refusal =
+            "The replica does not answer yet: " + e.getMessage().lines().findFirst().orElse("");
+      }
+    }
+  }
+
+  private void keepAsking(Session session) throws SQLException, InterruptedException {
+    for (; ; Thread.sleep(ASK_MILLIS)) {
+      Lsn lsn = Lsn.parse(session.text("SELECT tidemark.consistent_lsn()::text"));
+      Optional<Lsn> before = seen.getAndUpdate(known -> Optional.of(known.orElse(lsn).max(lsn)));
+      if (!before.equals(seen.get())) {
+        news.raise();
+      }
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package tidemark.node.monitor;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import tidemark.node.config.Config;
+import tidemark.node.config.Member;
+
+/** Only the gate's leader answers a command, so all nodes that could be it are asked at once. */
+final class Gates {
+  /** Fails unless the node leads. */
+  @FunctionalInterface
+  interface Question<T> {
+    T ask(Member gate) throws IOException;
+  }
+
+  private Gates() {}
+
+  static <T> Optional<T> askLeader(Config config, Question<T> question)
+      throws InterruptedException {
+    List<Callable<T>> calls = new ArrayList<>();
+    for (Member gate : config.membersWith(Member.Role.GATE)) {
+      calls.add(() -> question.ask(gate));
+    }
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try {
+      return Optional.of(threads.invokeAny(calls));
+    } catch (ExecutionException e) {
+      return Optional.empty();
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package tidemark.node.setup;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.Problem;
+import tidemark.core.log.Lsn;
+import tidemark.core.routing.Plan;
+import tidemark.core.routing.Planner;
+import tidemark.core.schema.Catalog;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigException;
+import tidemark.node.config.Copy;
+import tidemark.node.config.Site;
+import tidemark.node.postgres.Database;
+import tidemark.node.replica.Blueprint;
+import tidemark.node.replica.HeadLayout;
+import tidemark.node.replica.Installation;
+import tidemark.node.source.Source;
+import tidemark.node.task.Scope;
+
+/**
+ * What a first start would do now or, after it, the plan that it chose.
+ *
+ * @param scripts none once the plan is in force
+ */
+public record Proposal(boolean inForce, Plan plan, Catalog catalog, List<Script> scripts) {
+  /** A first start draws the real one at random. */
+  private static final String REPLICATOR = "000000000000";
+
+  /** SQL, and the databases that it would run on. */
+  public record Script(String on, String sql) {}
+
+  public static Proposal of(Config config) {
+    return config.copies().stream()
+        .flatMap(copy -> inForceOn(copy).stream())
+        .findFirst()
+        .orElseGet(() -> propose(config));
+  }
+
+  private static Optional<Proposal> inForceOn(Copy copy) {
+    try (Scope scope = new Scope()) {
+      Installation installation =
+          new Installation(new Database("replica", copy.uri()).open(scope, "plan"));
+      Optional<Setup> setup = Setup.on(installation);
+      if (setup.isEmpty()) {
+        return Optional.empty();
+      }
+      Catalog now = installation.revisions().at(Lsn.MAX).catalog();
+      return Optional.of(new Proposal(true, setup.get().plan(), now, List.of()));
+    } catch (SQLException e) {
+      return Optional.empty(); // A plan can be made before there is a replica.
+    }
+  }
+
+  private static Proposal propose(Config config) {
+    Source source = Source.of(config);
+    try (Scope scope = new Scope()) {
+      Catalog catalog = source.inspect(scope, true).catalog();
+      Planner planner = Preparation.planner(config);
+      List<Problem> problems = planner.problems(catalog.tables());
+      if (!problems.isEmpty()) {
+        throw new ConfigException(problems);
+      }
+      Plan plan = planner.plan(catalog.tables(), Lsn.ZERO);
+      List<Script> scripts = new ArrayList<>();
+      source.script(scope, REPLICATOR).ifPresent(sql -> scripts.add(new Script("the source", sql)));
+      config.sites().forEach(site -> scripts.addAll(scripts(config, site, plan, catalog)));
+      return new Proposal(false, plan, catalog, scripts);
+    } catch (IOException | SQLException e) {
+      throw new ConfigException(List.of(source.cannotUse(e)));
+    }
+  }
+
+  private static List<Script> scripts(Config config, Site site, Plan plan, Catalog catalog) {
+    String name = site.name().equals(Site.DEFAULT) ? "the replica" : "site " + site.name();
+    if (site.heads().isEmpty()) {
+      return List.of(new Script(name, Blueprint.ofCopy(catalog, false)));
+    }
+    HeadLayout head = new HeadLayout(site, plan, REPLICATOR, 0, config.apply().evictAfter());
+    return List.of(
+        new Script("each copy of " + name, Blueprint.ofCopy(catalog, true)),
+        new Script("each head of " + name, Blueprint.ofHead(head, catalog)));
+  }
+}

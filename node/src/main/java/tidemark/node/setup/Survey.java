@@ -1,0 +1,147 @@
+package tidemark.node.setup;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import tidemark.core.Problem;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigException;
+import tidemark.node.config.Copy;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Member;
+import tidemark.node.config.Site;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.replica.Installation;
+import tidemark.node.security.CertificateFolder;
+import tidemark.node.source.Source;
+import tidemark.node.task.Scope;
+
+/**
+ * What {@code tidemark check} finds. Beyond the {@link Preflight}, which looks only at what a start
+ * cannot do without, it visits every head and copy, and warns of what is merely unwise.
+ *
+ * @param setUp whether a first copy has been made
+ */
+public record Survey(
+    boolean setUp, List<Server> servers, List<Problem> errors, List<Problem> warnings) {
+  /** It is written as JSON, so the version of a server that does not answer is null. */
+  public record Server(String role, String uri, String version, boolean tls) {}
+
+  public static Survey of(Config config) {
+    return new Surveyor(config).survey();
+  }
+
+  @JsonProperty
+  public boolean ok() {
+    return errors.isEmpty();
+  }
+
+  private static final class Surveyor {
+    @FunctionalInterface
+    private interface Look {
+      void at(Scope scope, Session session) throws SQLException;
+    }
+
+    private final Config config;
+    private final List<Server> servers = new ArrayList<>();
+    private final Set<Problem> errors = new LinkedHashSet<>();
+    private final List<Problem> warnings = new ArrayList<>();
+    private boolean setUp;
+
+    Surveyor(Config config) {
+      this.config = config;
+    }
+
+    Survey survey() {
+      try {
+        Preflight.check(config, false);
+      } catch (ConfigException e) {
+        errors.addAll(e.problems());
+      }
+      if (config.source() instanceof DatabaseUri uri) {
+        visit("source", uri, (scope, session) -> warnings.addAll(Source.of(config).advice(scope)));
+      }
+      for (Site site : config.sites()) {
+        site.heads().forEach(head -> visit("head", head, (scope, session) -> head(head, session)));
+        for (Copy copy : site.copies()) {
+          visit(Preflight.label(config, copy), copy.uri(), (scope, session) -> copy(copy, session));
+        }
+      }
+      nodes();
+      return new Survey(setUp, servers, List.copyOf(errors), warnings);
+    }
+
+    private void visit(String role, DatabaseUri uri, Look look) {
+      Database database = new Database(role, uri);
+      Server server = new Server(role, uri.toString(), null, false);
+      try (Scope scope = new Scope()) {
+        Session session = database.open(scope, "check");
+        server =
+            new Server(
+                role,
+                uri.toString(),
+                session.text("SHOW server_version").split(" ")[0],
+                session.holds("SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()"));
+        look.at(scope, session);
+      } catch (SQLException e) {
+        errors.add(database.cannotUse(e));
+      } catch (ConfigException e) {
+        errors.addAll(e.problems());
+      }
+      servers.add(server);
+    }
+
+    private void head(DatabaseUri uri, Session session) throws SQLException {
+      new Installation(session)
+          .headProblems()
+          .forEach(found -> errors.add(found.about("the head at " + uri)));
+    }
+
+    private void copy(Copy copy, Session session) throws SQLException {
+      Installation installation = new Installation(session);
+      setUp |= Setup.on(installation).isPresent();
+      for (Problem found : installation.problems(config.apply().connections())) {
+        errors.add(Preflight.about(config, copy, found));
+      }
+      if (!session.holds("SELECT current_setting('fsync')::bool")) {
+        warnings.add(
+            new Problem(
+                "fsync is off at " + copy.uri(),
+                "A power loss could take back what has been published.",
+                "Run: ALTER SYSTEM SET fsync = on; SELECT pg_reload_conf();"));
+      }
+    }
+
+    private void nodes() {
+      if (config.tls().isEmpty() && !config.members().stream().allMatch(Surveyor::isOnLoopback)) {
+        warnings.add(
+            new Problem(
+                "nodes beyond loopback will not start without TLS",
+                "",
+                "Add a [tls] section and run \"tidemark certs\", or start them with --insecure."));
+      }
+      config
+          .tls()
+          .map(folder -> new CertificateFolder(folder).trusted())
+          .filter(file -> !Files.isReadable(file))
+          .ifPresent(
+              file ->
+                  errors.add(
+                      new Problem(
+                          "cannot read " + file,
+                          "",
+                          "Run \"tidemark certs\" once, and hand out its files.")));
+    }
+
+    private static boolean isOnLoopback(Member member) {
+      InetSocketAddress address = member.linkAddress();
+      return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+    }
+  }
+}

@@ -1,0 +1,25 @@
+-- For reading one's own writes. It is a procedure so that it can commit: a function would keep the snapshot
+-- of its statement, which never sees the LSN move, and the rest of that statement would read from before it.
+-- It commits before it first looks, so that in a transaction block it always fails, and not only when it is early.
+CREATE PROCEDURE tidemark.wait_for_lsn(lsn pg_lsn, timeout interval DEFAULT '30 s') LANGUAGE plpgsql AS $$
+DECLARE
+  deadline timestamptz := pg_catalog.clock_timestamp() + timeout;
+  pause float8 := 0.001;
+  seen pg_lsn;
+BEGIN
+  IF lsn IS NULL THEN
+    RAISE 'the LSN to wait for is null' USING ERRCODE = '22004';
+  END IF;
+  LOOP
+    COMMIT;
+    seen := tidemark.consistent_lsn();
+    EXIT WHEN seen >= lsn;
+    IF pg_catalog.clock_timestamp() >= deadline THEN
+      RAISE 'the replica has not reached % in time', lsn USING ERRCODE = '57014',
+        DETAIL = pg_catalog.format('It is at %s.', seen), HINT = 'See "tidemark status".';
+    END IF;
+    PERFORM pg_catalog.pg_sleep(pause);
+    pause := least(pause * 1.25, 0.05);
+  END LOOP;
+END $$;
+GRANT EXECUTE ON PROCEDURE tidemark.wait_for_lsn TO PUBLIC;
