@@ -1,5 +1,10 @@
 package tidemark.lab.demo;
 
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigFile;
+import tidemark.node.monitor.StatusClient;
+import tidemark.node.monitor.Status;
+import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.time.Instant;
@@ -42,10 +47,12 @@ final class Demo {
 
   private final Screen screen;
   private final Site.Layout layout;
+  private final boolean stall;
   private final int cores = Runtime.getRuntime().availableProcessors();
   private final BankLoad load;
 
-  Demo(Screen screen, Site.Layout layout) {
+  Demo(Screen screen, Site.Layout layout, boolean stall) {
+    this.stall = stall;
     this.screen = screen;
     this.layout = layout;
     // Each copy does all the work again, on the same cores.
@@ -63,7 +70,7 @@ final class Demo {
         Bank bank = Bank.open(sourceServer.createDatabase("bank"), load)) {
       try (LocalCluster cluster = startCluster(bank, replica);
           Checker checker = Checker.start(replica.uri(), bank.truth(), readers())) {
-        outcome = watch(bank, cluster, checker, new Auditor(replica), length);
+        outcome = watch(bank, cluster, checker, replica, length);
       }
     }
     screen.say("Everything has been stopped and removed.");
@@ -100,6 +107,7 @@ final class Demo {
         layout.heads() > 1
             ? "'" + replica.uri() + "?target_session_attrs=read-write'"
             : replica.uri());
+    screen.say("and in a browser: %s%n", cluster.page("gate1"));
     return cluster;
   }
 
@@ -110,18 +118,24 @@ final class Demo {
   }
 
   private Outcome watch(
-      Bank bank, LocalCluster cluster, Checker checker, Auditor auditor, Duration length) {
+      Bank bank, LocalCluster cluster, Checker checker, Site replica, Duration length) {
+    Config config = ConfigFile.read(Optional.of(cluster.configFile()), ConfigFile.Flags.NONE);
+    Auditor auditor = new Auditor(replica);
     screen.say(
         "Running %,.0f transfers a second over %d channels for %d s, after %d s to warm up.",
         load.rate(), CHANNELS, length.toSeconds(), WARM_UP.toSeconds());
     screen.say("Ctrl-C stops and cleans up.\n");
     bank.startLoad();
     Wait.sleep(WARM_UP);
-    try (LagProbe probe = checker.probeLag(bank)) {
+    try (LagProbe probe = checker.probeLag(bank);
+        Obstruction obstruction = new Obstruction(replica, bank.hottestAccount(), length)) {
       Instant start = Instant.now();
       for (int second = 1; second <= length.toSeconds(); second++) {
         Wait.sleep(Duration.between(Instant.now(), start.plusSeconds(second)));
         cluster.nodes().forEach(Child::requireAlive);
+        if (stall) {
+          obstruction.at(second, screen);
+        }
         screen.show(
             new Screen.Moment(
                 second,
@@ -129,11 +143,22 @@ final class Demo {
                 probe.report(),
                 probe.currentMs(),
                 checker.report(),
-                auditor.audit()));
+                auditor.audit(),
+                status(config)));
       }
+      obstruction.close();
       Lsn end = bank.stopLoad();
       LagReport lag = probe.finish(PATIENCE);
       return conclude(bank, lag, checker.finish(end, PATIENCE), auditor.imbalances());
+    }
+  }
+
+  private static Optional<Status> status(Config config) {
+    try {
+      return StatusClient.ask(config);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return Optional.empty();
     }
   }
 

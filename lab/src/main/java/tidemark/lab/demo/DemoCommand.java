@@ -24,6 +24,11 @@ public final class DemoCommand implements Callable<Integer> {
   @Option(names = "--copies", paramLabel = "N", description = "Servers for each shard.")
   private int copies = 1;
 
+  @Option(
+      names = "--stall",
+      description = "Stalls a channel for a while, to show what the status says.")
+  private boolean stall;
+
   @Option(names = "--json", description = "End with one line of JSON.")
   private boolean json;
 
@@ -39,7 +44,7 @@ public final class DemoCommand implements Callable<Integer> {
     return Scratch.exitCodeOf(
         () -> {
           Screen screen = Screen.ofStandardOutput();
-          Demo.Outcome outcome = new Demo(screen, layout).run(Duration.ofSeconds(seconds));
+          Demo.Outcome outcome = new Demo(screen, layout, stall).run(Duration.ofSeconds(seconds));
           if (json) {
             screen.say(Json.write(outcome));
           }

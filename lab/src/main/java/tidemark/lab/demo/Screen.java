@@ -8,6 +8,8 @@ import tidemark.lab.bank.Books;
 import tidemark.lab.checker.CheckReport;
 import tidemark.lab.checker.LagReport;
 import tidemark.lab.rig.Scratch;
+import tidemark.node.monitor.Sentence;
+import tidemark.node.monitor.Status;
 
 /** The demo's output: a panel that is redrawn on a terminal, and a line a second elsewhere. */
 final class Screen {
@@ -20,7 +22,8 @@ final class Screen {
       LagReport lag,
       double waitingMs,
       CheckReport checks,
-      Optional<Auditor.Audit> audit) {}
+      Optional<Auditor.Audit> audit,
+      Optional<Status> status) {}
 
   private final boolean terminal;
   private final boolean colour;
@@ -66,9 +69,16 @@ final class Screen {
     say(judged(good, line));
   }
 
+  /** A line that stays, above the panel. */
+  void interject(String line) {
+    say((panelLines == 0 ? "" : ESCAPE + panelLines + "F" + ESCAPE + "J") + line);
+    panelLines = 0;
+  }
+
   void show(Moment now) {
     if (!terminal) {
       say(plainLine(now));
+      waiting(now).ifPresent(why -> say("       " + why));
       return;
     }
     List<String> panel = panel(now);
@@ -103,6 +113,7 @@ final class Screen {
         "  source    %,d transfers after %d s".formatted(now.transfers(), now.second()),
         "  replica   "
             + now.audit().map(seen -> "consistent at " + seen.lsn()).orElse("read refused"),
+        "  status    " + waiting(now).map(why -> styled("1;33", why)).orElse("following"),
         "  lag       p50 %.0f ms, p99 %.0f ms".formatted(lag.p50Ms(), lag.p99Ms()),
         "            " + styled("36", chart(now.lag().timeline())),
         "  postings  " + books.map(b -> sides("out", b.debits(), "in", b.credits())).orElse(""),
@@ -112,6 +123,12 @@ final class Screen {
         "  checker   %,d reads, %s"
             .formatted(
                 now.checks().readsChecked(), judged(violations == 0, violations + " violations")));
+  }
+
+  private static Optional<String> waiting(Moment now) {
+    return now.status().isEmpty()
+        ? Optional.of("No gate answers.")
+        : now.status().map(Status::waitingFor).map(Sentence::reason);
   }
 
   private static String sides(String left, long leftCents, String right, long rightCents) {

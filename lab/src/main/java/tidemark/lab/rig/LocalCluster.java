@@ -3,6 +3,7 @@ package tidemark.lab.rig;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -23,6 +24,10 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 import tidemark.node.cli.Tidemark;
+import tidemark.node.config.ConfigFile;
+import tidemark.node.config.Member;
+import tidemark.node.monitor.Status;
+import tidemark.node.monitor.StatusClient;
 
 /** Tidemark on this machine, each node a process of its own with its own folder. */
 public final class LocalCluster implements AutoCloseable {
@@ -35,6 +40,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Map<String, Child> nodes = new LinkedHashMap<>();
   private final Map<String, String> settings;
   private final Map<String, Map<String, String>> views;
+  private final Map<String, Integer> pages = new HashMap<>();
   private final AtomicInteger commands = new AtomicInteger();
 
   /** What a cluster is to be like. Unless told otherwise it is {@link Shape#SMALL}. */
@@ -183,9 +189,27 @@ public final class LocalCluster implements AutoCloseable {
           "run",
           "--config=" + configFile(),
           "--data-dir=" + dataFolder(node.name()),
-          "--listen=127.0.0.1:" + scratch.reservePorts());
+          listen(node, scratch.reservePorts()));
     }
-    return List.of("node", "--config=" + configFile(node.name()), "--name=" + node.name());
+    int port = Integer.parseInt(settings.get("nodes." + node.name() + ".port"));
+    List<String> arguments =
+        new ArrayList<>(
+            List.of("node", "--config=" + configFile(node.name()), "--name=" + node.name()));
+    if (node.roles().contains("gate")) {
+      arguments.add(listen(node, port + Member.PORTS));
+    }
+    return arguments;
+  }
+
+  private String listen(Shape.Node node, int port) {
+    pages.put(node.name(), port);
+    return "--listen=127.0.0.1:" + port;
+  }
+
+  /** The status page of a node that can be the gate. */
+  public URI page(String node) {
+    String scheme = settings.containsKey("tls.dir") ? "https" : "http";
+    return URI.create(scheme + "://127.0.0.1:" + pages.get(node) + "/");
   }
 
   public Path configFile() {

@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tidemark.lab.checker.LagReport;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Wait;
 import tidemark.lab.workload.Batch;
@@ -141,7 +142,7 @@ final class Batches {
     first.start().run();
     Victim victim;
     // With its last row locked, the batch cannot be finished between the look and the kill.
-    try (ReplicaLock unused = ReplicaLock.onRow(run.stage(), "statements", lastRow)) {
+    try (ReplicaLock unused = ReplicaLock.onRow(run.stage().replica(), "statements", lastRow)) {
       run.await("the batch's end", () -> !run.source().isBatchPending(0));
       run.event("the batch commits");
       run.await("the batch to be half applied", () -> rowsUnderWay(replica) > 0);

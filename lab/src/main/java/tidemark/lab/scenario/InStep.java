@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.LoadedSource;
 import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.Shape;
 
 /** With a skew set, no channel applies further than that ahead of the slowest. */
@@ -71,7 +72,7 @@ final class InStep {
   private static void stallAndRestart(Run run, SkewGauge.Measure measure, long skew) {
     LocalCluster cluster = run.stage().cluster();
     long account = run.source().hottestAccount();
-    try (ReplicaLock lock = ReplicaLock.onRow(run.stage(), "accounts", account);
+    try (ReplicaLock lock = ReplicaLock.onRow(run.stage().replica(), "accounts", account);
         SkewGauge gauge = new SkewGauge(run.stage().replica(), measure)) {
       double began = run.event("a session on the replica locks account " + account);
       run.await("a worker to wait for the lock", lock::blocksAWorker);

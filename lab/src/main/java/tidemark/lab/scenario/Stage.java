@@ -12,6 +12,7 @@ import tidemark.lab.rig.Child;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.SmallDisk;
@@ -174,10 +175,7 @@ final class Stage implements AutoCloseable {
 
   /** Where the replica keeps a table's current rows. */
   String storageOf(String table) {
-    return replica()
-        .value(
-            "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^current_%s_[0-9]+$'"
-                .formatted(table));
+    return ReplicaLock.storageOf(replica(), table);
   }
 
   /** The size of the chunks that the replica holds of transactions that it has not applied. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Random;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.CheckReport;
+import tidemark.lab.rig.ReplicaLock;
 import tidemark.node.monitor.Status;
 
 /** One channel stands still, and the others' changes pile up behind the consistent LSN. */
@@ -22,7 +23,7 @@ final class Stall {
   private static void onLock(Run run) {
     long account = run.source().hottestAccount();
     long rows = rowsSoFar(run);
-    try (ReplicaLock lock = ReplicaLock.onRow(run.stage(), "accounts", account)) {
+    try (ReplicaLock lock = ReplicaLock.onRow(run.stage().replica(), "accounts", account)) {
       double began = run.event("a session on the replica locks account " + account);
       run.await("a worker to wait for the lock", lock::blocksAWorker);
       Lsn bound = run.source().end();

@@ -6,6 +6,7 @@ import java.util.Set;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.SmallDisk;
 import tidemark.lab.rig.Wait;
 import tidemark.node.config.Quantity;
@@ -53,7 +54,7 @@ final class Throttle {
   }
 
   private static void cap(Run run) {
-    try (ReplicaLock unused = ReplicaLock.onTable(run.stage(), "accounts")) {
+    try (ReplicaLock unused = ReplicaLock.onTable(run.stage().replica(), "accounts")) {
       standStill(run, run.event("a session on the replica locks all accounts"), () -> {});
       long queued = run.status().channels().stream().mapToLong(Status.Channel::queuedBytes).sum();
       run.sheet()
@@ -147,7 +148,7 @@ final class Throttle {
   private static void slot(Run run) {
     Database source = run.source().database().orElseThrow();
     long limit = slotLimitBytes(run.scale());
-    try (ReplicaLock unused = ReplicaLock.onTable(run.stage(), "accounts")) {
+    try (ReplicaLock unused = ReplicaLock.onTable(run.stage().replica(), "accounts")) {
       run.event("a session on the replica locks all accounts");
       Status early = run.awaitStatus("capture to be throttled", s -> s.throttled() != null);
       run.sheet().proof("no warning at first", early.warnings().isEmpty(), "");

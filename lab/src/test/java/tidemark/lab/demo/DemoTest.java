@@ -12,7 +12,7 @@ import tidemark.lab.LabRun;
 class DemoTest {
   @Test
   void replicatesTheBankAndEndsWithJson() throws IOException {
-    try (LabRun demo = LabRun.of("demo --seconds 3 --json")) {
+    try (LabRun demo = LabRun.of("demo --seconds 8 --stall --json")) {
       JsonNode outcome = demo.json();
 
       assertThat(outcome.get("channels").asInt()).isEqualTo(40);
@@ -22,7 +22,8 @@ class DemoTest {
         assertThat(outcome.get(figure).asDouble()).as(figure).isPositive();
       }
       assertThat(demo.process().log())
-          .contains("psql postgresql://", "books balance")
+          .contains("psql postgresql://", "in a browser: http://127.0.0.1:", "books balance")
+          .contains("locks account", "Waiting for ", "The lock is released")
           .doesNotContain("\033");
     }
   }

@@ -14,7 +14,10 @@ import tidemark.node.security.Identity;
 
 /** The options that say where a node may listen. */
 final class Listen {
-  @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Serve the status over HTTP.")
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Serve the status page, /metrics, /healthz and /readyz there.")
   private Optional<String> listen = Optional.empty();
 
   @Option(names = "--insecure", description = "Allow listening beyond loopback without TLS.")
@@ -33,12 +36,18 @@ final class Listen {
     }
   }
 
+  /** For a command, which serves without TLS whatever the nodes do. */
+  Optional<InetSocketAddress> plainAddress() {
+    address().filter(unused -> !insecure).ifPresent(Listen::requireLoopback);
+    return address();
+  }
+
   private static void requireLoopback(InetSocketAddress address) {
     if (address.isUnresolved() || !address.getAddress().isLoopbackAddress()) {
       throw new ConfigException(
           "will not listen on %s without TLS".formatted(address.getHostString()),
           "It is not a loopback address, and whoever can reach it would be let in.",
-          "Add a [tls] section and run \"tidemark certs\", or give --insecure.");
+          "Give --insecure or, for a node, add a [tls] section and run \"tidemark certs\".");
     }
   }
 

@@ -20,6 +20,7 @@ import tidemark.node.gate.GateRole;
 import tidemark.node.monitor.StatusServer;
 import tidemark.node.queue.Ledgers;
 import tidemark.node.queue.QueueServer;
+import tidemark.node.security.Identity;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
@@ -40,7 +41,10 @@ final class Node {
     Thread onSignal = new Thread(() -> stopAndHalt(roles, servers));
     Runtime.getRuntime().addShutdownHook(onSignal);
     try {
-      listen.ifPresent(address -> StatusServer.start(servers, config, address));
+      if (listen.isPresent()) {
+        String page = StatusServer.start(servers, () -> config, listen.get(), Identity.current());
+        LOG.info("the status page is at {}", page);
+      }
       start(config, self, servers, roles);
       roles.join();
     } catch (InterruptedException e) {

@@ -1,5 +1,6 @@
 package tidemark.node.cli;
 
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneId;
@@ -15,7 +16,9 @@ import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.monitor.Status;
 import tidemark.node.monitor.StatusClient;
+import tidemark.node.monitor.StatusServer;
 import tidemark.node.monitor.StatusText;
+import tidemark.node.task.Scope;
 
 @Command(
     name = "status",
@@ -24,6 +27,7 @@ import tidemark.node.monitor.StatusText;
       "%nExamples:",
       "  tidemark status --watch",
       "  tidemark status --config cluster.toml --json | jq .waiting_for",
+      "  tidemark status --config cluster.toml --listen 127.0.0.1:8080",
       "%nThe exit code is 1 if no gate answers, and 0 whatever else is the matter."
     })
 final class StatusCommand implements Callable<Integer> {
@@ -32,6 +36,7 @@ final class StatusCommand implements Callable<Integer> {
   private static final String CLEAR_REST = "\033[J";
 
   @Mixin private Locator locator;
+  @Mixin private Listen listen;
 
   @Option(
       names = {"-w", "--watch"},
@@ -44,19 +49,51 @@ final class StatusCommand implements Callable<Integer> {
   @Option(names = "--all", description = "Every channel, node and copy, not just the worst ten.")
   private boolean all;
 
+  private Config latest;
+
   @Override
-  public Integer call() throws InterruptedException {
-    if (watch.isPresent()) {
+  public Integer call() throws Exception {
+    latest = locator.config();
+    Optional<InetSocketAddress> address = listen.plainAddress();
+    if (address.isPresent()) {
+      serve(address.get());
+    } else if (watch.isPresent()) {
       watch(watch.get());
-      return 0;
+    } else {
+      return once();
     }
-    Status status = StatusClient.report(locator.config()).status();
-    System.out.print(locator.json ? Json.write(status) + "\n" : text(status));
-    return status.state() == Status.State.DOWN || isGone(status) ? 1 : 0;
+    return 0;
   }
 
-  private static boolean isGone(Status status) {
-    return status.state() == Status.State.PROMOTED && status.gateLsn() == null;
+  private int once() throws InterruptedException {
+    Status status = StatusClient.report(latest).status();
+    System.out.print(locator.json ? Json.write(status) + "\n" : text(status));
+    // With a gate, a promoted site is only one of several.
+    boolean promoted = status.state() == Status.State.PROMOTED && status.sites().isEmpty();
+    return status.state() == Status.State.DOWN || promoted ? 1 : 0;
+  }
+
+  /** It outlives the replicator, and spares a browser the cluster's certificates. */
+  private void serve(InetSocketAddress address) throws Exception {
+    try (Scope scope = new Scope()) {
+      String page = StatusServer.start(scope, this::config, address, Optional.empty());
+      System.out.println("The status page is at " + page + " until Ctrl-C.");
+      scope.join();
+    }
+  }
+
+  /**
+   * A {@code run} has another port after each start. A file that is being edited is passed over.
+   */
+  private synchronized Config config() {
+    if (latest.isAlone()) {
+      try {
+        latest = locator.config();
+      } catch (ConfigException e) {
+        // What was read before will do.
+      }
+    }
+    return latest;
   }
 
   /** Until Ctrl-C, or until whoever reads the output has gone. */
@@ -65,8 +102,7 @@ final class StatusCommand implements Callable<Integer> {
       throw new ConfigException("--watch must be from 0.1 to 86400 seconds", "", "");
     }
     for (; !System.out.checkError(); Thread.sleep((long) (seconds * 1000))) {
-      Config config = locator.config(); // A "run" has another port after a restart.
-      Status status = StatusClient.report(config).status();
+      Status status = StatusClient.report(config()).status();
       String time =
           LocalTime.now(ZoneId.systemDefault()).format(DateTimeFormatter.ofPattern("HH:mm:ss"));
       if (locator.json) {

@@ -30,12 +30,15 @@ record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> 
   /** A site that moves, but is later than this, is given a reason too. */
   private static final long BEHIND_MILLIS = 2000;
 
+  private static final long TROUBLE_HEARD_MILLIS = 2500;
+  private static final String BACKLOG = "it is working off a backlog";
+
   Optional<Wait> find(Lag lag, long lagMillis) {
     boolean stuck = lag.isStuck(upstream.nowNanos());
     Moment consistent = lag.consistent();
     return paused()
         .or(this::brokenReplica)
-        .or(() -> stuck && !consistent.covers(upstream.gate()) ? apply(false) : Optional.empty())
+        .or(() -> stuck && !consistent.covers(upstream.gate()) ? notApplied(lag) : Optional.empty())
         .or(this::brokenCapture)
         .or(() -> stuck ? beforeTheGate(lagMillis) : Optional.empty())
         .or(() -> lagMillis < BEHIND_MILLIS ? Optional.empty() : slowest(consistent, lagMillis))
@@ -74,16 +77,25 @@ record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> 
     return blame(REPLICA, on(copy, copy.failure()));
   }
 
-  private Optional<Wait> apply(boolean moving) {
+  /** The gate has let through more than the site shows. */
+  private Optional<Wait> notApplied(Lag lag) {
     CopyState copy = slowestCopy();
-    int channel = copy.laggard();
-    if (!hub.placer().nodesOf(copy.copy()).containsKey(channel)) {
-      return blame(APPLY, channel, on(copy, "no apply node is connected"));
-    } else if (!moving && (copy.isPublishDue() || !site.consistent().covers(copy.consistent()))) {
+    if (copy.isPublishDue() || !lag.consistent().covers(copy.consistent())) {
       return blame(REPLICA, on(copy, "it is slow to commit the consistent LSN"));
     }
-    String usual = moving ? "it is working off a backlog" : "it is applying a large transaction";
-    return blame(APPLY, channel, on(copy, copy.trouble(channel).orElse(usual)));
+    // A worker reports any batch that is slow, so by now silence means many quick ones.
+    return apply(
+        lag.standingMillis(upstream.nowNanos()) < TROUBLE_HEARD_MILLIS
+            ? "it is still applying"
+            : "it is applying a large transaction");
+  }
+
+  private Optional<Wait> apply(String usual) {
+    CopyState copy = slowestCopy();
+    int channel = copy.laggard();
+    boolean placed = hub.placer().nodesOf(copy.copy()).containsKey(channel);
+    String reason = placed ? copy.trouble(channel).orElse(usual) : "no apply node is connected";
+    return blame(APPLY, channel, on(copy, reason));
   }
 
   private Optional<Wait> brokenCapture() {
@@ -125,7 +137,7 @@ record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> 
       return blame(QUEUE, "capture is throttled, because " + why);
     }
     return full
-        ? apply(true)
+        ? apply(BACKLOG)
         : blame(QUEUE, blocked.get(), upstream.queueTroubles().get(blocked.get()));
   }
 
@@ -147,7 +159,7 @@ record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> 
   }
 
   private Optional<Wait> slowerOf(long applying, long queueing) {
-    return applying >= queueing ? apply(true) : queue("its queue is slow to take frames");
+    return applying >= queueing ? apply(BACKLOG) : queue("its queue is slow to take frames");
   }
 
   private Optional<Wait> queue(String usual) {

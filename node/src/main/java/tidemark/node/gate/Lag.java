@@ -64,14 +64,17 @@ final class Lag {
     return nowNanos - contentNanos >= STUCK_NANOS;
   }
 
+  long standingMillis(long nowNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(nowNanos - contentNanos);
+  }
+
   long millis(long nowNanos, long epochMillis) {
     long sinceWhole = TimeUnit.NANOSECONDS.toMillis(nowNanos - wholeNanos.orElse(begunNanos));
     if (consistent.micros() == 0) {
       return sinceWhole;
     }
     // By another clock than ours, which must not hide that the site stands still if it runs ahead.
-    long standing = TimeUnit.NANOSECONDS.toMillis(nowNanos - contentNanos);
-    long age = Math.max(standing, epochMillis - consistent.micros() / 1000);
+    long age = Math.max(standingMillis(nowNanos), epochMillis - consistent.micros() / 1000);
     return wholeNanos.isPresent() ? Math.min(age, sinceWhole) : age;
   }
 

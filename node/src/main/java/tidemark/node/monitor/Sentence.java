@@ -5,7 +5,7 @@ import java.util.Locale;
 import tidemark.node.config.Quantity;
 
 /** The answer in one line, the same wherever it is shown. It takes the nulls of {@link Status}. */
-final class Sentence {
+public final class Sentence {
   private static final int TABLES_NAMED = 3;
 
   private Sentence() {}
@@ -27,7 +27,7 @@ final class Sentence {
   }
 
   /** Only the reason's first line: a detail and a hint may follow it. */
-  static String reason(Status.Wait wait) {
+  public static String reason(Status.Wait wait) {
     String why = wait.reason().lines().findFirst().orElse("?").replaceAll("\\.$", "") + ".";
     String verb = wait.moving() ? "Slowed by " : "Waiting for ";
     if (wait.channel() != null) {

@@ -1,7 +1,5 @@
 package tidemark.node.monitor;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -9,69 +7,94 @@ import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import tidemark.node.Json;
+import java.util.function.Supplier;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.security.Identity;
 import tidemark.node.task.Scope;
 
-/** Serves the status at {@code --listen}: as text at {@code /}, and as JSON at {@code /status}. */
+/** The HTTP server at {@code --listen}. {@link Routes} says what it answers. */
 public final class StatusServer {
+  /** Even if a table's name were taken for markup, it could load, run and send nothing. */
+  private static final Map<String, String> HEADERS =
+      Map.of(
+          "Content-Security-Policy",
+          "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
+          "X-Content-Type-Options",
+          "nosniff",
+          "Cache-Control",
+          "no-store",
+          "Allow",
+          "GET, HEAD");
+
   private StatusServer() {}
 
-  public static void start(Scope scope, Config config, InetSocketAddress address) {
+  /**
+   * Returns the page's address.
+   *
+   * @param config is asked each time that the gate is
+   * @param tls with which clients must show a certificate of the cluster, too
+   */
+  public static String start(
+      Scope scope, Supplier<Config> config, InetSocketAddress address, Optional<Identity> tls) {
     try {
-      HttpServer server = create(address);
+      HttpServer server = create(address, tls);
       // Requests are read on these threads, so that one that never ends holds up no other.
       ExecutorService threads = Executors.newCachedThreadPool();
       scope.own(threads::shutdownNow);
       server.setExecutor(threads);
       scope.own(() -> server.stop(0));
-      server.createContext("/", exchange -> answer(exchange, config));
+      Routes routes = new Routes(config);
+      server.createContext("/", exchange -> answer(exchange, routes));
       server.start();
+      return "%s://%s:%d/"
+          .formatted(
+              tls.isPresent() ? "https" : "http",
+              address.getHostString(),
+              server.getAddress().getPort());
     } catch (IOException e) {
       throw new ConfigException(
           "cannot listen on " + address, e.getMessage(), "Give --listen a free port.");
     }
   }
 
-  private static HttpServer create(InetSocketAddress address) throws IOException {
+  private static HttpServer create(InetSocketAddress address, Optional<Identity> tls)
+      throws IOException {
     System.setProperty("sun.net.httpserver.maxReqTime", "5");
     System.setProperty("sun.net.httpserver.clockTick", "1000");
+    System.setProperty("sun.net.httpserver.nodelay", "true");
     System.setProperty("jdk.httpserver.maxConnections", "256");
-    if (Identity.current().isEmpty()) {
+    if (tls.isEmpty()) {
       return HttpServer.create(address, 0);
     }
-    Identity identity = Identity.current().get();
     HttpsServer server = HttpsServer.create(address, 0);
     server.setHttpsConfigurator(
-        new HttpsConfigurator(identity.context()) {
+        new HttpsConfigurator(tls.get().context()) {
           @Override
           public void configure(HttpsParameters parameters) {
-            parameters.setSSLParameters(identity.parameters());
+            parameters.setSSLParameters(tls.get().parameters());
           }
         });
     return server;
   }
 
-  private static void answer(HttpExchange exchange, Config config) throws IOException {
+  private static void answer(HttpExchange exchange, Routes routes) throws IOException {
     try (exchange) {
-      boolean json = exchange.getRequestURI().getPath().equals("/status");
-      if (!json && !exchange.getRequestURI().getPath().equals("/")) {
-        exchange.sendResponseHeaders(404, -1);
-        return;
+      boolean head = exchange.getRequestMethod().equals("HEAD");
+      Routes.Answer answer =
+          head || exchange.getRequestMethod().equals("GET")
+              ? routes.get(exchange.getRequestURI())
+              : Routes.Answer.text(405, "nothing can be changed here");
+      HEADERS.forEach(exchange.getResponseHeaders()::set);
+      exchange.getResponseHeaders().set("Content-Type", answer.type());
+      exchange.sendResponseHeaders(answer.code(), head ? -1 : answer.body().length);
+      if (!head) {
+        exchange.getResponseBody().write(answer.body());
       }
-      Status status = StatusClient.report(config).status();
-      byte[] body =
-          (json ? Json.write(status) : StatusText.of(status, false, StatusText.USUAL_ROWS))
-              .getBytes(UTF_8);
-      exchange
-          .getResponseHeaders()
-          .set("Content-Type", json ? "application/json" : "text/plain; charset=utf-8");
-      exchange.sendResponseHeaders(status.state() == Status.State.DOWN ? 503 : 200, body.length);
-      exchange.getResponseBody().write(body);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -1,21 +1,24 @@
-package tidemark.lab.scenario;
+package tidemark.lab.rig;
 
+import java.util.Properties;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import tidemark.core.ProblemException;
-import tidemark.lab.rig.Database;
 
 /** Someone's open transaction on the replica, holding a lock until it is closed. */
-final class ReplicaLock implements AutoCloseable {
+public final class ReplicaLock implements AutoCloseable {
   private final Database replica;
   private final Connection connection;
   private final int pid;
 
-  private ReplicaLock(Database replica, String sql) {
+  /** Runs the statement, and keeps its transaction open. */
+  public ReplicaLock(Database replica, String sql) {
     this.replica = replica;
     try {
-      connection = replica.connect();
+      Properties name = new Properties();
+      name.put("ApplicationName", "maintenance");
+      connection = replica.connect(name);
       connection.setAutoCommit(false);
       try (Statement statement = connection.createStatement()) {
         statement.execute(sql);
@@ -27,21 +30,28 @@ final class ReplicaLock implements AutoCloseable {
   }
 
   /** Stops the one channel that carries the row, as soon as the row changes. */
-  static ReplicaLock onRow(Stage stage, String table, long id) {
-    String sql = "SELECT FROM %s WHERE id = %d FOR UPDATE".formatted(stage.storageOf(table), id);
-    return new ReplicaLock(stage.replica(), sql);
+  public static ReplicaLock onRow(Database replica, String table, long id) {
+    String sql = "SELECT FROM %s WHERE id = %d FOR UPDATE".formatted(storageOf(replica, table), id);
+    return new ReplicaLock(replica, sql);
   }
 
   /** Stops all the table's channels, as {@code CREATE INDEX} would. Readers go on. */
-  static ReplicaLock onTable(Stage stage, String table) {
-    return new ReplicaLock(stage.replica(), "LOCK " + stage.storageOf(table) + " IN SHARE MODE");
+  public static ReplicaLock onTable(Database replica, String table) {
+    return new ReplicaLock(replica, "LOCK " + storageOf(replica, table) + " IN SHARE MODE");
   }
 
-  int pid() {
+  /** Where the replica keeps a table's current rows. */
+  public static String storageOf(Database replica, String table) {
+    return replica.value(
+        "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^current_%s_[0-9]+$'"
+            .formatted(table));
+  }
+
+  public int pid() {
     return pid;
   }
 
-  boolean blocksAWorker() {
+  public boolean blocksAWorker() {
     return !replica
         .rows(
             "SELECT FROM pg_stat_activity WHERE application_name LIKE 'tidemark apply%'"

@@ -1,0 +1,158 @@
+package tidemark.node.monitor;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+
+/**
+ * A status in Prometheus's format. Nothing is counted on the way of a transaction: rates come from
+ * how the LSNs move. What is not known is left out, never given as zero.
+ */
+final class Metrics {
+  static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+  private static final PrometheusRegistry PROCESS = new PrometheusRegistry();
+
+  static {
+    ProcessMetrics.builder().register(PROCESS);
+    JvmMemoryMetrics.builder().register(PROCESS);
+    JvmGarbageCollectorMetrics.builder().register(PROCESS);
+  }
+
+  private final Map<Gauge, GaugeSnapshot.Builder> gauges = new EnumMap<>(Gauge.class);
+
+  private Metrics() {}
+
+  /** {@code firstSite} labels what there is to say while the gate lists no sites. */
+  static byte[] of(Status status, String firstSite) throws IOException {
+    Metrics metrics = new Metrics();
+    metrics.whole(status);
+    if (status.sites().isEmpty()) {
+      metrics.standing(
+          Labels.of("site", firstSite),
+          status.consistentLsn(),
+          status.lagMs(),
+          status.waitingFor());
+    }
+    status.sites().forEach(site -> metrics.site(site, status));
+    status.channels().forEach(metrics::channel);
+    status.nodes().forEach(metrics::node);
+    status.copies().forEach(metrics::copy);
+
+    MetricSnapshots.Builder all = MetricSnapshots.builder();
+    metrics.gauges.values().forEach(gauge -> all.metricSnapshot(gauge.build()));
+    PROCESS.scrape().forEach(all::metricSnapshot);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(out, all.build());
+    return out.toByteArray();
+  }
+
+  private void whole(Status status) {
+    Labels none = Labels.EMPTY;
+    flag(Gauge.GATE_UP, none, status.state() != Status.State.DOWN);
+    flag(Gauge.PAUSED, none, status.state() == Status.State.PAUSED);
+    Status.Source source = status.source();
+    set(Gauge.SOURCE_LSN_BYTES, none, bits(source.lsn()).or(() -> bits(source.readLsn())));
+    set(Gauge.READ_LSN_BYTES, none, bits(source.readLsn()));
+    set(Gauge.GATE_LSN_BYTES, none, bits(status.gateLsn()));
+    set(Gauge.SOURCE_RETAINED_BYTES, none, Optional.ofNullable(source.retainedBytes()));
+    set(Gauge.SOURCE_RETAINED_LIMIT_BYTES, none, Optional.ofNullable(source.limitBytes()));
+    if (status.queues() != null) {
+      set(Gauge.QUEUE_BYTES, none, status.queues().bytes());
+      set(Gauge.QUEUE_CAP_BYTES, none, status.queues().capBytes());
+      flag(Gauge.THROTTLED, none, status.throttled() != null);
+      set(Gauge.WARNINGS, none, status.warnings().size());
+    }
+    if (status.copying() != null) {
+      set(Gauge.COPIED_RATIO, none, status.copying().percent() / 100.0);
+    }
+  }
+
+  private void site(Status.Site site, Status status) {
+    Labels labels = Labels.of("site", site.name());
+    standing(labels, site.consistentLsn(), site.lagMs(), site.waitingFor());
+    flag(Gauge.READABLE, labels, site.readable());
+    Optional<Long> end = bits(status.source().lsn()).or(() -> bits(status.source().readLsn()));
+    set(
+        Gauge.LAG_BYTES,
+        labels,
+        end.flatMap(to -> bits(site.consistentLsn()).map(from -> Math.max(0, to - from))));
+  }
+
+  private void standing(Labels site, String consistentLsn, Long lagMs, Status.Wait wait) {
+    set(Gauge.CONSISTENT_LSN_BYTES, site, bits(consistentLsn));
+    set(Gauge.LAG_SECONDS, site, Optional.ofNullable(lagMs).map(Metrics::seconds));
+    for (Status.State state : Status.State.values()) {
+      flag(Gauge.STATE, site.add("state", state.toString()), state == Status.State.of(wait));
+    }
+    for (Status.Cause cause : Status.Cause.values()) {
+      flag(
+          Gauge.WAITING_FOR,
+          site.add("cause", cause.toString()),
+          wait != null && cause == wait.cause());
+    }
+    set(Gauge.WAITING_FOR_CHANNEL, site, Optional.ofNullable(wait).map(Status.Wait::channel));
+  }
+
+  private void channel(Status.Channel channel) {
+    Labels labels = Labels.of("channel", Integer.toString(channel.channel()));
+    set(Gauge.CHANNEL_LAG_SECONDS, labels, seconds(channel.lagMs()));
+    set(Gauge.CHANNEL_QUEUE_BYTES, labels, channel.queuedBytes());
+    flag(Gauge.CHANNEL_TROUBLED, labels, channel.trouble() != null);
+  }
+
+  private void node(Status.Node node) {
+    Labels labels = Labels.of("member", node.name());
+    if (node.up() != null) {
+      flag(Gauge.NODE_UP, labels, node.up());
+    }
+    flag(Gauge.NODE_TROUBLED, labels, node.trouble() != null);
+    if (node.roles().contains("apply")) {
+      set(Gauge.NODE_CHANNELS, labels, node.channels());
+    }
+  }
+
+  private void copy(Status.Copy copy) {
+    Labels labels = Labels.of("copy", copy.name());
+    flag(Gauge.COPY_FOLLOWING, labels, copy.state().equals("following"));
+    set(Gauge.COPY_LAG_SECONDS, labels, seconds(copy.lagMs()));
+  }
+
+  /** A new gate says 0/0 until it has heard, which would show as a leap. */
+  private static Optional<Long> bits(String lsn) {
+    return Optional.ofNullable(lsn).map(text -> Lsn.parse(text).bits()).filter(bits -> bits > 0);
+  }
+
+  private static double seconds(long millis) {
+    return (double) millis / 1000;
+  }
+
+  private void flag(Gauge gauge, Labels labels, boolean value) {
+    set(gauge, labels, value ? 1 : 0);
+  }
+
+  private void set(Gauge gauge, Labels labels, Optional<? extends Number> value) {
+    value.ifPresent(known -> set(gauge, labels, known));
+  }
+
+  private void set(Gauge gauge, Labels labels, Number value) {
+    gauges
+        .computeIfAbsent(gauge, it -> GaugeSnapshot.builder().name(it.toString()).help(it.help()))
+        .dataPoint(
+            GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                .labels(labels)
+                .value(value.doubleValue())
+                .build());
+  }
+}
