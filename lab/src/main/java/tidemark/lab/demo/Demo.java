@@ -1,14 +1,10 @@
 package tidemark.lab.demo;
 
-import tidemark.node.config.Config;
-import tidemark.node.config.ConfigFile;
-import tidemark.node.monitor.StatusClient;
-import tidemark.node.monitor.Status;
-import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import tidemark.core.log.Lsn;
@@ -25,6 +21,10 @@ import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
 import tidemark.lab.workload.Readers;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigFile;
+import tidemark.node.monitor.Status;
+import tidemark.node.monitor.StatusClient;
 
 /** One run of the demo, from starting the servers to the verdict. */
 final class Demo {

@@ -24,10 +24,7 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 import tidemark.node.cli.Tidemark;
-import tidemark.node.config.ConfigFile;
 import tidemark.node.config.Member;
-import tidemark.node.monitor.Status;
-import tidemark.node.monitor.StatusClient;
 
 /** Tidemark on this machine, each node a process of its own with its own folder. */
 public final class LocalCluster implements AutoCloseable {

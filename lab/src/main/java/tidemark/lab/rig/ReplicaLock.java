@@ -1,9 +1,9 @@
 package tidemark.lab.rig;
 
-import java.util.Properties;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Properties;
 import tidemark.core.ProblemException;
 
 /** Someone's open transaction on the replica, holding a lock until it is closed. */

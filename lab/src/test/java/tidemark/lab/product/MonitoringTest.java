@@ -44,7 +44,9 @@ class MonitoringTest {
     try (Postgres server = Postgres.start();
         Replication replication =
             Replication.between(
-                source, server.createDatabase("replica"), it -> it.set("apply.evict-after", "1h"))) {
+                source,
+                server.createDatabase("replica"),
+                it -> it.set("apply.evict-after", "1h"))) {
       Database replica = replication.replica();
       URI page = awaitFollowing(replication);
       assertThat(replication.run().log()).contains(page.toString()).doesNotContain("WARN", "ERROR");
@@ -64,7 +66,8 @@ class MonitoringTest {
         awaitWait(
             page,
             Status.Cause.APPLY,
-            "a schema change (ALTER TABLE public.holds) is blocked by a lock held by pid " + reader.pid());
+            "a schema change (ALTER TABLE public.holds) is blocked by a lock held by pid "
+                + reader.pid());
       }
       awaitFollowing(replication);
       assertThat(replication.run().log().lines().filter(line -> line.contains("WARN")))
@@ -84,9 +87,12 @@ class MonitoringTest {
     assertThat(text.get(0)).startsWith("Consistent at " + json.get("consistent_lsn").asText());
     assertThat(text.get(1)).startsWith("Waiting for channel " + channel + " (public.holds): ");
     assertThat(text.stream().dropWhile(line -> !line.startsWith("channel")).skip(1).findFirst())
-        .hasValueSatisfying(worst -> assertThat(worst.strip()).startsWith(channel + " ").contains(reason));
+        .hasValueSatisfying(
+            worst -> assertThat(worst.strip()).startsWith(channel + " ").contains(reason));
     Database replica = replication.replica();
-    assertThat(replica.value("SELECT (state, wait_channel, wait_tables, wait_reason) FROM tidemark.status"))
+    assertThat(
+            replica.value(
+                "SELECT (state, wait_channel, wait_tables, wait_reason) FROM tidemark.status"))
         .startsWith("(waiting," + channel + ",{public.holds},")
         .contains(reason);
     assertThat(replica.rows("SELECT channel FROM tidemark.channels WHERE trouble IS NOT NULL"))
@@ -105,7 +111,8 @@ class MonitoringTest {
         signal("-STOP", walsender);
         try {
           source.execute("UPDATE holds SET v = 1");
-          assertThat(awaitWait(page, Status.Cause.SOURCE, "yet to be read").lagMs()).isGreaterThan(1000);
+          assertThat(awaitWait(page, Status.Cause.SOURCE, "yet to be read").lagMs())
+              .isGreaterThan(1000);
         } finally {
           signal("-CONT", walsender);
         }
@@ -129,7 +136,10 @@ class MonitoringTest {
     eventually(() -> assertThat(replica.value(STATE)).isEqualTo("down"));
     assertThat(replica.rows("TABLE tidemark.channels")).isEmpty();
     String lag = replica.value("SELECT lag FROM tidemark.status");
-    eventually(() -> assertThat(replica.value("SELECT lag > '" + lag + "' FROM tidemark.status")).isEqualTo("t"));
+    eventually(
+        () ->
+            assertThat(replica.value("SELECT lag > '" + lag + "' FROM tidemark.status"))
+                .isEqualTo("t"));
     String lsn = replica.value("SELECT tidemark.consistent_lsn()");
     eventually(
         () ->
@@ -154,18 +164,23 @@ class MonitoringTest {
       URI page = serve(cluster);
       eventually(() -> assertThat(get(page, "readyz?site=remote").statusCode()).isEqualTo(200));
       eventually(() -> assertThat(get(page, "readyz").statusCode()).isEqualTo(200));
-      eventually(() -> assertThat(head.rows("SELECT name FROM tidemark.nodes WHERE up")).hasSize(3));
+      eventually(
+          () -> assertThat(head.rows("SELECT name FROM tidemark.nodes WHERE up")).hasSize(3));
 
       cluster.node("apply2").kill();
       try (ReplicaLock lock = ReplicaLock.onRow(remote, "holds", 7)) {
         source.execute("UPDATE holds SET v = 1");
         eventually(
             () -> {
-              assertThat(remote.value("SELECT summary FROM tidemark.status")).contains("pid " + lock.pid());
+              assertThat(remote.value("SELECT summary FROM tidemark.status"))
+                  .contains("pid " + lock.pid());
               assertThat(head.value(STATE)).isEqualTo("following");
-              assertThat(head.rows("SELECT state FROM tidemark.sites")).containsExactly("following", "waiting");
-              assertThat(head.rows("SELECT name FROM tidemark.nodes WHERE NOT up")).containsExactly("apply2");
-              assertThat(head.rows("SELECT name FROM tidemark.copies WHERE trouble IS NOT NULL")).containsExactly("remote");
+              assertThat(head.rows("SELECT state FROM tidemark.sites"))
+                  .containsExactly("following", "waiting");
+              assertThat(head.rows("SELECT name FROM tidemark.nodes WHERE NOT up"))
+                  .containsExactly("apply2");
+              assertThat(head.rows("SELECT name FROM tidemark.copies WHERE trouble IS NOT NULL"))
+                  .containsExactly("remote");
               assertThat(get(page, "readyz?site=remote&lag=1s").statusCode()).isEqualTo(503);
             });
         assertThat(finish(cluster.command("status"), 0))
@@ -188,10 +203,12 @@ class MonitoringTest {
     try (Postgres server = Postgres.start(Map.of("max_slot_wal_keep_size", "100GB"))) {
       Database source = server.createDatabase("source");
       source.execute(TABLE);
-      try (Replication replication = Replication.between(source, server.createDatabase("replica"))) {
+      try (Replication replication =
+          Replication.between(source, server.createDatabase("replica"))) {
         awaitFollowing(replication);
         URI page = serve(replication.cluster());
-        String well = awaitMetrics(page, "tidemark_source_retained_bytes ", "state=\"following\"} 1");
+        String well =
+            awaitMetrics(page, "tidemark_source_retained_bytes ", "state=\"following\"} 1");
         String stalled;
         try (ReplicaLock lock = ReplicaLock.onRow(replication.replica(), "holds", 7)) {
           source.execute("UPDATE holds SET v = 1");
@@ -216,7 +233,8 @@ class MonitoringTest {
     prometheus.expectAlerts(with(with(paused, "tidemark_paused", 1), lag, 99), "PausedLong");
     prometheus.expectAlerts(with(well, "tidemark_readable", 0), "Unreadable");
     prometheus.expectAlerts(with(well, "tidemark_source_retained_bytes", 3e10), "RetainsMuchLog");
-    prometheus.expectAlerts(with(well, "tidemark_source_retained_bytes", 6e10), "RetainsMuchLog", "SlotAtRisk");
+    prometheus.expectAlerts(
+        with(well, "tidemark_source_retained_bytes", 6e10), "RetainsMuchLog", "SlotAtRisk");
     prometheus.expectAlerts(with(well, "tidemark_queue_bytes", 16e9), "QueuesFilling");
     prometheus.expectAlerts(with(well, "tidemark_throttled", 1), "Throttled");
     prometheus.expectAlerts(with(well, "tidemark_node_up", 0), "NodeDown");
@@ -227,13 +245,18 @@ class MonitoringTest {
     prometheus.run();
 
     String shipped = Files.readString(Prometheus.RULES) + Prometheus.dashboardQueries();
-    Pattern.compile("\\b(tidemark|jvm|process)_\\w+").matcher(shipped).results()
+    Pattern.compile("\\b(tidemark|jvm|process)_\\w+")
+        .matcher(shipped)
+        .results()
         .forEach(name -> assertThat(stalled).containsPattern("(?m)^" + name.group() + "[ {]"));
   }
 
   @Test
   void everyAlertAndMetricIsDocumented() throws IOException {
-    assertThat(Files.readString(Path.of("..", "docs", "runbook.md")).lines().filter(line -> line.startsWith("## Tidemark")))
+    assertThat(
+            Files.readString(Path.of("..", "docs", "runbook.md"))
+                .lines()
+                .filter(line -> line.startsWith("## Tidemark")))
         .containsExactlyElementsOf(Prometheus.alerts().stream().map(name -> "## " + name).toList());
     String guide = Files.readString(Path.of("..", "docs", "monitoring.md"));
     assertThat(Gauge.values()).allMatch(gauge -> guide.contains("`" + gauge + "`"));
@@ -286,7 +309,8 @@ class MonitoringTest {
   }
 
   private static void signal(String signal, String pid) throws Exception {
-    assertThat(new ProcessBuilder("sh", "-c", "kill " + signal + " " + pid).start().waitFor()).isZero();
+    assertThat(new ProcessBuilder("sh", "-c", "kill " + signal + " " + pid).start().waitFor())
+        .isZero();
   }
 
   private static Status status(URI page) throws Exception {

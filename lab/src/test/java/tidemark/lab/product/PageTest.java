@@ -71,6 +71,6 @@ class PageTest {
     assertThat(browser.measure(TROUBLED, "width")).isGreaterThan(3.5);
 
     browser.pointAt(TROUBLED);
-    assertThat(browser.text("#tip")).startsWith("Channel ").contains(HOSTILE);
+    assertThat(browser.text("#tip")).startsWithIgnoringCase(channel + " ").contains(HOSTILE);
   }
 }

@@ -27,7 +27,9 @@ final class Prometheus {
   private final List<Map<String, Object>> cases = new ArrayList<>();
 
   static List<String> alerts() throws IOException {
-    return Pattern.compile("alert: (\\w+)").matcher(Files.readString(RULES)).results()
+    return Pattern.compile("alert: (\\w+)")
+        .matcher(Files.readString(RULES))
+        .results()
         .map(found -> found.group(1))
         .toList();
   }
@@ -67,13 +69,16 @@ final class Prometheus {
 
   private void add(String scrape, List<Map<String, Object>> checks) {
     List<Map<String, String>> series =
-        SAMPLE.matcher(scrape).results()
+        SAMPLE
+            .matcher(scrape)
+            .results()
             .map(
                 sample ->
                     Map.of(
                         "series",
                         "%s{job='tidemark',instance='a',%s}"
-                            .formatted(sample.group(1), sample.group(2) == null ? "" : sample.group(2)),
+                            .formatted(
+                                sample.group(1), sample.group(2) == null ? "" : sample.group(2)),
                         "values",
                         sample.group(3) + "+0x" + MINUTES))
             .toList();
@@ -86,7 +91,8 @@ final class Prometheus {
       Path file = scratch.folder().resolve("cases.yml");
       Files.writeString(
           file, Json.write(Map.of("rule_files", List.of(RULES.toString()), "tests", cases)));
-      Child tool = Child.start(scratch, "promtool", List.of(promtool, "test", "rules", file.toString()));
+      Child tool =
+          Child.start(scratch, "promtool", List.of(promtool, "test", "rules", file.toString()));
       assertThat(tool.awaitExit(Replication.PATIENCE)).as(tool::log).isZero();
     }
   }

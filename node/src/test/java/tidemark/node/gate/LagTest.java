@@ -48,7 +48,7 @@ class LagTest {
 
   @Test
   void aLogThatMovesForOtherDatabasesIsChasedWithoutEverBeingReached() {
-    for (int i = 0; i <= 100; i++) {
+    for (long i = 0; i <= 100; i++) {
       look(HOUR + i * 200, commit(100 + i, 1), 101 + i);
     }
 

@@ -11,7 +11,8 @@ class StatusTextTest {
   @Test
   void opensWithTheAnswerAndKeepsTheHint() {
     List<String> tables = List.of("a", "b", "c", "d", "e");
-    Status.Wait wait = new Status.Wait(17, tables, "no room\nHINT: Make some.", Status.Cause.APPLY, false);
+    Status.Wait wait =
+        new Status.Wait(17, tables, "no room\nHINT: Make some.", Status.Cause.APPLY, false);
 
     assertThat(StatusText.of(Status.withoutGate("16/B374D848", 31_400L, wait, UNKNOWN), false, 10))
         .isEqualTo(

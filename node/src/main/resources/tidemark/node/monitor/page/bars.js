@@ -117,7 +117,11 @@ function flag(frame, channel) {
 
 function showTip() {
   const width = svg.clientWidth - MARGIN.right;
-  const channel = pointer === null ? undefined : channels[Math.floor((pointer / width) * channels.length)];
+  const step = width / channels.length;
+  const isNear = each => Math.abs((each.channel + 0.5) * step - pointer) <= TROUBLED_WIDTH;
+  const channel = pointer === null
+    ? undefined
+    : channels.find(each => each.trouble !== null && isNear(each)) ?? channels[Math.floor(pointer / step)];
   tip.hidden = channel === undefined;
   if (channel === undefined) return;
   tip.textContent = [

@@ -106,7 +106,7 @@ function showTables({ channels, nodes, sites, copies }) {
     ['lag', 'number', lag],
     ['queued', 'number', each => bytes(each.queued_bytes)],
     ['node', '', each => each.node ?? '–'],
-    ['tables', 'prose', each => tables(each.tables)],
+    ['tables', 'names', each => tables(each.tables)],
     ['trouble', 'prose', trouble],
   ]);
   showTable('nodes', nodes, node => node.up === false || troubled(node), [
