@@ -32,8 +32,12 @@ import tidemark.node.task.Scope;
     })
 final class StatusCommand implements Callable<Integer> {
   private static final String HOME = "\033[H";
-  private static final String CLEAR_LINE = "\033[K";
   private static final String CLEAR_REST = "\033[J";
+  private static final String WRAP = "\033[?7h";
+  private static final String NO_WRAP = "\033[?7l";
+
+  /** Unlike a newline it never scrolls, so a small terminal loses the end and not the answer. */
+  private static final String NEXT_LINE = "\033[K\033[E";
 
   @Mixin private Locator locator;
   @Mixin private Listen listen;
@@ -108,8 +112,8 @@ final class StatusCommand implements Callable<Integer> {
       if (locator.json) {
         System.out.println(Json.write(status));
       } else if (Ansi.AUTO.enabled()) {
-        String screen = text(status) + "\n" + time + "  Ctrl-C to leave\n";
-        System.out.print(HOME + screen.replace("\n", CLEAR_LINE + "\n") + CLEAR_REST);
+        String screen = text(status).replaceFirst("\n\n", "\n\n" + NO_WRAP) + "\n";
+        System.out.print(HOME + screen.replace("\n", NEXT_LINE) + time + CLEAR_REST + WRAP + "  ");
       } else {
         System.out.println(time + "  " + StatusText.printable(status.summary()));
       }
