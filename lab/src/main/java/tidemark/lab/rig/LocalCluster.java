@@ -193,7 +193,7 @@ public final class LocalCluster implements AutoCloseable {
         new ArrayList<>(
             List.of("node", "--config=" + configFile(node.name()), "--name=" + node.name()));
     if (node.roles().contains("gate")) {
-      arguments.add(listen(node, port + Member.PORTS));
+      arguments.add(1, listen(node, port + Member.PORTS));
     }
     return arguments;
   }
