@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
@@ -45,16 +44,25 @@ public final class PgOutput {
     return message.length > 1 && message[0] == 'k' && message[message.length - 1] != 0;
   }
 
-  /**
-   * How long after its commit the source began to send a transaction, by its own clock, if this
-   * message tells. A keepalive mostly means that it has nothing left to send.
-   */
-  public static OptionalLong delayMicros(byte[] message) {
-    if (message.length >= 42 && message[0] == 'w' && message[25] == 'B') {
-      ByteBuffer fields = ByteBuffer.wrap(message);
-      return OptionalLong.of(fields.getLong(17) - fields.getLong(34));
-    }
-    return message.length > 0 && message[0] == 'k' ? OptionalLong.of(0) : OptionalLong.empty();
+  /** When the source sent this message, by its own clock, in microseconds since 1970. */
+  public static long sentMicros(byte[] message) {
+    int at = message.length > 0 && message[0] == 'w' ? 17 : 9;
+    return message.length < at + 8 ? 0 : ByteBuffer.wrap(message).getLong(at) + EPOCH_MICROS;
+  }
+
+  /** What a walsender would make of the output plugin's {@code data}, but without a time. */
+  public static byte[] asSent(long lsn, ByteBuffer data) {
+    return ByteBuffer.allocate(25 + data.remaining())
+        .put((byte) 'w')
+        .putLong(lsn)
+        .putLong(lsn)
+        .putLong(0)
+        .put(data)
+        .array();
+  }
+
+  public static byte[] keepalive(Lsn lsn) {
+    return ByteBuffer.allocate(18).put((byte) 'k').putLong(lsn.bits()).array();
   }
 
   private Optional<Event> keepalive(ByteReader in) {

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.HdrHistogram.Recorder;
 import tidemark.core.Invariant;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
@@ -30,6 +31,7 @@ import tidemark.lab.workload.Batch;
 /** The bank on a PostgreSQL source. One thread starts and stops its load; any may ask about it. */
 public final class Bank implements LoadedSource {
   private static final Duration STALL_PATIENCE = Duration.ofMinutes(1);
+  private static final int SPRINTERS = 64;
 
   private final Database source;
   private final BankLoad load;
@@ -42,6 +44,7 @@ public final class Bank implements LoadedSource {
   private final List<Teller> tellers = new CopyOnWriteArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
   private final LongAdder committed = new LongAdder();
+  private final Recorder commitMicros = new Recorder(2);
   private final LongAdder rows = new LongAdder();
 
   private Bank(Database source, BankLoad load, List<BankBatch> batches) {
@@ -136,6 +139,23 @@ public final class Bank implements LoadedSource {
     return stopLoad();
   }
 
+  /**
+   * Commits this many as fast as its tellers can, each with an fsync; returns how many a second.
+   */
+  public double sprint(int transactions) {
+    int first = lastShift().firstNotDue();
+    long goal = committed.sum() + transactions;
+    long began = System.nanoTime();
+    begin(first, Shift.allAtOnce(first, transactions), SPRINTERS, Teller::workOneByOne);
+    awaitWhileMoving("committing transfers", () -> committed.sum() >= goal, committed::sum);
+    return transactions * 1e9 / (double) (System.nanoTime() - began);
+  }
+
+  /** The source's own share of the lag, from due to committed, for all since the last call. */
+  public double takeCommitP99Ms() {
+    return (double) commitMicros.getIntervalHistogram().getValueAtPercentile(99) / 1e3;
+  }
+
   @Override
   public Counts counts() {
     long done = committed.sum();
@@ -183,6 +203,12 @@ public final class Bank implements LoadedSource {
   }
 
   private void count(Transfer transfer) {
+    long due =
+        shiftsByFirstNumber
+            .floorEntry(transfer.number())
+            .getValue()
+            .scheduledMicros(transfer.number());
+    commitMicros.recordValue(Math.max(0, LoadedSource.nowMicros() - due));
     rows.add(transfer.rows());
     committed.increment();
   }

@@ -8,8 +8,10 @@ import tidemark.node.config.ConfigException;
  *
  * @param rate transfers a second
  * @param tellers connections that commit them; each waits for its commit's fsync
+ * @param pipeline the most that a teller takes in one round trip. Each is a transaction of its own,
+ *     and the fsync of the last answers for all.
  */
-public record BankLoad(long seed, int accounts, Keys keys, double rate, int tellers) {
+public record BankLoad(long seed, int accounts, Keys keys, double rate, int tellers, int pipeline) {
   /** A prime above any number of accounts, so that multiplying by it permutes them. */
   private static final long SCATTER = 2_654_435_761L;
 
@@ -21,14 +23,18 @@ public record BankLoad(long seed, int accounts, Keys keys, double rate, int tell
   }
 
   public BankLoad {
-    if (accounts < 2 || !(rate > 0) || tellers < 1) {
+    if (accounts < 2 || !(rate > 0) || tellers < 1 || pipeline < 1) {
       throw new ConfigException("the bank needs two accounts, a teller and a rate above 0", "", "");
     }
   }
 
   /** With tellers enough for commits of 20 ms, up to 64: more only contend for the log. */
   public static BankLoad of(long seed, int accounts, Keys keys, double rate) {
-    return new BankLoad(seed, accounts, keys, rate, (int) Math.max(4, Math.min(64, rate / 50)));
+    return new BankLoad(seed, accounts, keys, rate, (int) Math.max(4, Math.min(64, rate / 50)), 1);
+  }
+
+  public BankLoad withTellers(int count, int transfersAtOnce) {
+    return new BankLoad(seed, accounts, keys, rate, count, transfersAtOnce);
   }
 
   Transfer transfer(int number) {

@@ -50,6 +50,13 @@ final class Shift {
     return next.getAndAdd(count);
   }
 
+  /** Takes the next number if it is due already; zero if it is not. */
+  int claimIfDue() {
+    int notDue = firstNotDue();
+    int number = next.getAndUpdate(first -> first < notDue ? first + 1 : first);
+    return number < notDue ? number : 0;
+  }
+
   /** Waits until a transfer is due, and returns false if the shift has ended before it. */
   boolean awaitDue(int number) {
     while (number >= firstNotDue()) {

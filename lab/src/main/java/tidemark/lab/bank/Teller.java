@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -31,7 +32,18 @@ final class Teller implements AutoCloseable {
     this.committed = committed;
   }
 
+  /** When transfers are overdue, it takes several to the source at a time. */
   void work(Shift shift) {
+    for (int number = shift.claim(1); open && shift.awaitDue(number); number = shift.claim(1)) {
+      List<Transfer> transfers = new ArrayList<>(List.of(load.transfer(number)));
+      while (transfers.size() < load.pipeline() && (number = shift.claimIfDue()) > 0) {
+        transfers.add(load.transfer(number));
+      }
+      commit(transfers);
+    }
+  }
+
+  void workOneByOne(Shift shift) {
     for (int number = shift.claim(1); open && shift.awaitDue(number); number = shift.claim(1)) {
       commit(load.transfer(number));
     }
@@ -41,18 +53,24 @@ final class Teller implements AutoCloseable {
   void workInBulk(Shift shift) {
     int end = shift.firstNotDue();
     for (int first = shift.claim(BULK); open && first < end; first = shift.claim(BULK)) {
-      List<Transfer> transfers =
-          IntStream.range(first, Math.min(end, first + BULK)).mapToObj(load::transfer).toList();
-      try (PreparedStatement call = connect().prepareStatement("CALL transfers(?)")) {
-        long[] all =
-            transfers.stream().map(Teller::arguments).flatMapToLong(LongStream::of).toArray();
-        call.setArray(1, connection.unwrap(PGConnection.class).createArrayOf("bigint", all));
-        call.execute();
-        transfers.forEach(committed);
-      } catch (SQLException someMayHaveCommitted) {
-        disconnect();
-        transfers.forEach(this::commit);
-      }
+      commit(IntStream.range(first, Math.min(end, first + BULK)).mapToObj(load::transfer).toList());
+    }
+  }
+
+  private void commit(List<Transfer> transfers) {
+    if (transfers.size() == 1) {
+      commit(transfers.get(0));
+      return;
+    }
+    try (PreparedStatement call = connect().prepareStatement("CALL transfers(?)")) {
+      long[] all =
+          transfers.stream().map(Teller::arguments).flatMapToLong(LongStream::of).toArray();
+      call.setArray(1, connection.unwrap(PGConnection.class).createArrayOf("bigint", all));
+      call.execute();
+      transfers.forEach(committed);
+    } catch (SQLException someMayHaveCommitted) {
+      disconnect();
+      transfers.forEach(this::commit);
     }
   }
 

@@ -88,9 +88,13 @@ public final class BenchCommand implements Callable<Integer> {
         .channels(options.channels);
   }
 
+  private Bank openBank(Stage stage) {
+    return stage.openBank(options.bankLoad(), options.sourceSettings, options.lagLogBytes());
+  }
+
   private Result fromBank() {
     try (Stage stage = new Stage(options.version(), options.layout())) {
-      stage.openBank(options.bankLoad());
+      openBank(stage);
       return tidemark(stage, Readers.DEFAULT);
     }
   }
@@ -117,7 +121,7 @@ public final class BenchCommand implements Callable<Integer> {
   private Result subscriptions(Peer peer) {
     BankLoad load = options.bankLoad();
     try (Stage stage = new Stage(options.version(), Site.Layout.ONE_SERVER)) {
-      Bank bank = stage.openBank(load);
+      Bank bank = openBank(stage);
       Replicator replicator =
           peer == Peer.FILTERED
               ? Subscriptions.filtered(bank.database(), stage.replica(), load.accounts())
@@ -128,7 +132,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Result physicalStandby() {
     try (Stage stage = new Stage(options.version())) {
-      Bank bank = stage.openBank(options.bankLoad());
+      Bank bank = openBank(stage);
       PhysicalStandby standby = PhysicalStandby.start(stage.bankServer(), bank.database());
       stage.adoptReplica(standby.server(), bank.database().name());
       return peer(Peer.PHYSICAL, stage, bank, standby);

@@ -1,6 +1,7 @@
 package tidemark.lab.bench;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,7 +71,8 @@ final class BenchOptions {
       names = "--phases",
       split = ",",
       paramLabel = "PHASE",
-      description = "lag, drain, or both (default); or copy, by itself and from PostgreSQL.")
+      description =
+          "Of lag and drain (the default), and queued; from PostgreSQL also decode and source, or copy by itself.")
   Set<Phase> phases = EnumSet.of(Phase.LAG, Phase.DRAIN);
 
   @Option(
@@ -140,6 +142,26 @@ final class BenchOptions {
               + " (four, with row filters), physical (a standby), or none.")
   Set<Peer> peers = EnumSet.noneOf(Peer.class);
 
+  @Option(
+      names = "--tellers",
+      paramLabel = "N",
+      description =
+          "Connections that commit the bank's load on PostgreSQL (default: by the rate, up to 64).")
+  Optional<Integer> tellers = Optional.empty();
+
+  @Option(
+      names = "--pipeline",
+      paramLabel = "N",
+      description =
+          "The most overdue transfers that a teller takes in one round trip (default: 1).")
+  int pipeline = 1;
+
+  @Option(
+      names = "--set-source",
+      paramLabel = "NAME=VALUE",
+      description = "A setting for the PostgreSQL source. Repeatable.")
+  Map<String, String> sourceSettings = new LinkedHashMap<>();
+
   @Option(names = "--postgres", paramLabel = "MAJOR", description = "15 or 18 (default).")
   int postgres = 18;
 
@@ -170,6 +192,14 @@ final class BenchOptions {
     require(
         company.plan().isEmpty() || (source == Source.GENERATOR && layout().servers() == 1),
         "--readers, --stall and --day need the generator, and a replica of one server");
+    require(
+        !phases.contains(Phase.DECODE) || phases.contains(Phase.DRAIN),
+        "the decode phase needs the drain phase");
+    require(
+        !phases.contains(Phase.QUEUED)
+            || Shape.parse(cluster).nodes().stream()
+                .allMatch(node -> !node.roles().contains("apply") || node.roles().size() == 1),
+        "the queued phase needs apply nodes without another role");
     require(warmUp >= 0, "--warm-up cannot be negative");
     require(channels >= 1, "--channels must be at least 1");
     require(rate.stream().allMatch(each -> each > 0), "--rate must be above 0");
@@ -180,6 +210,9 @@ final class BenchOptions {
       require(
           keys == BankLoad.Keys.SKEWED || workload.equals("bank"), "--keys is for the bank only");
       generatorWorkload();
+      require(
+          Collections.disjoint(phases, Set.of(Phase.DECODE, Phase.SOURCE)),
+          "the decode and source phases need --source postgres");
       require(peersToRun().isEmpty(), "--peers needs --source postgres");
     }
     require(layout().shards() <= channels, "--shards must be at most --channels");
@@ -198,7 +231,14 @@ final class BenchOptions {
   }
 
   BankLoad bankLoad() {
-    return BankLoad.of(seed, (int) Math.round(1e6 * size), keys, rate.orElse(25_000.0));
+    BankLoad usual = BankLoad.of(seed, (int) Math.round(1e6 * size), keys, rate.orElse(25_000.0));
+    return usual.withTellers(tellers.orElse(usual.tellers()), pipeline);
+  }
+
+  /** Roughly what the lag phase writes. Beyond that, a server reuses its own files. */
+  long lagLogBytes() {
+    double transfers = phases.contains(Phase.LAG) ? bankLoad().rate() * (warmUp + seconds) : 0;
+    return (long) Math.min(8e9, 1500 * transfers);
   }
 
   Workload generatorWorkload() {

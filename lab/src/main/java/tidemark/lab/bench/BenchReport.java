@@ -42,6 +42,9 @@ record BenchReport(
   record Result(
       Lag lag,
       Drain drain,
+      Decode decode,
+      Drain queued,
+      Throughput source,
       Copy copy,
       long readsChecked,
       long readsRefused,
@@ -51,9 +54,25 @@ record BenchReport(
 
     Result with(Torn counted) {
       return new Result(
-          lag, drain, copy, readsChecked, readsRefused, violations, violationDetails, counted);
+          lag,
+          drain,
+          decode,
+          queued,
+          source,
+          copy,
+          readsChecked,
+          readsRefused,
+          violations,
+          violationDetails,
+          counted);
     }
   }
+
+  /** The drain's backlog, decoded into nothing by one process of the source. */
+  record Decode(double walsenderRowsPerSecond, double sqlRowsPerSecond) {}
+
+  /** The most that the source commits, without the replicator and with it. */
+  record Throughput(double aloneTxPerSecond, double attachedTxPerSecond, double share) {}
 
   /** For peers only: every read of Tidemark is held against the source's exact state. */
   record Torn(long lookUps, long lookUpsTorn, long audits, long auditsTorn) {}
@@ -69,6 +88,7 @@ record BenchReport(
       double p99Ms,
       double p999Ms,
       double maxMs,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Double commitP99Ms,
       @JsonProperty("seconds_above_1s") double secondsAbove1s,
       boolean grows,
       long neverSeen,

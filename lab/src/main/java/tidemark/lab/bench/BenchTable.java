@@ -11,7 +11,10 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import tidemark.lab.bench.BenchReport.Cost;
+import tidemark.lab.bench.BenchReport.Decode;
+import tidemark.lab.bench.BenchReport.Drain;
 import tidemark.lab.bench.BenchReport.Result;
+import tidemark.lab.bench.BenchReport.Throughput;
 import tidemark.lab.bench.BenchReport.Torn;
 import tidemark.lab.checker.Timings;
 
@@ -30,9 +33,10 @@ final class BenchTable {
     if (table.results.stream().allMatch(result -> result.lag() != null)) {
       table.lag();
     }
-    if (table.results.stream().allMatch(result -> result.drain() != null)) {
-      table.drain();
-    }
+    table.drain("Drain", Result::drain);
+    table.decode();
+    table.drain("Drain of what was received", Result::queued);
+    table.source();
     if (table.results.stream().allMatch(result -> result.copy() != null)) {
       table.copy();
     }
@@ -67,6 +71,9 @@ final class BenchTable {
     row("p99, ms", "%,.1f", result -> result.lag().p99Ms());
     row("p99.9, ms", "%,.1f", result -> result.lag().p999Ms());
     row("worst, ms", "%,.1f", result -> result.lag().maxMs());
+    if (results.stream().allMatch(result -> result.lag().commitP99Ms() != null)) {
+      row("p99 of the commit, ms", "%,.1f", result -> result.lag().commitP99Ms());
+    }
     row("seconds above 1 s", "%,.1f", result -> result.lag().secondsAbove1s());
     row("grows", "%s", result -> result.lag().grows() ? "YES" : "no");
     costs(result -> result.lag().roles());
@@ -99,14 +106,48 @@ final class BenchTable {
         side.p99Ms());
   }
 
-  private void drain() {
-    text.append("Drain\n");
-    row("backlog, rows", "%,d", result -> result.drain().rows());
-    row("seconds", "%,.1f", result -> result.drain().seconds());
-    row("of which to start", "%,.1f", result -> result.drain().startSeconds());
-    row("tx/s", "%,.0f", result -> result.drain().txPerSecond());
-    row("rows/s", "%,.0f", result -> result.drain().rowsPerSecond());
-    costs(result -> result.drain().roles());
+  private void drain(String title, Function<Result, Drain> phase) {
+    if (section(title, phase)) {
+      row("backlog, rows", "%,d", phase, Drain::rows);
+      row("seconds", "%,.1f", phase, Drain::seconds);
+      row("of which to start", "%,.1f", phase, Drain::startSeconds);
+      row("tx/s", "%,.0f", phase, Drain::txPerSecond);
+      row("rows/s", "%,.0f", phase, Drain::rowsPerSecond);
+      costs(result -> Optional.ofNullable(phase.apply(result)).map(Drain::roles).orElse(Map.of()));
+    }
+  }
+
+  private void decode() {
+    if (section("Decoding it into nothing", Result::decode)) {
+      row("a walsender, rows/s", "%,.0f", Result::decode, Decode::walsenderRowsPerSecond);
+      row("in SQL, rows/s", "%,.0f", Result::decode, Decode::sqlRowsPerSecond);
+    }
+  }
+
+  private void source() {
+    if (section("The source at its limit", Result::source)) {
+      row("alone, tx/s", "%,.0f", Result::source, Throughput::aloneTxPerSecond);
+      row("attached, tx/s", "%,.0f", Result::source, Throughput::attachedTxPerSecond);
+      row("share", "%.2f", Result::source, Throughput::share);
+    }
+  }
+
+  /** Begins a section, if any replicator ran that phase. */
+  private boolean section(String title, Function<Result, ?> phase) {
+    boolean any = results.stream().anyMatch(result -> phase.apply(result) != null);
+    text.append(any ? title + "\n" : "");
+    return any;
+  }
+
+  private <T> void row(
+      String label, String format, Function<Result, T> phase, Function<T, Object> figure) {
+    row(
+        label,
+        "%s",
+        result ->
+            Optional.ofNullable(phase.apply(result))
+                .map(ran -> String.format(Locale.ROOT, format, figure.apply(ran)))
+                .orElse("-"));
   }
 
   private void copy() {

@@ -137,7 +137,8 @@ final class CopyTrial implements AutoCloseable {
         found.equals(digests)
             ? List.of()
             : List.of(new Violation(CheckReport.Kind.WRONG_ANSWER, found + " is not " + digests));
-    return new Result(null, null, copy, TABLES.size(), 0, wrong.size(), wrong, null);
+    return new Result(
+        null, null, null, null, null, copy, TABLES.size(), 0, wrong.size(), wrong, null);
   }
 
   private static List<String> digests(Database database) {

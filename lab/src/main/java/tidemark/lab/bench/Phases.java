@@ -8,7 +8,7 @@ import java.util.Set;
  * What a trial is to do.
  *
  * @param length of the lag phase, after its warm-up
- * @param backlog transactions for the drain phase
+ * @param backlog transactions for each phase that drains
  * @param beforeBacklog transactions to make up before the backlog, if the lag phase has left fewer;
  *     that way every replicator drains the very same ones
  */
@@ -22,6 +22,9 @@ record Phases(
   enum Phase {
     LAG,
     DRAIN,
+    DECODE,
+    QUEUED,
+    SOURCE,
     COPY
   }
 }

@@ -2,7 +2,9 @@ package tidemark.lab.bench;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Usage;
@@ -65,6 +67,28 @@ final class PhysicalStandby implements Replicator {
   @Override
   public void startCapture() {
     alterSystem("RESET primary_conninfo");
+  }
+
+  @Override
+  public Optional<Applying> applying() {
+    Database standby = server.database("postgres");
+    return Optional.of(
+        new Applying() {
+          @Override
+          public void stop() {
+            standby.execute("SELECT pg_wal_replay_pause()");
+          }
+
+          @Override
+          public boolean hasReceived(Lsn lsn) {
+            return Lsn.parse(standby.value("SELECT pg_last_wal_receive_lsn()")).covers(lsn);
+          }
+
+          @Override
+          public void start() {
+            standby.execute("SELECT pg_wal_replay_resume()");
+          }
+        });
   }
 
   @Override

@@ -1,6 +1,8 @@
 package tidemark.lab.bench;
 
 import java.util.Map;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
 import tidemark.lab.rig.Usage;
 
 /** Something that is running and keeps a replica of the source. */
@@ -10,6 +12,21 @@ interface Replicator extends AutoCloseable {
 
   /** Reads the log again. Returns at once: the time it takes to get going is part of the drain. */
   void startCapture();
+
+  /** Its half that applies, if it can stop that and go on receiving. */
+  default Optional<Applying> applying() {
+    return Optional.empty();
+  }
+
+  /** What takes the log from a replicator's own disk into the replica. */
+  interface Applying {
+    void stop();
+
+    boolean hasReceived(Lsn lsn);
+
+    /** Returns at once. */
+    void start();
+  }
 
   /** Fails if a part of it has died, which would otherwise show only as a long wait. */
   void requireHealthy();

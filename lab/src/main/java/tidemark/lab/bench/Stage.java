@@ -26,6 +26,7 @@ final class Stage implements AutoCloseable {
   private Site site;
   private Database replica;
   private Supplier<Usage> replicaUsage;
+  private Bank bank;
   private Postgres bankServer;
   private LoadedSource source;
   private Supplier<Usage> sourceUsage;
@@ -60,12 +61,17 @@ final class Stage implements AutoCloseable {
     replicaUsage = server::usage;
   }
 
-  Bank openBank(BankLoad load) {
+  /** {@code logBytes} is how much log each server should be able to write without new files. */
+  Bank openBank(BankLoad load, Map<String, String> settings, long logBytes) {
     Postgres server = startServer(version, 1);
+    server.configure(settings);
+    server.stop();
+    server.restart();
     closers.push(server::close);
     servers.add(server);
-    Bank bank = Bank.open(server.createDatabase("bank"), load);
+    bank = Bank.open(server.createDatabase("bank"), load);
     closers.push(bank::close);
+    servers.forEach(each -> each.preallocateLog(logBytes));
     bankServer = server;
     source = bank;
     sourceUsage = server::usage;
@@ -97,6 +103,10 @@ final class Stage implements AutoCloseable {
 
   LoadedSource source() {
     return source;
+  }
+
+  Bank bank() {
+    return bank;
   }
 
   Postgres bankServer() {

@@ -6,15 +6,19 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
+import tidemark.lab.bank.Bank;
 import tidemark.lab.bench.BenchReport.Cost;
+import tidemark.lab.bench.BenchReport.Decode;
 import tidemark.lab.bench.BenchReport.Drain;
 import tidemark.lab.bench.BenchReport.Lag;
 import tidemark.lab.bench.BenchReport.Result;
+import tidemark.lab.bench.BenchReport.Throughput;
 import tidemark.lab.bench.Phases.Phase;
 import tidemark.lab.checker.CheckReport;
 import tidemark.lab.checker.Checker;
@@ -38,6 +42,7 @@ final class Trial {
   private final Replicator replicator;
   private final Checker checker;
   private Lsn end = Lsn.ZERO;
+  private Optional<Decoding> decoding = Optional.empty();
 
   Trial(String name, Stage stage, Replicator replicator, Checker checker) {
     this.name = name;
@@ -67,12 +72,23 @@ final class Trial {
     long refusedAtStart = checker.report().readsRefused();
     Lag lag = phases.wanted().contains(Phase.LAG) ? lag(phases) : null;
     Drain drain = phases.wanted().contains(Phase.DRAIN) ? drain(phases) : null;
+    Decode decode = decoding.map(each -> each.measure(end, drain.rows())).orElse(null);
+    Drain queued =
+        replicator
+            .applying()
+            .filter(unused -> phases.wanted().contains(Phase.QUEUED))
+            .map(applying -> queued(applying, phases.backlog()))
+            .orElse(null);
+    Throughput most = phases.wanted().contains(Phase.SOURCE) ? throughput(phases.backlog()) : null;
     tell("comparing every row");
     replicator.settle();
     CheckReport checks = checker.finish(end, STALL);
     return new Result(
         lag,
         drain,
+        decode,
+        queued,
+        most,
         null,
         checks.readsChecked(),
         checks.readsRefused() - refusedAtStart,
@@ -95,6 +111,7 @@ final class Trial {
                 ? new Company(phases, stage, checker, this::usageByRole)
                 : null) {
       Counts before = source.counts();
+      commitP99Ms();
       watch(meter, phases.length());
       Counts after = source.counts();
       double seconds = meter.seconds();
@@ -113,6 +130,7 @@ final class Trial {
           lag.p99Ms(),
           lag.p999Ms(),
           lag.maxMs(),
+          commitP99Ms(),
           rounded(lag.secondsAbove1s()),
           grows(lag.timeline()),
           lag.neverSeen(),
@@ -120,6 +138,11 @@ final class Trial {
           lag.timeline(),
           observed);
     }
+  }
+
+  /** Null for the generator, which commits on the dot. */
+  private Double commitP99Ms() {
+    return source instanceof Bank bank ? rounded(bank.takeCommitP99Ms()) : null;
   }
 
   private void watch(Meter meter, Duration length) {
@@ -141,17 +164,60 @@ final class Trial {
   }
 
   private Drain drain(Phases phases) {
-    long transactions = phases.backlog();
-    tell("building a backlog of %,d transactions".formatted(transactions));
     stopCaptureAfter(phases.beforeBacklog());
+    if (phases.wanted().contains(Phase.DECODE) && replicator instanceof TidemarkCluster) {
+      decoding = Optional.of(new Decoding(stage.bank().database()));
+    }
+    return drain(phases.backlog(), () -> {}, replicator::startCapture);
+  }
+
+  private Drain queued(Replicator.Applying applying, long transactions) {
+    applying.stop();
+    Runnable receive =
+        () -> {
+          if (!Wait.until(STALL, () -> applying.hasReceived(end))) {
+            throw new ProblemException(
+                name + " does not receive the backlog", replicator.logTails(), "");
+          }
+        };
+    return drain(transactions, receive, applying::start);
+  }
+
+  /** In the order attached, alone, alone, attached, so that a drift favours neither. */
+  private Throughput throughput(long transactions) {
+    tell("running the source at its limit");
+    int each = Math.toIntExact(Math.max(1, transactions / 5));
+    stage.checkpoint();
+    sprint(each); // After a checkpoint, the first change of each page logs all of it.
+    await(end);
+    double attached = sprint(each);
+    await(end);
+    replicator.stopCapture();
+    double alone = sprint(each) + sprint(each);
+    replicator.startCapture();
+    await(end);
+    attached += sprint(each);
+    await(end);
+    return new Throughput(Math.rint(alone / 2), Math.rint(attached / 2), rounded(attached / alone));
+  }
+
+  private double sprint(int transactions) {
+    double perSecond = stage.bank().sprint(transactions);
+    end = source.stopLoad();
+    return perSecond;
+  }
+
+  private Drain drain(long transactions, Runnable whenBuilt, Runnable start) {
+    tell("building a backlog of %,d transactions".formatted(transactions));
     Counts before = source.counts();
     Lsn first = source.buildBacklog(1);
     end = transactions > 1 ? source.buildBacklog(transactions - 1) : first;
     Counts after = source.counts();
+    whenBuilt.run();
     stage.checkpoint();
     tell("draining it");
     Meter meter = new Meter(this::usageByRole);
-    replicator.startCapture();
+    start.run();
     await(first);
     double startSeconds = meter.seconds();
     await(end);

@@ -1,5 +1,13 @@
 package tidemark.lab.rig;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import tidemark.core.ProblemException;
@@ -20,6 +28,26 @@ public record Disk(Path folder) {
         ("cp -a \"$0\" '%1$s' && cd '%1$s' && rm -rf pg_replslot/* postgresql.auto.conf"
                 + " && touch standby.signal")
             .formatted(target));
+  }
+
+  /** Adds a file if it is missing. For this the server may be running: the file appears whole. */
+  void addZeroed(String name, int bytes) {
+    Path draft = folder.resolveSibling(name + ".new");
+    try {
+      if (!Files.exists(folder.resolve(name))) {
+        try (FileChannel file = FileChannel.open(draft, CREATE_NEW, WRITE)) {
+          for (ByteBuffer zeros = ByteBuffer.allocate(8192); file.position() < bytes; ) {
+            file.write(zeros.clear());
+          }
+          file.force(true);
+        }
+        Host.handOver(draft);
+        Files.createLink(folder.resolve(name), draft);
+        Files.delete(draft);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public void erase() {

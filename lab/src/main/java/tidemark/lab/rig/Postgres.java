@@ -40,6 +40,7 @@ public final class Postgres implements AutoCloseable {
   private static final Duration FLUSH_DELAY = Duration.ofMillis(100);
   private static final String NO_PID = "999999999";
   private static final int STATUS_LINE = 7;
+  private static final int SEGMENT_BYTES = 16 << 20;
 
   private final Scratch scratch;
   private final int port;
@@ -166,6 +167,18 @@ public final class Postgres implements AutoCloseable {
   public Database createDatabase(String name) {
     database("postgres").execute("CREATE DATABASE \"" + name + "\"");
     return database(name);
+  }
+
+  /**
+   * Gives an idle server the files for its next log, as one has that has been running for a while.
+   * A new server fills each with zeros when it needs it, and all commits wait for that.
+   */
+  public void preallocateLog(long bytes) {
+    String names =
+        "SELECT pg_walfile_name(pg_current_wal_lsn() + n * %1$d) FROM generate_series(2, %2$d / %1$d::int8) n";
+    Disk log = new Disk(dataFolder().resolve("pg_wal"));
+    database("postgres").rows(names.formatted(SEGMENT_BYTES, bytes)).parallelStream()
+        .forEach(name -> log.addZeroed(name, SEGMENT_BYTES));
   }
 
   /** A clean shutdown. */

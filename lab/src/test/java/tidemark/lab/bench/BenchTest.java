@@ -43,6 +43,21 @@ class BenchTest {
   }
 
   @Test
+  void drainsWhatWasReceivedAndFindsTheLimitsOfTheSource() throws IOException {
+    String options = " --source postgres --phases drain,decode,queued,source --peers physical";
+    try (LabRun bench = LabRun.of(TINY + options)) {
+      JsonNode results = bench.json().get("results");
+
+      assertThat(results.at("/tidemark/decode/sql_rows_per_second").asDouble()).isPositive();
+      for (JsonNode result : results) {
+        assertThat(result.at("/queued/transactions").asInt()).isEqualTo(1000);
+        assertThat(result.at("/source/share").asDouble()).isPositive();
+        assertThat(result.get("violations").asInt(-1)).isZero();
+      }
+    }
+  }
+
+  @Test
   void timesTheFirstCopyOfBoth() throws IOException {
     try (LabRun bench =
         LabRun.of("bench --json --source postgres --phases copy --rows 5000 --cluster run")) {

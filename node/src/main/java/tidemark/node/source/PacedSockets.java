@@ -8,47 +8,70 @@ import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.Socket;
 import java.net.SocketAddress;
-import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.locks.LockSupport;
+import tidemark.core.source.PgOutput;
 import tidemark.node.postgres.AbortableSockets;
 
 /**
- * Sockets that read a walsender on the same machine in bulk while it is behind.
+ * Sockets that read a busy walsender on the same machine in bulk.
  *
  * <p>A walsender sends each message by itself. While the TCP window is open each becomes a packet,
  * and on loopback the walsender pays for receiving it too: two thirds of its time. Behind a shut
- * window its messages are merely appended to a buffer. So the window is bounded, and a backlog is
- * emptied only now and then. Across a network a bounded window would cap the rate instead.
+ * window its messages are merely appended to a buffer. So the window is small, and the reader stays
+ * a few milliseconds behind the sender, which keeps it shut. Across a network a small window would
+ * cap the rate instead.
  *
  * <p>Public because the driver makes it by name.
  */
 public final class PacedSockets extends AbortableSockets {
+  /** A window, and how far to stay behind: somewhat more than it takes to fill. */
+  private record Pace(int windowBytes, long behindMicros) {}
+
+  private static final Pace QUICK = new Pace(16 << 10, 4000);
+
+  /** Has room for two of loopback's largest segments, and so cannot stick. */
+  private static final Pace SAFE = new Pace(128 << 10, 25_000);
+
+  private static final long STEP_MICROS = 1000;
+
+  /** A stream is read at once below 4 MB/s, about 30,000 rows: the walsender has time to spare. */
+  private static final long BUSY_BYTES = 40_000;
+
+  private static final long PERIOD_MICROS = 10_000;
+
   /**
-   * No less: with room for under two of loopback's 64 kB segments, TCP can sink to five a second.
+   * A small window can shrink below the sender's segment size. TCP then sticks: it sends only when
+   * its probe timer fires, every 200 ms or more. Java can set neither number.
    */
-  private static final int WINDOW_BYTES = 128 << 10;
+  private static final long STUCK_MICROS = 150_000;
 
-  private static final long PAUSE_NANOS = Duration.ofMillis(60).toNanos();
+  private static final int STUCK_READS = 5;
 
-  /**
-   * The driver keeps the socket to itself, but reads it on the thread that decodes the messages.
-   */
-  private static final ThreadLocal<Boolean> BEHIND = ThreadLocal.withInitial(() -> false);
+  /** The driver asks for more than this only in the middle of a large message. */
+  private static final int LARGE_BYTES = 128 << 10;
 
-  /** Says whether the walsender that this thread reads has a backlog. */
-  static void behind(boolean behind) {
-    BEHIND.set(behind);
+  /** The driver keeps the socket to itself, but reads it on the thread that takes the messages. */
+  private static final ThreadLocal<long[]> LAST_SENT = ThreadLocal.withInitial(() -> new long[1]);
+
+  private static volatile Pace pace = QUICK;
+
+  /** To be told of each message, by the thread that has read it. */
+  public static void arrived(byte[] message) {
+    LAST_SENT.get()[0] = PgOutput.sentMicros(message);
   }
 
   @Override
   public Socket createSocket() {
+    Pace chosen = pace;
     return new Abortable() {
       @Override
       public void connect(SocketAddress address, int timeout) throws IOException {
         if (address instanceof InetSocketAddress inet
             && !inet.isUnresolved()
             && isLocal(inet.getAddress())) {
-          setReceiveBufferSize(WINDOW_BYTES); // Only before connecting does it bound the window.
+          setReceiveBufferSize(chosen.windowBytes()); // Only before connecting is it a bound.
         }
         super.connect(address, timeout);
       }
@@ -56,7 +79,7 @@ public final class PacedSockets extends AbortableSockets {
       @Override
       public InputStream getInputStream() throws IOException {
         return isLocal(getInetAddress())
-            ? new Paced(super.getInputStream())
+            ? new Paced(super.getInputStream(), chosen)
             : super.getInputStream();
       }
     };
@@ -66,18 +89,53 @@ public final class PacedSockets extends AbortableSockets {
     return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
   }
 
+  private static long nowMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
   private static final class Paced extends FilterInputStream {
-    Paced(InputStream in) {
+    private final Pace own;
+    private long periodMicros;
+    private long periodBytes;
+    private boolean busy;
+    private int stuckReads;
+
+    Paced(InputStream in, Pace own) {
       super(in);
+      this.own = own;
     }
 
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
-      // The driver asks for more than a window only within a large message, which is cheap to send.
-      if (length <= WINDOW_BYTES && BEHIND.get() && in.available() == 0) {
-        LockSupport.parkNanos(PAUSE_NANOS);
+      long began = nowMicros();
+      long age = began - LAST_SENT.get()[0];
+      if (busy && age >= 0 && age < own.behindMicros()) {
+        LockSupport.parkNanos(1000 * (own.behindMicros() - age + STEP_MICROS));
       }
-      return in.read(buffer, offset, length);
+      int read = in.read(buffer, offset, length);
+      long now = nowMicros();
+      count(read, now);
+      // An idle source is silent too, but what it sent last came at once.
+      checkNotStuck(now - began > STUCK_MICROS && (length > LARGE_BYTES || age > STUCK_MICROS));
+      return read;
+    }
+
+    private void count(int bytes, long now) {
+      periodBytes += bytes;
+      long elapsed = Math.abs(now - periodMicros);
+      if (elapsed >= PERIOD_MICROS) {
+        busy = periodBytes * PERIOD_MICROS / elapsed > BUSY_BYTES;
+        periodMicros = now;
+        periodBytes = 0;
+      }
+    }
+
+    private void checkNotStuck(boolean seemsSo) throws IOException {
+      stuckReads = seemsSo ? stuckReads + 1 : 0;
+      if (stuckReads >= STUCK_READS && own.equals(QUICK)) {
+        pace = SAFE;
+        throw new IOException("the connection has become slow; the next will have a wider window");
+      }
     }
   }
 }

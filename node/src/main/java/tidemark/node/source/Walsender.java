@@ -22,8 +22,6 @@ final class Walsender implements Source.Stream {
   private static final String SETTINGS =
       "SET wal_sender_timeout = '10s'; SET logical_decoding_work_mem = '4MB'";
 
-  private static final long BEHIND_MICROS = 100_000;
-
   private final CopyDual copy;
   private final Seal seal;
 
@@ -64,7 +62,7 @@ final class Walsender implements Source.Stream {
     if (PgOutput.wantsReply(message)) {
       asked = ByteBuffer.wrap(message).getLong(1);
     }
-    PgOutput.delayMicros(message).ifPresent(delay -> PacedSockets.behind(delay > BEHIND_MICROS));
+    PacedSockets.arrived(message);
     return message;
   }
 
