@@ -94,6 +94,10 @@ final class Lineage {
     return landmarks.see(event);
   }
 
+  boolean isBetweenTransactions() {
+    return landmarks.isBetweenTransactions();
+  }
+
   /** How much of the log up to the gate the next check can do without. For the reader's thread. */
   Lsn releasable(Moment gate) {
     if (gate.micros() <= notedLandmark().commit().micros()) {

@@ -31,6 +31,7 @@ final class Reader {
   private static final long BESIDE_LARGE_BYTES = 8 << 20;
   private static final long THROTTLED_MILLIS = 5;
   private static final long WATCH_MILLIS = 1000;
+  private static final int LOOKS_BEHIND = 5;
 
   private final Source source;
   private final Setup setup;
@@ -39,6 +40,8 @@ final class Reader {
   private final Notes notes;
   private final Complaint throttled = new Complaint(LOG);
   private final Complaint warnings = new Complaint(LOG);
+  private volatile boolean wasThrottled;
+  private volatile boolean outrun;
   private long lastReleaseNanos = System.nanoTime();
 
   Reader(Source source, Setup setup, Pacer pacer, Lineage lineage, Notes notes) {
@@ -92,9 +95,11 @@ final class Reader {
   private Problem follow(Source.Stream stream, Release release)
       throws IOException, SQLException, InterruptedException {
     PgOutput decoder = new PgOutput();
+    // Fed in a method of its own, so that a large message is let go before the next one is read.
     while (true) {
-      // In a method of its own, so that a large message is let go before the next one is read.
-      if (!feed(stream.next(), decoder, stream, release)) {
+      if (outrun && lineage.isBetweenTransactions()) {
+        throw new Source.StartAgain("the source is too far ahead for one walsender");
+      } else if (!feed(stream.next(), decoder, stream, release)) {
         Optional<Problem> obstacle = pacer.obstacle();
         if (obstacle.isPresent()) {
           return obstacle.get();
@@ -135,6 +140,7 @@ final class Reader {
   private void waitOutThrottle(Source.Stream stream, Release release)
       throws IOException, SQLException, InterruptedException {
     for (Optional<String> why = pacer.throttle(); why.isPresent(); why = pacer.throttle()) {
+      wasThrottled = true;
       throttled.warn("capture is throttled: " + why.get());
       Thread.sleep(THROTTLED_MILLIS);
       release(stream, release, false);
@@ -153,9 +159,11 @@ final class Reader {
 
   /** Its failure ends the attempt, and so a stream that a throttled reader is not looking at. */
   private void keepWatching(Source.Watch watch) throws SQLException, InterruptedException {
-    while (true) {
+    for (int behind = 0; ; outrun = behind >= LOOKS_BEHIND) {
+      wasThrottled = false;
       Thread.sleep(WATCH_MILLIS);
       look(watch);
+      behind = !wasThrottled && watch.outruns(pacer.read()) ? behind + 1 : 0;
     }
   }
 

@@ -15,6 +15,7 @@ import tidemark.core.gate.Skew;
  * @param captures how many share the channels, each with a stream of its own from the source
  * @param plan the channels of some tables, by qualified name
  * @param tick the shortest time between two cuts
+ * @param decoders how many sessions of the source may decode a backlog
  * @param tls the folder of certificates, if the links between nodes use TLS
  * @param existing the servers that stand in for the coordination and queue roles, if any
  */
@@ -26,6 +27,7 @@ public record Config(
     Map<String, List<Integer>> plan,
     Selection selection,
     Duration tick,
+    int decoders,
     Queue queue,
     Apply apply,
     Optional<Path> tls,
@@ -132,24 +134,25 @@ public record Config(
 
   public Config withMembers(List<Member> others) {
     return new Config(
-        source, sites, channels, captures, plan, selection, tick, queue, apply, tls, existing,
-        others);
+        source, sites, channels, captures, plan, selection, tick, decoders, queue, apply, tls,
+        existing, others);
   }
 
   public Config withSites(List<Site> others) {
     return new Config(
-        source, others, channels, captures, plan, selection, tick, queue, apply, tls, existing,
-        members);
+        source, others, channels, captures, plan, selection, tick, decoders, queue, apply, tls,
+        existing, members);
   }
 
   public Config withSelection(Selection other) {
     return new Config(
-        source, sites, channels, captures, plan, other, tick, queue, apply, tls, existing, members);
+        source, sites, channels, captures, plan, other, tick, decoders, queue, apply, tls, existing,
+        members);
   }
 
   public Config withTls(Optional<Path> folder) {
     return new Config(
-        source, sites, channels, captures, plan, selection, tick, queue, apply, folder, existing,
-        members);
+        source, sites, channels, captures, plan, selection, tick, decoders, queue, apply, folder,
+        existing, members);
   }
 }

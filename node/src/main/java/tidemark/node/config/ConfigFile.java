@@ -85,6 +85,7 @@ public final class ConfigFile {
     Map<String, List<Integer>> plan = plan(channels.orElse(Config.DEFAULT_CHANNELS));
     Selection selection =
         new Selection(patterns("include", flags.include()), patterns("exclude", flags.exclude()));
+    int decoders = root.get("decoders", Section.number(0, 16)).orElse(4);
     Duration tick = root.get("tick", ConfigFile::duration).orElse(Duration.ofMillis(1));
     int captures = captures(source, members, channels.orElse(Config.DEFAULT_CHANNELS));
     List<Site> sites = SitesReader.read(root, replica);
@@ -104,6 +105,7 @@ public final class ConfigFile {
         plan,
         selection,
         tick,
+        decoders,
         queue,
         apply,
         tls,

@@ -63,6 +63,11 @@ public final class Landmarks {
     return punctual ? event : new Event.Commit(event.xid(), new Moment(after, counted.micros()));
   }
 
+  /** Whether a new stream would have to send no change a second time. */
+  public boolean isBetweenTransactions() {
+    return changed.isEmpty();
+  }
+
   public Optional<Trail.Landmark> latest() {
     return latest;
   }

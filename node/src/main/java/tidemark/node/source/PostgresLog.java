@@ -2,7 +2,11 @@ package tidemark.node.source;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
@@ -10,9 +14,10 @@ import tidemark.node.task.Scope;
 
 /**
  * A PostgreSQL server's log. The next connection to the same address may reach another server, or
- * this one set back, so whatever streams the log was connected before it was examined.
+ * this one set back. So the connection that examined it has to outlive the making of all others.
  */
 final class PostgresLog implements Source.Log {
+  private static final Logger LOG = LoggerFactory.getLogger(PostgresLog.class);
   private static final String STARTED = "SELECT pg_postmaster_start_time()::text";
 
   private record Position(int timeline, Lsn flushed) {}
@@ -20,6 +25,7 @@ final class PostgresLog implements Source.Log {
   private final Scope scope;
   private final Database database;
   private final Source.Slot slot;
+  private final Backlogs backlogs;
   private final Scope examining;
   private final Session session;
   private final Lsn flushed;
@@ -27,12 +33,17 @@ final class PostgresLog implements Source.Log {
   private final Source.Incarnation incarnation;
   private Optional<Rereading> reread = Optional.empty();
 
-  PostgresLog(Scope scope, Database database, Source.Slot slot) throws SQLException {
+  PostgresLog(Scope scope, Database database, Source.Slot slot, Backlogs backlogs)
+      throws SQLException {
+    this.backlogs = backlogs;
     this.scope = scope;
     this.database = database;
     this.slot = slot;
     examining = scope.own(new Scope());
-    session = Walsender.connect(examining, database);
+    session =
+        database
+            .open(examining, "check", PostgresSource.REPLICATION)
+            .impatient(PostgresSource.SILENCE);
     SlotProblems.checkSystem(slot, PostgresSource.system(session));
     if (session.holds("SELECT pg_is_in_recovery()")) {
       throw SlotProblems.standby();
@@ -75,9 +86,7 @@ final class PostgresLog implements Source.Log {
 
   private void reread(Trail trail, Lsn from, Lsn resume) throws IOException, SQLException {
     Scope rereading = scope.own(new Scope());
-    Session second = same(Walsender.connect(rereading, database));
-    Footprint.evict(second, slot.name());
-    Walsender stream = Walsender.start(second, slot.name(), from);
+    Source.Stream stream = start(rereading, from);
     // The slot's last holder may have moved it meanwhile.
     Rereading again = new Rereading(stream, from.max(PostgresSource.released(session, slot)));
     again.check(trail);
@@ -103,20 +112,48 @@ final class PostgresLog implements Source.Log {
 
   @Override
   public Source.Stream from(Lsn lsn) throws SQLException {
-    if (reread.filter(again -> again.hasAllFrom(lsn)).isPresent()) {
-      examining.close();
-      return reread.get();
-    }
     checkReaches(lsn);
     PostgresSource.released(session, slot);
-    Footprint.evict(session, slot.name());
-    Source.Stream stream = Walsender.start(session, slot.name(), lsn);
+    Source.Stream stream = reread.isPresent() ? reread.get() : start(scope, lsn);
     // Checked while we hold the slot: PostgreSQL would silently start later than asked.
-    try (Scope checking = scope.own(new Scope())) {
-      Session second = same(database.open(checking, "check").impatient(PostgresSource.SILENCE));
-      SlotProblems.checkNotAhead(PostgresSource.released(second, slot), lsn);
-    }
+    SlotProblems.checkNotAhead(PostgresSource.released(session, slot), lsn);
+    examining.close();
     return stream;
+  }
+
+  /** The caller has to ask {@code session} something afterwards, to see that it is still alive. */
+  private Source.Stream start(Scope owner, Lsn from) throws SQLException {
+    Footprint.evict(session, slot.name());
+    Optional<Backlogs.Plan> plan = backlogs.plan(session, slot.name(), from);
+    List<Decoder> decoders = plan.isPresent() ? decoders(owner, plan.get()) : List.of();
+    Session sender = same(Walsender.connect(owner, database));
+    if (decoders.isEmpty()) {
+      return Walsender.start(sender, slot.name(), from);
+    }
+    Lsn end = plan.get().end();
+    LOG.info(
+        "decoding a backlog of {} MB in {} sessions",
+        (end.bits() - from.bits()) >> 20,
+        decoders.size());
+    return new CatchUp(
+        owner, backlogs, plan.get(), decoders, Walsender.start(sender, slot.name(), end));
+  }
+
+  /** The source may have fewer connections or slots to spare than it seemed. */
+  private List<Decoder> decoders(Scope owner, Backlogs.Plan plan) {
+    List<Decoder> decoders = new ArrayList<>();
+    while (decoders.size() < plan.decoders()) {
+      Scope own = owner.own(new Scope());
+      try {
+        Session each = same(database.open(own, "decoder").impatient(PostgresSource.SILENCE));
+        decoders.add(new Decoder(each, slot.name()));
+      } catch (SQLException e) {
+        LOG.info("going on with {} decoders: {}", decoders.size(), e.getMessage());
+        own.close();
+        break;
+      }
+    }
+    return decoders;
   }
 
   private Session same(Session another) throws SQLException {

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
+import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.DatabaseUri;
-import tidemark.node.config.Selection;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
@@ -27,11 +27,13 @@ final class PostgresSource implements Source {
   private final Database database;
   private final SourceCatalog catalog;
   private final DatabaseUri replica;
+  private final Backlogs backlogs;
 
-  PostgresSource(DatabaseUri uri, Selection selection, DatabaseUri replica) {
+  PostgresSource(DatabaseUri uri, Config config) {
     database = new Database("source", uri);
-    catalog = new SourceCatalog(selection);
-    this.replica = replica;
+    catalog = new SourceCatalog(config.selection());
+    replica = config.replica();
+    backlogs = new Backlogs(config.decoders());
   }
 
   @Override
@@ -111,12 +113,12 @@ final class PostgresSource implements Source {
 
   @Override
   public Log log(Scope scope, Slot slot) throws SQLException {
-    return new PostgresLog(scope, database, slot);
+    return new PostgresLog(scope, database, slot, backlogs);
   }
 
   @Override
   public Watch watch(Scope scope, Slot slot) {
-    return scope.own(new PostgresWatch(database, slot));
+    return scope.own(new PostgresWatch(database, slot, backlogs));
   }
 
   @Override

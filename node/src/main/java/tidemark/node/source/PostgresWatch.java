@@ -27,13 +27,15 @@ final class PostgresWatch implements Source.Watch, AutoCloseable {
 
   private final Database database;
   private final Source.Slot slot;
+  private final Backlogs backlogs;
   private volatile Scope connection = new Scope();
   private volatile boolean closed;
   private Optional<Session> kept = Optional.empty();
   private long openedNanos;
   private Lsn logEnd = Lsn.ZERO;
 
-  PostgresWatch(Database database, Source.Slot slot) {
+  PostgresWatch(Database database, Source.Slot slot, Backlogs backlogs) {
+    this.backlogs = backlogs;
     this.database = database;
     this.slot = slot;
   }
@@ -89,6 +91,11 @@ final class PostgresWatch implements Source.Watch, AutoCloseable {
       }
       // It is a standby, or our role may not write messages. The next commit will do as well.
     }
+  }
+
+  @Override
+  public boolean outruns(Lsn read) throws SQLException {
+    return kept.isPresent() && backlogs.outruns(kept.get(), slot.name(), read);
   }
 
   @Override

@@ -99,6 +99,20 @@ public interface Source {
   interface Watch {
     /** Returns a warning, if one is due. Fails if reading must not go on. */
     Optional<Problem> look() throws SQLException;
+
+    /** Whether a stream that has come this far is so far behind that a new one would be faster. */
+    default boolean outruns(Lsn read) throws SQLException {
+      return false;
+    }
+  }
+
+  /** Nothing is wrong, but the log is better read in another way, which takes a new stream. */
+  final class StartAgain extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public StartAgain(String reason) {
+      super(reason);
+    }
   }
 
   /** Takes the rows of a snapshot. */
@@ -170,6 +184,6 @@ public interface Source {
   static Source of(Config config) {
     return config.source() instanceof SourceUri.Generator generator
         ? new GeneratorSource(generator)
-        : new PostgresSource((DatabaseUri) config.source(), config.selection(), config.replica());
+        : new PostgresSource((DatabaseUri) config.source(), config);
   }
 }
