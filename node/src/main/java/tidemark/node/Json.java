@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.UncheckedIOException;
+import tidemark.core.ProblemException;
 
 /** Records to JSON and back, with {@code snake_case} names. */
 public final class Json {
@@ -27,6 +28,9 @@ public final class Json {
     try {
       return MAPPER.readValue(json, type);
     } catch (JsonProcessingException e) {
+      if (e.getCause() instanceof ProblemException refusal) {
+        throw refusal; // From the record's own constructor.
+      }
       throw new UncheckedIOException(e);
     }
   }

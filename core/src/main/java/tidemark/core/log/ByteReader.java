@@ -111,6 +111,17 @@ public final class ByteReader {
     expectEnd();
   }
 
+  /** Reads the first of some sealed bytes. Only intact ones are said to be another release's. */
+  public int version(Format format) {
+    int version = int8();
+    if (!format.reads(version)) {
+      skip(remaining() - Integer.BYTES);
+      expectSeal();
+      throw new VersionException(format.refusal(what, version).orElseThrow());
+    }
+    return version;
+  }
+
   public void expectEnd() {
     if (remaining() > 0) {
       throw corrupt(remaining() + " bytes follow its end");

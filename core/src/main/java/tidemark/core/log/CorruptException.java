@@ -1,13 +1,16 @@
 package tidemark.core.log;
 
+import java.util.List;
+import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 
 /** Bytes that are not what their format says. Whoever meets them stops, and skips nothing. */
-public final class CorruptException extends ProblemException {
+public sealed class CorruptException extends ProblemException permits VersionException {
   public CorruptException(String what, String detail) {
-    super(
-        "cannot read " + what,
-        detail,
-        "Look for a failing disk or network, or for nodes of different versions.");
+    super("cannot read " + what, detail, "Look for a failing disk or network.");
+  }
+
+  CorruptException(Problem problem) {
+    super(List.of(problem));
   }
 }

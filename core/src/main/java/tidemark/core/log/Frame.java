@@ -14,7 +14,6 @@ import tidemark.core.ProblemException;
 public record Frame(
     int queue, long attempt, Offset start, Moment mark, boolean continues, byte[] body) {
   public static final int MAX_BODY_BYTES = 1 << 20;
-  private static final int VERSION = 1;
   private static final int OVERHEAD_BYTES = 70;
 
   public int sizeBytes() {
@@ -38,17 +37,14 @@ public record Frame(
 
   public byte[] encode() {
     ByteWriter out = new ByteWriter(sizeBytes());
-    start.writeTo(out.int8(VERSION).flag(continues).int32(queue).int64(attempt));
+    start.writeTo(out.int8(Format.FRAME.written()).flag(continues).int32(queue).int64(attempt));
     mark.writeTo(out);
     return out.int32(body.length).bytes(body, 0, body.length).sealed();
   }
 
   public static Frame decode(byte[] bytes) {
     ByteReader in = new ByteReader("a frame", bytes);
-    int version = in.int8();
-    if (version != VERSION) {
-      throw in.corrupt("its format is version " + version + ", not " + VERSION);
-    }
+    in.version(Format.FRAME);
     boolean continues = in.flag();
     Frame frame =
         new Frame(

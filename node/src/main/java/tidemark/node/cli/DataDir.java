@@ -2,6 +2,7 @@ package tidemark.node.cli;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
+import tidemark.core.log.Format;
 import tidemark.node.Json;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
@@ -26,9 +28,10 @@ import tidemark.node.config.SourceUri;
 final class DataDir implements AutoCloseable {
   static final String DEFAULT = "tidemark-data";
   private static final String LOCK = "lock";
+  private static final String FORMAT = "format";
   private static final String RUN = "run.json";
   private static final List<String> OURS =
-      List.of("coordination", "queue", RUN, RUN + ".new", LOCK);
+      List.of("coordination", "queue", RUN, RUN + ".new", FORMAT, LOCK);
 
   /** What {@code run} leaves for the other commands, so that they can find it and its databases. */
   private record Run(
@@ -58,12 +61,27 @@ final class DataDir implements AutoCloseable {
             "Another Tidemark process is running there.",
             "Stop that one first, or choose another --data-dir.");
       }
+      if (!hasReadableFormat(path)) {
+        Files.writeString(path.resolve(FORMAT), Format.FOLDER.written() + "\n");
+      }
     } catch (IOException e) {
       throw new ConfigException(
           "cannot use the data directory " + path,
           e.toString(),
           "Choose a folder that this user may write to.");
     }
+  }
+
+  /** False if it does not say: it is new, or a crash came just after it was made. */
+  private static boolean hasReadableFormat(Path path) throws IOException {
+    Path file = path.resolve(FORMAT);
+    String version = Files.exists(file) ? Files.readString(file).strip() : "";
+    if (!version.matches("\\d{1,9}")) {
+      return false;
+    }
+    ConfigException.requireReadable(
+        Format.FOLDER, "the data directory " + path, Integer.parseInt(version));
+    return true;
   }
 
   /** Whether a {@code run} has got past its checks there before. */
@@ -104,6 +122,7 @@ final class DataDir implements AutoCloseable {
   /** The addresses and tables of the last {@code run} there, with default settings otherwise. */
   static Config recall(Path path) {
     try {
+      hasReadableFormat(path);
       Run run = Json.read(Files.readString(path.resolve(RUN)), Run.class);
       SourceUri source =
           run.sourceDatabase() == null ? run.sourceGenerator() : run.sourceDatabase();
@@ -117,7 +136,9 @@ final class DataDir implements AutoCloseable {
           "found no replicator in " + path,
           e instanceof NoSuchFileException
               ? "\"tidemark run\" has not been started there."
-              : e.toString(),
+              : e instanceof AccessDeniedException
+                  ? "Only the user who runs it may look there."
+                  : e.toString(),
           "Give the --data-dir of \"tidemark run\", or the --config of a cluster.");
     }
   }

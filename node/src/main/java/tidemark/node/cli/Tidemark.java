@@ -17,7 +17,7 @@ import tidemark.node.config.ConfigException;
 /** The {@code tidemark} command. */
 @Command(
     name = "tidemark",
-    version = "tidemark 0.1.0",
+    versionProvider = Version.class,
     description = "Copies a PostgreSQL database over many channels, whole transactions only.",
     subcommands = {
       CheckCommand.class,

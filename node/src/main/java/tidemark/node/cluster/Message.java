@@ -10,8 +10,6 @@ import tidemark.node.queue.QueueEnd;
 
 /** What travels on a {@link Link}. */
 public sealed interface Message {
-  int VERSION = 2;
-
   /** Why a channel is not moving. */
   record Trouble(int channel, String reason) {}
 

@@ -3,6 +3,7 @@ package tidemark.node.cluster;
 import java.util.List;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Format;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
@@ -14,7 +15,7 @@ final class MessageCodec {
   private MessageCodec() {}
 
   static byte[] encode(Message message) {
-    ByteWriter out = new ByteWriter(2048).int8(Message.VERSION);
+    ByteWriter out = new ByteWriter(2048).int8(Format.MESSAGE.written());
     if (message instanceof Message.CaptureHello hello) {
       out.int8('c').text(hello.node()).int64(hello.queues()).varint(hello.attempt());
     } else if (message instanceof Message.ApplyHello hello) {
@@ -57,10 +58,7 @@ final class MessageCodec {
 
   static Message decode(byte[] bytes) {
     ByteReader in = new ByteReader("a message from another node", bytes);
-    int version = in.int8();
-    if (version != Message.VERSION) {
-      throw in.corrupt("its protocol is version " + version + ", not " + Message.VERSION);
-    }
+    in.version(Format.MESSAGE);
     int tag = in.int8();
     Message message =
         switch (tag) {

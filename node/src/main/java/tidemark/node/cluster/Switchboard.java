@@ -10,8 +10,10 @@ import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
+import tidemark.core.log.VersionException;
 import tidemark.node.config.Member;
 import tidemark.node.security.Lobby;
+import tidemark.node.task.Complaint;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
@@ -30,6 +32,7 @@ public final class Switchboard {
 
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   private final Lobby lobby = new Lobby(256);
+  private final Complaint strangers = new Complaint(LOG);
 
   public void route(Predicate<Message> greeting, Line line) {
     routes.add(new Route(greeting, line));
@@ -67,9 +70,20 @@ public final class Switchboard {
     }
   }
 
+  /** Both ends learn of a release that they cannot meet: our answer shows the other our version. */
+  private Message greeting(Link link, Socket socket) throws IOException {
+    try {
+      return link.receiveHello();
+    } catch (VersionException e) {
+      strangers.warn(socket.getInetAddress().getHostAddress() + ": " + e.getMessage());
+      link.send(new Message.Wait());
+      throw e;
+    }
+  }
+
   private void serve(Scope scope, Socket socket) throws Exception {
     Link link = Link.accept(socket);
-    Message hello = link.receiveHello();
+    Message hello = greeting(link, socket);
     lobby.leave(socket);
     for (Route route : routes) {
       if (route.greeting().test(hello)) {

@@ -1,8 +1,10 @@
 package tidemark.node.config;
 
 import java.util.List;
+import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
+import tidemark.core.log.Format;
 
 /** Something that only a change of options or settings can mend. The exit code is 2. */
 public final class ConfigException extends ProblemException {
@@ -12,5 +14,13 @@ public final class ConfigException extends ProblemException {
 
   public ConfigException(List<Problem> problems) {
     super(problems);
+  }
+
+  /** Fails unless this release reads what it has found stored. */
+  public static void requireReadable(Format format, String what, int version) {
+    Optional<Problem> refusal = format.refusal(what, version);
+    if (refusal.isPresent()) {
+      throw new ConfigException(List.of(refusal.get()));
+    }
   }
 }

@@ -8,6 +8,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import tidemark.core.log.VersionException;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 
@@ -23,14 +25,26 @@ final class Gates {
 
   static <T> Optional<T> askLeader(Config config, Question<T> question)
       throws InterruptedException {
+    AtomicReference<VersionException> mismatch = new AtomicReference<>();
     List<Callable<T>> calls = new ArrayList<>();
     for (Member gate : config.membersWith(Member.Role.GATE)) {
-      calls.add(() -> question.ask(gate));
+      calls.add(
+          () -> {
+            try {
+              return question.ask(gate);
+            } catch (VersionException e) {
+              mismatch.set(e);
+              throw e;
+            }
+          });
     }
     ExecutorService threads = Executors.newCachedThreadPool();
     try {
       return Optional.of(threads.invokeAny(calls));
     } catch (ExecutionException e) {
+      if (mismatch.get() != null) {
+        throw mismatch.get(); // It would be wrong to say that nothing is running.
+      }
       return Optional.empty();
     } finally {
       threads.shutdownNow();

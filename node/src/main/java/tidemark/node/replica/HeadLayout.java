@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tidemark.core.log.Format;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.PartitionHash;
 import tidemark.core.routing.Plan;
@@ -82,6 +83,8 @@ public record HeadLayout(
             HeadLayout.class,
             "head.sql",
             Map.of(
+                "format",
+                Integer.toString(Format.LAYOUT.written()),
                 "replicator",
                 Sql.literal(replicator),
                 "queues",

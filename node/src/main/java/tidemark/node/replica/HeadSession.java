@@ -58,6 +58,7 @@ public final class HeadSession {
           "It is not a head of this replicator.",
           "Give it a new database.");
     }
+    Installation.requireReadable(session, "head");
     // Queues that were rebuilt come with a new count of turns, as on the shards.
     session.call(
         "WITH rebuilt AS (UPDATE tidemark_data.head SET queues = ? WHERE queues <> ? RETURNING 1)"

@@ -9,6 +9,7 @@ import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.apply.Progress;
+import tidemark.core.log.Format;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
@@ -41,13 +42,27 @@ public final class Installation {
     return session.holds("SELECT to_regclass('tidemark_data.setup') IS NOT NULL");
   }
 
+  /** {@code record} is the table that says whose the database is: a copy's, or a head's. */
+  static void requireReadable(Session session, String record) throws SQLException {
+    Optional<Problem> refusal =
+        session
+            .first(
+                "SELECT current_database(), format FROM tidemark_data." + record,
+                row -> Format.LAYOUT.refusal("the database " + row.getString(1), row.getInt(2)))
+            .flatMap(found -> found);
+    if (refusal.isPresent()) {
+      throw new ProblemException(List.of(refusal.get()));
+    }
+  }
+
   public Optional<Stored> stored() throws SQLException {
-    return !exists(session)
-        ? Optional.empty()
-        : session.first(
-            "SELECT id, attempt, setup FROM tidemark_data.setup",
-            row ->
-                new Stored(row.getString(1), row.getInt(2), Optional.ofNullable(row.getString(3))));
+    if (!exists(session)) {
+      return Optional.empty();
+    }
+    requireReadable(session, "setup");
+    return session.first(
+        "SELECT id, attempt, setup FROM tidemark_data.setup",
+        row -> new Stored(row.getString(1), row.getInt(2), Optional.ofNullable(row.getString(3))));
   }
 
   public List<Problem> problems(int applyConnections) throws SQLException {
@@ -269,6 +284,12 @@ public final class Installation {
     return Sql.template(
         Installation.class,
         resource,
-        Map.of("readable", Views.READABLE, "status", Noticeboard.views(false)));
+        Map.of(
+            "format",
+            Integer.toString(Format.LAYOUT.written()),
+            "readable",
+            Views.READABLE,
+            "status",
+            Noticeboard.views(false)));
   }
 }

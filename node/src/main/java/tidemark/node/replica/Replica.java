@@ -57,6 +57,7 @@ public final class Replica {
     if (installed
         && session.holds(
             "SELECT queues = ? AND place = ? FROM tidemark_data.setup", queues, copy.place())) {
+      Installation.requireReadable(session, "setup");
       return session;
     }
     Promoted.refuse(session, database.uri(), onlySite);

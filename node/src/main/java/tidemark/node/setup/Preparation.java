@@ -15,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
+import tidemark.core.log.Format;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Plan;
 import tidemark.core.routing.Planner;
@@ -118,7 +119,7 @@ public final class Preparation {
             .run(scope, Lsn.ZERO, InitialCopy.connections(config));
     Setup setup =
         new Setup(
-                Setup.FORMAT,
+                Format.STATE.written(),
                 id,
                 snapshot.slot(),
                 catalog,

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
+import tidemark.core.log.Format;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Plan;
 import tidemark.core.routing.Share;
@@ -41,17 +42,11 @@ public record Setup(
     List<Plan> plans,
     long queues,
     Lsn start) {
-  static final int FORMAT = 2;
   static final String PATH = "/setup";
 
   public Setup {
     captures = Math.max(1, captures); // Not stored before there could be several.
-    if (format != FORMAT) {
-      throw new ConfigException(
-          "the replicator's state is in format " + format,
-          "This version of Tidemark reads format " + FORMAT + ".",
-          "Run the version that made it.");
-    }
+    ConfigException.requireReadable(Format.STATE, "the replicator's state", format);
   }
 
   public static Setup await(Coordinator coordinator) throws Exception {

@@ -9,8 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import tidemark.core.Problem;
+import tidemark.core.ProblemException;
 import tidemark.node.config.Config;
-import tidemark.node.config.ConfigException;
 import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Member;
@@ -61,7 +61,7 @@ public record Survey(
     Survey survey() {
       try {
         Preflight.check(config, false);
-      } catch (ConfigException e) {
+      } catch (ProblemException e) {
         errors.addAll(e.problems());
       }
       if (config.source() instanceof DatabaseUri uri) {
@@ -91,7 +91,7 @@ public record Survey(
         look.at(scope, session);
       } catch (SQLException e) {
         errors.add(database.cannotUse(e));
-      } catch (ConfigException e) {
+      } catch (ProblemException e) {
         errors.addAll(e.problems());
       }
       servers.add(server);

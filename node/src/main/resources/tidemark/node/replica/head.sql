@@ -9,7 +9,7 @@ CREATE EXTENSION IF NOT EXISTS postgres_fdw SCHEMA pg_catalog;
 CREATE SCHEMA tidemark;
 CREATE SCHEMA tidemark_data;
 CREATE TABLE tidemark_data.head AS SELECT {replicator}::text AS replicator, {queues}::int8 AS queues,
-  0::int8 AS since, {catalog}::text AS catalog;
+  {format} AS format, 0::int8 AS since, {catalog}::text AS catalog;
 
 -- Planning asks the shards for estimates, which fixes their snapshots. Under READ COMMITTED the head
 -- would then take a newer one to run the statement, with an LSN that the shards' do not reach.
