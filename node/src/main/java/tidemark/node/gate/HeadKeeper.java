@@ -130,6 +130,7 @@ final class HeadKeeper {
           inner ->
               probe.run(
                   new ProbeSession(inner, head, copy.copy(), number),
+                  term.config().round(),
                   () -> site.couldMoveFrom(copy)));
     }
     List<CopyChooser> choosers = new ArrayList<>();

@@ -8,7 +8,8 @@ import tidemark.node.replica.ProbeSession;
 /** Whether the active head gets answers from one copy. */
 final class Probe {
   private static final long PAUSE_MILLIS = 50;
-  private static final long IDLE_PAUSE_MILLIS = 250;
+  private static final int IDLE_PAUSES = 5;
+  private static final int PAUSE_ROUNDS = 4;
 
   /** The first question also has to connect. */
   private static final long FIRST_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
@@ -20,8 +21,10 @@ final class Probe {
   private boolean asking;
   private boolean refused;
 
-  /** It asks more often while it is {@code urgent}. */
-  void run(ProbeSession session, BooleanSupplier urgent) throws SQLException, InterruptedException {
+  /** It asks more often while it is {@code urgent}, and less in a cluster with a long round. */
+  void run(ProbeSession session, Duration round, BooleanSupplier urgent)
+      throws SQLException, InterruptedException {
+    long pause = Math.max(PAUSE_MILLIS, PAUSE_ROUNDS * round.toMillis());
     while (true) {
       asked();
       boolean answered = false;
@@ -30,7 +33,7 @@ final class Probe {
       } finally {
         ended(answered);
       }
-      Thread.sleep(answered && urgent.getAsBoolean() ? PAUSE_MILLIS : IDLE_PAUSE_MILLIS);
+      Thread.sleep(answered && urgent.getAsBoolean() ? pause : IDLE_PAUSES * pause);
     }
   }
 

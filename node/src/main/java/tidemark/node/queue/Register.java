@@ -7,6 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.BKException.BKNotEnoughBookiesException;
 import org.apache.bookkeeper.client.RackawareEnsemblePlacementPolicy;
@@ -15,6 +18,9 @@ import org.apache.bookkeeper.net.BookieId;
 /**
  * The queue nodes as coordination last listed them, and those that have left lately. Public because
  * BookKeeper makes it by name, to place new ledgers.
+ *
+ * <p>Ledgers go round fixed groups of nodes. The gate waits for every ledger, and a ledger waits
+ * whenever two of its nodes pause at once. Placed at random, some ledger has any two nodes.
  *
  * <p>If no spare node is at hand, a new ledger names one that has left. It can then acknowledge
  * frames the moment that it is back, which may be the moment that the next is restarted.
@@ -26,6 +32,7 @@ public final class Register extends RackawareEnsemblePlacementPolicy {
   private final Map<BookieId, Long> leftAtNanos = new HashMap<>();
   private Set<BookieId> writable = Set.of();
   private Set<BookieId> full = Set.of();
+  private int placed = ThreadLocalRandom.current().nextInt(1 << 16);
 
   @Override
   public synchronized Set<BookieId> onClusterChanged(
@@ -46,11 +53,20 @@ public final class Register extends RackawareEnsemblePlacementPolicy {
     if (present < acknowledged || present + absent.size() < size) {
       throw new BKNotEnoughBookiesException();
     }
-    List<BookieId> nodes =
-        new ArrayList<>(
-            super.newEnsemble(present, present, acknowledged, label, excluded).getResult());
+    List<BookieId> nodes = nextGroup(size, present);
     nodes.addAll(absent.subList(0, size - present));
     return PlacementResult.of(nodes, PlacementPolicyAdherence.MEETS_STRICT);
+  }
+
+  /** A node that is away keeps its place, so the other groups stay as they are. */
+  private List<BookieId> nextGroup(int size, int wanted) {
+    List<BookieId> ring = all().stream().sorted(Comparator.comparing(BookieId::toString)).toList();
+    int first = (int) ((long) Math.floorMod(placed++, ring.size()) * size % ring.size());
+    return IntStream.range(first, first + ring.size())
+        .mapToObj(place -> ring.get(place % ring.size()))
+        .filter(writable::contains)
+        .limit(wanted)
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   synchronized Set<BookieId> writable() {
