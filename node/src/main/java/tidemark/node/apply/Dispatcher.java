@@ -1,9 +1,11 @@
 package tidemark.node.apply;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
@@ -42,6 +44,7 @@ final class Dispatcher {
   private final List<Channel> channels;
   private final Signal progressed;
   private final long batchBytes;
+  private final long roundNanos;
   private final ReentrantLock lock = new ReentrantLock();
 
   /** The lanes that wait. The latest goes first: its caches, and its server process's, are warm. */
@@ -56,7 +59,12 @@ final class Dispatcher {
 
   private Moment lowestReach = Moment.ZERO;
 
-  Dispatcher(Message.Placement placement, List<Channel> channels, Signal progressed) {
+  /** Since when the gate has not been told that the lowest reach has moved. */
+  private OptionalLong untoldNanos = OptionalLong.empty();
+
+  Dispatcher(
+      Message.Placement placement, List<Channel> channels, Signal progressed, Duration round) {
+    roundNanos = round.toNanos();
     this.placement = placement;
     this.channels = channels;
     this.progressed = progressed;
@@ -153,13 +161,21 @@ final class Dispatcher {
     return new Message.Reached(placement.copy(), epoch, sofar, reaches, troubles);
   }
 
+  /** Each word costs the gate a commit, so a step on the way waits up to a round for the rest. */
   private void announce() {
     Moment lowest = Moment.MAX;
     for (Channel channel : channels) {
       lowest = lowest.floor(channel.reach.moment());
     }
-    if (!lowest.equals(lowestReach)) {
+    if (lowest.equals(lowestReach)) {
+      return;
+    }
+    long now = System.nanoTime();
+    untoldNanos = OptionalLong.of(untoldNanos.orElse(now));
+    if (now - untoldNanos.getAsLong() >= roundNanos
+        || channels.stream().noneMatch(channel -> channel.inLane || isReady(channel, now))) {
       lowestReach = lowest;
+      untoldNanos = OptionalLong.empty();
       progressed.raise();
     }
   }

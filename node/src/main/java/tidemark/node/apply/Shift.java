@@ -82,7 +82,8 @@ final class Shift implements AutoCloseable {
         placement.channels().stream()
             .map(id -> new Channel(id, new QueueReader(means.ledgers(), id), new Tray(trayBytes)))
             .toList();
-    Dispatcher fresh = new Dispatcher(placement, channels, means.progressed());
+    Dispatcher fresh =
+        new Dispatcher(placement, channels, means.progressed(), means.config().round());
     synchronized (this) {
       dispatcher = Optional.of(fresh);
       fresh.clear(latest);

@@ -36,7 +36,7 @@ public record Config(
   public static final int DEFAULT_CHANNELS = 40;
 
   /** The gate's time for one copy or one apply node in a round, with room. */
-  private static final Duration TURN = Duration.ofNanos(350_000);
+  private static final Duration TURN = Duration.ofNanos(300_000);
 
   /**
    * The {@code [queue]} section.

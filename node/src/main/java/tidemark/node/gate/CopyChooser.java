@@ -32,6 +32,14 @@ final class CopyChooser {
 
   private static final long EVER_NANOS = Duration.ofDays(365).toNanos();
 
+  /**
+   * How the turn began.
+   *
+   * @param resumed the head has readers already, who are to stay on the copy that they have
+   * @param rush how long the gate may be too busy to have reached every copy
+   */
+  record Start(boolean resumed, Duration rush) {}
+
   private record Seen(Moment lsn, long nanos) {}
 
   private final SiteState site;
@@ -39,6 +47,7 @@ final class CopyChooser {
   private final HeadSession head;
   private final Map<CopyState, Probe> probes;
   private final long begunNanos = System.nanoTime();
+  private final long settlingNanos;
 
   /** When each copy that was once read was left. */
   private final Map<CopyState, Long> leftNanos = new HashMap<>();
@@ -50,17 +59,18 @@ final class CopyChooser {
   private Seen lastStep = goal;
   private long sweptNanos = begunNanos;
 
-  /** {@code resumed}: the head has readers already, who are to stay on the copy that they have. */
   CopyChooser(
-      SiteState site, int shard, HeadSession head, Map<CopyState, Probe> probes, boolean resumed)
+      SiteState site, int shard, HeadSession head, Map<CopyState, Probe> probes, Start start)
       throws SQLException {
     this.site = site;
     this.shard = shard;
     this.head = head;
     this.probes = probes;
+    settlingNanos = Math.max(SETTLING_NANOS, start.rush().toNanos());
     for (CopyState copy : site.copiesOf(shard)) {
-      if (resumed && head.readsFrom(copy.copy())) {
+      if (start.resumed() && head.readsFrom(copy.copy())) {
         site.readFrom(copy);
+        return;
       }
     }
     head.readFrom(site.read(shard).copy());
@@ -92,7 +102,7 @@ final class CopyChooser {
     boolean onTime = current.consistent().covers(goal.lsn());
     long standstill = patience.nanos(goal.nanos());
     long limit = standstill + (now - lastStep.nanos() > standstill ? 0 : TRAILING_NANOS);
-    boolean settled = now - begunNanos > SETTLING_NANOS;
+    boolean settled = now - begunNanos > settlingNanos;
     boolean late = !onTime && settled && now - goal.nanos() > limit;
     boolean unfit = !isReady(current) && (settled || !current.failure().isEmpty());
     boolean silent = probes.get(current).isSilent();

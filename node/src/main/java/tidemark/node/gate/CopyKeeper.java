@@ -66,10 +66,13 @@ final class CopyKeeper {
     state.connected(builds, session.checkpoint(Proposal.NONE), session.floor());
     hub.placer().reconsider();
     announce();
-    scope.keepSoon(
+    Duration later = Scope.SOON.plus(term.inTurn(2 * site.copies().indexOf(state)));
+    scope.keepAfter(
+        later,
         new Retry("collecting old rows on " + state.copy().name()),
         inner -> new Collector(inner, replica).run(this::collectable));
-    scope.keepSoon(
+    scope.keepAfter(
+        later,
         new Retry("building indexes on " + state.copy().name()),
         inner -> new IndexBuilder(inner, replica).run());
     publish(session, new Proof(scope, hub.intake(), term.leadership()), builds);

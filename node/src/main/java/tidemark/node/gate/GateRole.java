@@ -1,8 +1,10 @@
 package tidemark.node.gate;
 
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import tidemark.core.ProblemException;
 import tidemark.core.routing.Share;
 import tidemark.node.Json;
 import tidemark.node.cluster.Candidate;
@@ -12,10 +14,13 @@ import tidemark.node.cluster.Link;
 import tidemark.node.cluster.Message;
 import tidemark.node.cluster.Switchboard;
 import tidemark.node.config.Config;
+import tidemark.node.config.Copy;
 import tidemark.node.config.Member;
 import tidemark.node.monitor.Report;
-import tidemark.node.postgres.Database;
 import tidemark.node.queue.Ledgers;
+import tidemark.node.replica.PublishSession;
+import tidemark.node.replica.Replica;
+import tidemark.node.replica.UnbuiltException;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -102,8 +107,17 @@ public final class GateRole {
   /** Most of what a takeover costs a fresh JVM is loading the code for these steps. */
   private void rehearse(Scope scope) throws Exception {
     coordinator.awaitConnection();
-    Json.write(Setup.await(coordinator));
-    new Database("replica", config.replica()).open(scope, "check").holds("SELECT ? > 0", 1L);
+    Setup setup = Setup.await(coordinator);
+    Json.write(setup);
+    for (Copy copy : config.copies()) {
+      try (Scope trial = scope.own(new Scope())) {
+        Replica replica = new Replica(config, copy, setup.queues());
+        new PublishSession(trial, replica, copy.shard().channels(setup.channels()), unused -> {})
+            .floor();
+      } catch (SQLException | UnbuiltException | ProblemException e) {
+        // That is for the gate that leads to report.
+      }
+    }
   }
 
   private boolean mayBeReplaced() {

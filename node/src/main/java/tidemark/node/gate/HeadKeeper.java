@@ -125,7 +125,8 @@ final class HeadKeeper {
       Probe probe = new Probe();
       int number = probes.size();
       probes.put(copy, probe);
-      scope.keep(
+      scope.keepAfter(
+          term.inTurn(number),
           new Retry("probing " + copy.copy().name()),
           inner ->
               probe.run(
@@ -135,7 +136,9 @@ final class HeadKeeper {
     }
     List<CopyChooser> choosers = new ArrayList<>();
     for (int shard = 0; shard < site.site().shards(); shard++) {
-      choosers.add(new CopyChooser(site, shard, session, probes, resumed));
+      choosers.add(
+          new CopyChooser(
+              site, shard, session, probes, new CopyChooser.Start(resumed, term.inTurn(0))));
     }
     return choosers;
   }

@@ -33,7 +33,7 @@ final class Hub {
 
   Hub(Setup setup, Config config) {
     this.setup = setup;
-    intake = new Intake(setup);
+    intake = new Intake(setup.channels(), setup.captures());
     sites =
         config.sites().stream()
             .map(site -> new SiteState(site, config.apply(), setup.channels(), setup.catalog()))

@@ -13,7 +13,6 @@ import tidemark.core.log.Tail;
 import tidemark.core.routing.Share;
 import tidemark.node.cluster.Message;
 import tidemark.node.queue.QueueEnd;
-import tidemark.node.setup.Setup;
 
 /** What the gate has heard from the captures. */
 final class Intake {
@@ -22,7 +21,6 @@ final class Intake {
 
   private final Gate gate;
   private final QueueEnd.Segment[] segments;
-  private final Setup setup;
 
   /** For each share, its latest attempt and what that has last said. */
   private final long[] attempts;
@@ -32,17 +30,19 @@ final class Intake {
 
   private Optional<Pause.Hold> held = Optional.empty();
 
-  Intake(Setup setup) {
-    this.setup = setup;
-    attempts = new long[setup.captures()];
-    int channels = setup.channels();
+  Intake(int channels, int captures) {
+    attempts = new long[captures];
     gate = new Gate(channels);
     segments = new QueueEnd.Segment[channels];
     Arrays.fill(segments, QueueEnd.Segment.NONE);
   }
 
   Share shareOf(Message.CaptureHello capture) {
-    return setup.share(Math.floorMod(capture.attempt(), setup.captures()));
+    return share(Math.floorMod(capture.attempt(), attempts.length));
+  }
+
+  private Share share(int number) {
+    return new Share(number, attempts.length, segments.length);
   }
 
   /**
@@ -98,8 +98,7 @@ final class Intake {
    */
   synchronized Optional<Moment> gateAsOf(List<Long> epochs) {
     for (int share = 0; share < attempts.length; share++) {
-      if (!heard.containsKey(share)
-          || attempts[share] < setup.share(share).attempt(epochs.get(share))) {
+      if (!heard.containsKey(share) || attempts[share] < share(share).attempt(epochs.get(share))) {
         return Optional.empty();
       }
     }

@@ -1,5 +1,6 @@
 package tidemark.node.gate;
 
+import java.time.Duration;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Leadership;
 import tidemark.node.config.Config;
@@ -7,4 +8,12 @@ import tidemark.node.queue.Ledgers;
 
 /** What the keepers of one term as the gate's leader work with. */
 record Term(
-    Config config, Coordinator coordinator, Ledgers ledgers, Leadership leadership, Hub hub) {}
+    Config config, Coordinator coordinator, Ledgers ledgers, Leadership leadership, Hub hub) {
+  /** How many rounds a new gate needs to reach all copies, before it has time for anything else. */
+  private static final int FIRST_ROUNDS = 60;
+
+  /** How long the chore with this number waits, so that those of many copies begin one by one. */
+  Duration inTurn(int chore) {
+    return config.round().multipliedBy(FIRST_ROUNDS + chore);
+  }
+}

@@ -20,7 +20,7 @@ public final class Scope implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scope.class);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Duration QUIET_REST = Duration.ofSeconds(1);
-  private static final Duration SOON = Duration.ofMillis(1500);
+  public static final Duration SOON = Duration.ofMillis(1500);
 
   private final CompletableFuture<Exception> failure = new CompletableFuture<>();
   private final Set<Thread> threads = new HashSet<>();
@@ -66,10 +66,14 @@ public final class Scope implements AutoCloseable {
 
   /** As {@link #keep}, for a chore that should not slow down what starts with it. */
   public void keepSoon(Retry retry, Retry.Attempt attempt) {
+    keepAfter(SOON, retry, attempt);
+  }
+
+  public void keepAfter(Duration delay, Retry retry, Retry.Attempt attempt) {
     spawn(
         retry.subject(),
         () -> {
-          Thread.sleep(SOON.toMillis());
+          Thread.sleep(delay.toMillis());
           retry.run(attempt);
         });
   }
