@@ -1,6 +1,7 @@
 package tidemark.lab;
 
 import tidemark.lab.bench.BenchCommand;
+import tidemark.lab.bench.PlotCommand;
 import tidemark.lab.demo.DemoCommand;
 import tidemark.lab.generator.GeneratorCommand;
 import tidemark.lab.scenario.ScenarioCommand;
@@ -16,6 +17,7 @@ public final class Lab {
             arguments,
             new DemoCommand(),
             new BenchCommand(),
+            new PlotCommand(),
             new ScenarioCommand(),
             new GeneratorCommand()));
   }

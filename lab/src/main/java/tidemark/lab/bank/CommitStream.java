@@ -12,6 +12,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyDual;
 import tidemark.core.log.Lsn;
 import tidemark.lab.rig.Database;
+import tidemark.node.source.PacedSockets;
 
 /**
  * Follows the source's log for the number and commit LSN of each transfer, through restarts of the
@@ -71,6 +72,8 @@ final class CommitStream implements AutoCloseable {
     properties.setProperty("assumeMinServerVersion", "15");
     properties.setProperty("preferQueryMode", "simple");
     properties.setProperty("options", "-c wal_sender_timeout=0");
+    // An eager reader would make this walsender take a whole core from what is being measured.
+    properties.setProperty("socketFactory", PacedSockets.class.getName());
     while (open) {
       try (Connection current = source.connect(properties)) {
         connection = current;
@@ -92,6 +95,7 @@ final class CommitStream implements AutoCloseable {
       if (bytes == null) {
         return;
       }
+      PacedSockets.arrived(bytes);
       ByteBuffer message = ByteBuffer.wrap(bytes);
       boolean replyWanted = false;
       if (message.get() == 'k') {

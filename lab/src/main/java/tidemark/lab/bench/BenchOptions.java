@@ -145,16 +145,15 @@ final class BenchOptions {
   @Option(
       names = "--tellers",
       paramLabel = "N",
-      description =
-          "Connections that commit the bank's load on PostgreSQL (default: by the rate, up to 64).")
-  Optional<Integer> tellers = Optional.empty();
+      description = "Connections that commit the bank's load on PostgreSQL (default: 8).")
+  int tellers = 8;
 
   @Option(
       names = "--pipeline",
       paramLabel = "N",
       description =
-          "The most overdue transfers that a teller takes in one round trip (default: 1).")
-  int pipeline = 1;
+          "The most overdue transfers that a teller takes in one round trip (default: 32).")
+  int pipeline = 32;
 
   @Option(
       names = "--set-source",
@@ -196,10 +195,8 @@ final class BenchOptions {
         !phases.contains(Phase.DECODE) || phases.contains(Phase.DRAIN),
         "the decode phase needs the drain phase");
     require(
-        !phases.contains(Phase.QUEUED)
-            || Shape.parse(cluster).nodes().stream()
-                .allMatch(node -> !node.roles().contains("apply") || node.roles().size() == 1),
-        "the queued phase needs apply nodes without another role");
+        !phases.contains(Phase.QUEUED) || !cluster.equals("run"),
+        "the queued phase needs another --cluster than run");
     require(warmUp >= 0, "--warm-up cannot be negative");
     require(channels >= 1, "--channels must be at least 1");
     require(rate.stream().allMatch(each -> each > 0), "--rate must be above 0");
@@ -232,7 +229,7 @@ final class BenchOptions {
 
   BankLoad bankLoad() {
     BankLoad usual = BankLoad.of(seed, (int) Math.round(1e6 * size), keys, rate.orElse(25_000.0));
-    return usual.withTellers(tellers.orElse(usual.tellers()), pipeline);
+    return usual.withTellers(tellers, pipeline);
   }
 
   /** Roughly what the lag phase writes. Beyond that, a server reuses its own files. */

@@ -1,11 +1,15 @@
 package tidemark.lab.bench;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.lab.rig.Child;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Usage;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigFile;
+import tidemark.node.monitor.PauseClient;
 
 /** Tidemark as one of the bench's replicators. */
 record TidemarkCluster(LocalCluster cluster) implements Replicator {
@@ -22,29 +26,41 @@ record TidemarkCluster(LocalCluster cluster) implements Replicator {
     cluster.nodesWith("capture").forEach(Child::restart);
   }
 
-  /** Its apply nodes are ended, so they must have no other role. */
+  /**
+   * As {@code tidemark pause} and {@code resume}, without the time that their JVM takes to start.
+   */
   @Override
   public Optional<Applying> applying() {
     return Optional.of(
         new Applying() {
           @Override
           public void stop() {
-            for (Child node : cluster.nodesWith("apply")) {
-              node.usage();
-              node.stop();
-            }
+            ask(PauseClient::pause);
           }
 
           @Override
           public boolean hasReceived(Lsn lsn) {
-            return Lsn.parse(cluster.status().path("gate_lsn").asText("0/0")).covers(lsn);
+            List<String> marks = cluster.status().path("channels").findValuesAsText("mark");
+            return !marks.isEmpty() && marks.stream().allMatch(mark -> Lsn.parse(mark).covers(lsn));
           }
 
           @Override
           public void start() {
-            cluster.nodesWith("apply").forEach(Child::restart);
+            ask(PauseClient::resume);
           }
         });
+  }
+
+  private interface Request {
+    void send(Config config) throws InterruptedException;
+  }
+
+  private void ask(Request request) {
+    try {
+      request.send(ConfigFile.read(Optional.of(cluster.configFile()), ConfigFile.Flags.NONE));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,14 @@ class BenchTest {
           .as(options)
           .isEqualTo(2);
     }
+  }
+
+  @Test
+  void aBarEndsAtTheMedianAndEveryRunHasItsDot() {
+    String svg = new BarChart("a < b", Map.of("native", List.of(40.0, 10.0, 20.0)), false).svg();
+
+    assertThat(svg).contains("a &lt; b", "width=\"210\"", "10.0 / 20.0 / 40.0");
+    assertThat(svg.split("<circle", -1)).hasSize(4);
   }
 
   @Test

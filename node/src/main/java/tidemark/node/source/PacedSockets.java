@@ -29,7 +29,7 @@ public final class PacedSockets extends AbortableSockets {
   /** A window, and how far to stay behind: somewhat more than it takes to fill. */
   private record Pace(int windowBytes, long behindMicros) {}
 
-  private static final Pace QUICK = new Pace(16 << 10, 4000);
+  private static final Pace QUICK = new Pace(16 << 10, 7000);
 
   /** Has room for two of loopback's largest segments, and so cannot stick. */
   private static final Pace SAFE = new Pace(128 << 10, 25_000);
