@@ -50,6 +50,10 @@ public final class Timings {
     of(kind).plain().nanos.recordValue(plainNanos);
   }
 
+  synchronized boolean has(String kind) {
+    return byKind.containsKey(kind);
+  }
+
   synchronized void planned(String kind, String view, String plain) {
     of(kind).view().join = view;
     of(kind).plain().join = plain;

@@ -11,8 +11,11 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
 import tidemark.core.log.Lsn;
 
-/** One of a crowd. It puts each question to the views and to plain tables, in one snapshot. */
+/** One of a crowd. It puts its questions to the views, and some to plain tables as well. */
 final class Visitor implements AutoCloseable {
+  /** So that comparing adds little to the load that is being measured. */
+  private static final int TIMED_ONE_IN = 4;
+
   private final Connection connection;
   private final Findings findings;
   private final Timings timings;
@@ -43,6 +46,9 @@ final class Visitor implements AutoCloseable {
 
   /** Returns the views' answer. Whichever goes second finds warm pages, so a coin decides. */
   String time(String kind, Question question) throws SQLException {
+    if (ThreadLocalRandom.current().nextInt(TIMED_ONE_IN) > 0 && timings.has(kind)) {
+      return String.join(";", run(question.sql(), question));
+    }
     String plain = onPlainTables.apply(question.sql());
     boolean viewFirst = ThreadLocalRandom.current().nextBoolean();
     long start = System.nanoTime();

@@ -33,6 +33,15 @@ public final class Collector {
 
   private static final long ANALYZE_AFTER_WRITES = 1000;
 
+  private static final String FIRST_ROW = "(0,0)";
+
+  private static final String OLDEST_SNAPSHOT =
+      """
+      SELECT backend_xmin FROM pg_stat_activity
+      WHERE datname = current_database() AND backend_xmin IS NOT NULL AND usesysid IS NOT NULL AND pid <> pg_backend_pid()
+      ORDER BY age(backend_xmin) DESC LIMIT 1
+      """;
+
   /** How far each may be collected, beside the copy's own consistent LSN. */
   public record Bounds(Lsn versions, Lsn handovers) {}
 
@@ -46,12 +55,16 @@ public final class Collector {
 
   private final Map<String, Statistics> analyzedAt = new HashMap<>();
   private final Deque<Lsn> recent = new ArrayDeque<>();
+  private final Map<String, String> firstLive = new HashMap<>();
   private Map<String, Statistics> statistics = Map.of();
+  private Optional<String> horizon = Optional.empty();
+  private boolean pinned;
 
   public Collector(Scope scope, Replica replica) throws SQLException, UnbuiltException {
     session = replica.open(scope, "collect");
     session.execute(
-        "SET synchronous_commit = off; SET lock_timeout = '1s'; SET client_min_messages = error");
+        "SET synchronous_commit = off; SET lock_timeout = '1s'; SET client_min_messages = error;"
+            + " SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0");
     revisions = new Revisions(session);
   }
 
@@ -62,7 +75,8 @@ public final class Collector {
       Lsn consistent = new Installation(session).consistent().orElse(Lsn.ZERO);
       Bounds bounds = allowed.get();
       Lsn versions = bounds.versions().min(unwanted(consistent));
-      List<?> state = List.of(consistent, versions, bounds.handovers());
+      pinned = isPinned();
+      List<?> state = List.of(consistent, versions, bounds.handovers(), pinned);
       if (!state.equals(last)) {
         last = state;
         emptyAt.values().removeIf(inserts -> inserts < 0);
@@ -70,12 +84,15 @@ public final class Collector {
         // it.
         session.call(
             "UPDATE tidemark_data.shard SET collected = greatest(collected, ?)", versions.bits());
-        session.execute("VACUUM (SKIP_LOCKED) tidemark.consistent, tidemark_data.channel");
+        if (!pinned) {
+          session.execute("VACUUM (SKIP_LOCKED) tidemark.consistent, tidemark_data.channel");
+        }
       }
       Optional<Revisions.Entry> newer = revisions.latestAfter(revision.number());
       if (newer.isPresent()) {
         revision = newer.get();
         emptyAt.clear();
+        firstLive.clear();
         analyzedAt.keySet().removeIf(name -> !statistics.containsKey(name));
       }
       sweep(versions, bounds.handovers());
@@ -91,7 +108,7 @@ public final class Collector {
           analyze(layout);
         }
       }
-      // While an old snapshot pins dead rows, each round takes longer and frees nothing.
+      // Collecting never takes more than half a core.
       Thread.sleep(
           Math.max(PAUSE_MILLIS, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started)));
     }
@@ -121,19 +138,34 @@ public final class Collector {
       return;
     }
     String table = "tidemark_data." + name;
-    tolerateLock("DELETE FROM " + table + " WHERE _tm_to <= " + bound.bits());
-    boolean shrink = now.bytes() > SHRINK_ABOVE_BYTES;
-    tolerateLock("VACUUM (SKIP_LOCKED, INDEX_CLEANUP ON, TRUNCATE %s) %s".formatted(shrink, table));
-    // What is left lies above the bound: -1 has it wait until that moves.
-    emptyAt.put(name, isEmpty(table) ? now.inserts() : -1);
+    // While nothing can be removed the table grows at its end, and the rest need not be read again.
+    String from = pinned ? firstLive.getOrDefault(name, FIRST_ROW) : FIRST_ROW;
+    String rest = pinned ? "%s WHERE ctid >= '%s'".formatted(table, from) : table + " WHERE true";
+    tolerateLock("DELETE FROM " + rest + " AND _tm_to <= " + bound.bits());
+    if (!pinned) {
+      boolean shrink = now.bytes() > SHRINK_ABOVE_BYTES;
+      tolerateLock("VACUUM (SKIP_LOCKED, INDEX_CLEANUP ON, TRUNCATE %s) %s".formatted(shrink, table));
+    }
+    Optional<String> left = firstRow(rest);
+    firstLive.put(name, left.orElse(from));
+    // What is left lies above the bound, or is yet to be vacuumed: -1 has it wait for a change.
+    emptyAt.put(name, left.isEmpty() && !pinned ? now.inserts() : -1);
   }
 
-  private boolean isEmpty(String table) throws SQLException {
+  private Optional<String> firstRow(String rows) throws SQLException {
     try {
-      return !session.holds("SELECT EXISTS (SELECT FROM " + table + ")");
+      return session.first("SELECT ctid FROM " + rows + " LIMIT 1", row -> row.getString(1));
     } catch (SQLException e) {
-      return rethrowUnlessLocked(e);
+      rethrowUnlessLocked(e);
+      return Optional.of(FIRST_ROW);
     }
+  }
+
+  /** Whether the oldest snapshot is that of the last round, so that a vacuum would free nothing. */
+  private boolean isPinned() throws SQLException {
+    Optional<String> before = horizon;
+    horizon = session.first(OLDEST_SNAPSHOT, row -> row.getString(1));
+    return horizon.isPresent() && horizon.equals(before);
   }
 
   /** Autovacuum never analyzes an inheritance parent, and that is what readers' plans rest on. */
@@ -175,10 +207,9 @@ public final class Collector {
     }
   }
 
-  private static boolean rethrowUnlessLocked(SQLException failure) throws SQLException {
+  private static void rethrowUnlessLocked(SQLException failure) throws SQLException {
     if (!Database.isLockWait(failure) && !"42P01".equals(failure.getSQLState())) {
       throw failure;
     }
-    return false;
   }
 }

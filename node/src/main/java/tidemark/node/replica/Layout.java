@@ -26,6 +26,8 @@ public record Layout(Table table) {
   private static final Set<Integer> NEVER_KEPT =
       Set.of(16, 20, 21, 23, 700, 701, 1082, 1083, 1114, 1184, 2950);
 
+  private static final int MOST_INDEX_COLUMNS = 32;
+
   public String versions() {
     return object("versions");
   }
@@ -108,7 +110,7 @@ public record Layout(Table table) {
     values.put("b_columns", withParked("b.", parked));
     values.put("n_columns", withParked("n.", List.of()));
     values.put("s_columns", withParked("s.", List.of()));
-    values.put("same_key", sameKey());
+    values.put("newest_of_key", table.isKeyless() ? "" : newestOfKey());
     values.put(
         "passing_values",
         each(
@@ -254,8 +256,18 @@ public record Layout(Table table) {
     }
     String key =
         table.key().stream().map(c -> column(c.position())).collect(Collectors.joining(", "));
-    return "CREATE UNIQUE INDEX ON %s (%s); CREATE INDEX ON %s (%s)"
-        .formatted(current(), key, undo(), key);
+    // Any other key may already be as long as an index allows.
+    boolean hasRoom =
+        table.key().size() < MOST_INDEX_COLUMNS
+            && table.key().stream()
+                .allMatch(c -> NEVER_KEPT.contains(table.columns().get(c.position()).typeOid()));
+    // Undo's many versions of a busy row would make the key look far from unique, and joins large.
+    String unique =
+        table.key().size() > 1
+            ? ""
+            : "; ALTER TABLE ONLY %s ALTER %s SET (n_distinct_inherited = -1)".formatted(versions(), key);
+    return "CREATE UNIQUE INDEX ON %s (%s); CREATE INDEX ON %s (%s)%s"
+        .formatted(current(), key, undo(), hasRoom ? key + ", _tm_to" : key, unique);
   }
 
   /**
@@ -300,15 +312,29 @@ public record Layout(Table table) {
               + " AND ROW(%1$s)::text COLLATE \"C\" = ROW(%2$s)::text")
           .formatted(each(i -> "s." + column(i)), each(i -> "n." + column(i)));
     }
-    return table.key().stream()
-        .map(
-            key ->
-                "s.%1$s%2$s OPERATOR(%3$s.=) n.%1$s%2$s"
-                    .formatted(
-                        column(key.position()),
-                        key.baseType().isEmpty() ? "" : "::" + key.baseType(),
-                        Sql.name(key.operatorSchema())))
-        .collect(Collectors.joining(" AND "));
+    return table.key().stream().map(key -> compare(key, "=")).collect(Collectors.joining(" AND "));
+  }
+
+  /**
+   * The same, read backward. While an old snapshot keeps a row's versions the table only grows, so
+   * the live one is the last under its key. Equality alone would let the planner drop the order.
+   */
+  private String newestOfKey() {
+    List<String> tests = new ArrayList<>(table.key().stream().map(key -> compare(key, "=")).toList());
+    Table.KeyColumn last = table.key().get(tests.size() - 1);
+    if (!last.operatorSchema().equals("pg_catalog")) {
+      return sameKey();
+    }
+    tests.set(tests.size() - 1, compare(last, ">=") + " AND " + compare(last, "<="));
+    return String.join(" AND ", tests) + " ORDER BY s." + asIndexed(last) + " DESC";
+  }
+
+  private String compare(Table.KeyColumn key, String operator) {
+    return "s.%1$s OPERATOR(%2$s.%3$s) n.%1$s".formatted(asIndexed(key), Sql.name(key.operatorSchema()), operator);
+  }
+
+  private String asIndexed(Table.KeyColumn key) {
+    return column(key.position()) + (key.baseType().isEmpty() ? "" : "::" + key.baseType());
   }
 
   public String object(String kind) {

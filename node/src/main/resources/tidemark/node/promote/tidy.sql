@@ -9,4 +9,4 @@ END $$;
 DROP TABLE IF EXISTS tidemark.definitions, tidemark.serving, tidemark.consistent CASCADE;
 DROP FOREIGN TABLE IF EXISTS tidemark.fence CASCADE;
 DROP PROCEDURE IF EXISTS tidemark.wait_for_lsn;
-DROP FUNCTION IF EXISTS tidemark.guard, tidemark.guard_planning, tidemark.readable, tidemark.readable_planning, tidemark.uptime, tidemark.refuse_feeding CASCADE
+DROP FUNCTION IF EXISTS tidemark.guard, tidemark.guard_planning, tidemark.lsn, tidemark.floor, tidemark.overtaken, tidemark.readable, tidemark.readable_planning, tidemark.uptime, tidemark.refuse_feeding CASCADE

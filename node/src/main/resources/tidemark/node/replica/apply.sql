@@ -11,7 +11,7 @@ BEGIN
   IF $2 IS NOT NULL THEN
     WITH gone AS (
       DELETE FROM {current} t
-      USING unnest($2::{write}[]) n, LATERAL (SELECT s.ctid AS _tm_tid FROM {current} s WHERE {same_key} LIMIT 1) b
+      USING unnest($2::{write}[]) n, LATERAL (SELECT s.ctid AS _tm_tid FROM {current} s WHERE {newest_of_key} LIMIT 1) b
       WHERE t.ctid = b._tm_tid
       RETURNING {t_columns}, t._tm_from, n._tm_to)
     INSERT INTO {undo} ({undo_columns}, _tm_from, _tm_to) SELECT * FROM gone;
@@ -24,7 +24,7 @@ BEGIN
   IF $3 IS NOT NULL THEN
     WITH replaced AS (
       UPDATE {current} t SET {assignments}_tm_from = n._tm_from
-      FROM unnest($3::{write}[]) n, LATERAL (SELECT s.ctid AS _tm_tid, s.* FROM {current} s WHERE {same_key} LIMIT 1) b
+      FROM unnest($3::{write}[]) n, LATERAL (SELECT s.ctid AS _tm_tid, s.* FROM {current} s WHERE {newest_of_key} LIMIT 1) b
       WHERE t.ctid = b._tm_tid
       RETURNING {b_columns}, b._tm_from, n._tm_to)
     INSERT INTO {undo} ({undo_columns}, _tm_from, _tm_to) SELECT * FROM replaced;

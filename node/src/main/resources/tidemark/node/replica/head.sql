@@ -35,13 +35,15 @@ END $$;
 
 {servers}
 
+CREATE FUNCTION tidemark.lsn() RETURNS int8 LANGUAGE sql STABLE PARALLEL SAFE RETURN (SELECT lsn FROM tidemark.consistent);
+
 {readable}
 
 CREATE FOREIGN TABLE tidemark.fence (fence int8) SERVER tidemark_0 OPTIONS (schema_name 'tidemark_data', table_name 'shard');
 CREATE VIEW tidemark.fenced AS
 SELECT (SELECT fence FROM tidemark.fence) IS DISTINCT FROM (SELECT epoch FROM tidemark.consistent) AS fenced;
 
-CREATE FUNCTION tidemark.guard() RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
+CREATE FUNCTION tidemark.guard(floor int8 DEFAULT 0) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
 DECLARE
   -- The snapshot sees the lease as it was then, so it is judged by the time then.
   age float8 := extract(epoch FROM clock_timestamp() -
@@ -49,7 +51,7 @@ DECLARE
   taken float8 := tidemark.uptime() - greatest(age, 0);
 BEGIN
   IF EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time() AND until > taken) THEN
-    RETURN true;
+    RETURN CASE WHEN tidemark.lsn() >= floor THEN true ELSE tidemark.overtaken() END;
   END IF;
   RAISE 'this head is not serving' USING ERRCODE = '40001',
     DETAIL = 'Another head is the active one, or this one has not yet reached all that was published.',

@@ -9,7 +9,20 @@ CREATE TABLE tidemark_data.setup (id text NOT NULL, attempt int NOT NULL, place 
 CREATE TABLE tidemark_data.shard AS SELECT 0::int8 AS collected, 0::int8 AS fence;
 
 -- One row, from the first whole state on. Updating it reveals whole transactions on all channels at once.
-CREATE TABLE tidemark.consistent (lsn int8 NOT NULL, micros int8 NOT NULL) WITH (vacuum_truncate = off);
+CREATE TABLE tidemark.consistent (lsn int8 NOT NULL, micros int8 NOT NULL, writer xid8 NOT NULL DEFAULT pg_current_xact_id())
+  WITH (vacuum_truncate = off);
+CREATE INDEX ON tidemark.consistent (writer);
+
+-- An old snapshot keeps hundreds of versions of that row for each second of its life. The index on their
+-- writers leads every snapshot, old or new, straight to the one that it sees.
+CREATE FUNCTION tidemark.lsn() RETURNS int8 LANGUAGE plpgsql STABLE PARALLEL SAFE SET enable_sort = off AS $$
+DECLARE
+  seen int8;
+BEGIN
+  SELECT lsn INTO seen FROM tidemark.consistent
+  WHERE writer OPERATOR(pg_catalog.<) pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot()) ORDER BY writer DESC LIMIT 1;
+  RETURN seen;
+END $$;
 
 -- Holds the server's start time once it has proved that it has all that was ever published.
 -- A crash empties an unlogged table, and any other restart changes the start time.
@@ -68,10 +81,10 @@ CREATE TABLE tidemark_data.catalog (
 CREATE TABLE tidemark_data.arrival (channel int PRIMARY KEY, barrier int8 NOT NULL);
 
 {readable}
-CREATE FUNCTION tidemark.guard() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+CREATE FUNCTION tidemark.guard(floor int8 DEFAULT 0) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   IF EXISTS (SELECT FROM tidemark.serving WHERE since OPERATOR(pg_catalog.=) pg_catalog.pg_postmaster_start_time()) THEN
-    RETURN true;
+    RETURN CASE WHEN tidemark.lsn() OPERATOR(pg_catalog.>=) floor THEN true ELSE tidemark.overtaken() END;
   ELSIF EXISTS (SELECT FROM tidemark.consistent) THEN
     RAISE 'the replica is catching up' USING ERRCODE = '40001',
       DETAIL = 'It has started anew, and has not yet proved that it holds all that was published.',
@@ -83,7 +96,7 @@ BEGIN
 END $$;
 
 CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PARALLEL SAFE
-  RETURN CASE WHEN tidemark.guard() THEN '0/0'::pg_lsn + (SELECT lsn FROM tidemark.consistent) END;
+  RETURN CASE WHEN tidemark.guard() THEN '0/0'::pg_lsn + tidemark.lsn() END;
 
 -- A channel with no part above the consistent LSN stands at that LSN, however old its last part is.
 CREATE VIEW tidemark.progress AS
@@ -188,4 +201,4 @@ END $$;
 {status}
 GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
 GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.progress TO PUBLIC;
-GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.readable, tidemark.consistent_lsn TO PUBLIC;
+GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.readable, tidemark.lsn, tidemark.floor, tidemark.overtaken, tidemark.consistent_lsn TO PUBLIC;

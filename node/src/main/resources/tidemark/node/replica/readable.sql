@@ -2,7 +2,7 @@
 -- snapshot, so one from before the change would show the table wrongly. A closed table is readable never.
 CREATE FUNCTION tidemark.readable(name text, since int8) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  IF EXISTS (SELECT FROM tidemark.consistent WHERE lsn OPERATOR(pg_catalog.>=) since) THEN
+  IF tidemark.lsn() OPERATOR(pg_catalog.>=) since THEN
     RETURN true;
   ELSIF since OPERATOR(pg_catalog.=) 9223372036854775807 THEN
     RAISE 'table % is being copied again', name USING ERRCODE = '40001',
@@ -11,4 +11,18 @@ BEGIN
   END IF;
   RAISE 'table % has been changed or truncated since this snapshot', name USING ERRCODE = '40001',
     HINT = 'Try again, in a new transaction.';
+END $$;
+
+-- Not truly IMMUTABLE: the planner calls it once, and the plan keeps the result. The consistent LSN only grows,
+-- so it stays a lower bound wherever the plan runs under a later snapshot. guard() refuses any other,
+-- and an open cursor, which may yet run the plan under its own, gets no bound.
+CREATE FUNCTION tidemark.floor() RETURNS int8 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
+BEGIN
+  PERFORM FROM pg_catalog.pg_cursor() WHERE name OPERATOR(pg_catalog.<>) '' LIMIT 1;
+  RETURN CASE WHEN FOUND THEN 0 ELSE coalesce(tidemark.lsn(), 0) END;
+END $$;
+
+CREATE FUNCTION tidemark.overtaken() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RAISE 'this statement was planned under a later snapshot' USING ERRCODE = '40001', HINT = 'Run DISCARD PLANS, and try again.';
 END $$;

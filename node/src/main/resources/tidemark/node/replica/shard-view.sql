@@ -3,6 +3,6 @@
 DROP VIEW IF EXISTS {shard};
 CREATE VIEW {shard} AS
 SELECT {columns}, _tm_from, _tm_to,
-       (SELECT greatest(collected, {since}) FROM tidemark_data.shard) AS _tm_lowest, (SELECT lsn FROM tidemark.consistent) AS _tm_highest,
+       (SELECT greatest(collected, {since}) FROM tidemark_data.shard) AS _tm_lowest, (SELECT tidemark.lsn()) AS _tm_highest,
        (SELECT fence FROM tidemark_data.shard) AS _tm_fence, (SELECT tidemark_data.refuse()) AS _tm_refuse
 FROM {versions};
