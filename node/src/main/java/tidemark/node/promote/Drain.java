@@ -91,12 +91,18 @@ public final class Drain {
     return Lsn.parse(status.gateLsn());
   }
 
+  /** A status is not taken at one instant: it may name a capture and still lack its marks. */
+  private static boolean knowsTheGate(Status status) {
+    return status.capture() != null
+        && !status.capture().isEmpty()
+        && !gate(status).equals(Lsn.ZERO);
+  }
+
   /** A gate knows nothing until capture has told it where the queues end. */
   private Status awaitGate() throws InterruptedException {
     for (long since = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
       Optional<Status> status = StatusClient.ask(config);
-      if (!endPause(status)
-          && status.filter(s -> s.capture() != null && !s.capture().isEmpty()).isPresent()) {
+      if (!endPause(status) && status.filter(Drain::knowsTheGate).isPresent()) {
         return status.get();
       } else if (System.nanoTime() - since > STANDSTILL.toNanos()) {
         throw new ProblemException("cannot learn where the queues end", reason(), WITHOUT_QUEUES);
