@@ -18,7 +18,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidemark.lab.rig.Child;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
+import tidemark.lab.rig.Site;
 
 /** The replica as its readers meet it. */
 class ReaderTest {
@@ -95,6 +97,84 @@ class ReaderTest {
         count.next();
         assertThat(count.getInt(1)).isEqualTo(20_000);
       }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void rowsGetRoomUnderAnOldSnapshotAndUndoShrinksAfterIt() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE wide (k int PRIMARY KEY, v int, pad text)",
+        "INSERT INTO wide SELECT k, 0, repeat('x', 1900) FROM generate_series(1, 20000) k");
+    // A server of its own: any other test's transaction would be an old snapshot too.
+    try (Postgres server = Site.smallServer();
+        Replication replication = Replication.between(source, server.createDatabase("replica"));
+        Connection connection = replication.replica().connect();
+        Statement reader = connection.createStatement()) {
+      Database replica = replication.replica();
+      replication.catchUp();
+      String options = "SELECT reloptions FROM pg_class WHERE relname ~ '^current_wide_\\d+$'";
+      String undo =
+          "SELECT pg_relation_size(oid) >> 20 FROM pg_class WHERE relname ~ '^undo_wide_\\d+$'";
+      reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM wide LIMIT 1");
+      source.execute("UPDATE wide SET v = 1");
+      eventually(
+          () -> {
+            source.execute("UPDATE wide SET v = v + 1 WHERE k <= 2000");
+            replication.catchUp();
+            assertThat(replica.value(options)).doesNotContain("fillfactor=85");
+            assertThat(Integer.parseInt(replica.value(undo))).isGreaterThan(70);
+          });
+      assertThat(value(reader, "SELECT sum(v) FROM wide")).isEqualTo("0");
+
+      reader.execute("COMMIT");
+      eventually(
+          () -> {
+            assertThat(replica.value(options)).contains("fillfactor=85");
+            assertThat(replica.value(undo)).isEqualTo("0");
+          });
+      replication.assertSameAfter("UPDATE wide SET v = -1 WHERE k < 10");
+    }
+  }
+
+  /** A plan skips the versions that were dead when it was made. */
+  @SideBySide
+  @Test
+  void aPlanFromALaterSnapshotNeverHidesRowsFromAnEarlierOne() throws SQLException {
+    try (Replication replication = Replication.of(SCHEMA);
+        Connection exporting = replication.replica().connect();
+        Statement exporter = exporting.createStatement();
+        Connection connection = replication.replica().connect();
+        Statement reader = connection.createStatement()) {
+      replication.catchUp();
+      String snapshot =
+          value(exporter, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()");
+      reader.execute(
+          "CREATE FUNCTION total() RETURNS int8 STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END';"
+              + " COMMIT; BEGIN; DECLARE early CURSOR FOR SELECT total()");
+      replication.assertSameAfter("DELETE FROM t WHERE k > 1");
+      assertThat(value(reader, "SELECT total()")).isEqualTo("1");
+      assertThat(value(reader, "FETCH early")).isEqualTo("20000");
+
+      reader.execute("COMMIT; DISCARD PLANS; SELECT total()");
+      reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      reader.execute("SET TRANSACTION SNAPSHOT '" + snapshot + "'");
+      try {
+        assertThat(value(reader, "SELECT total()")).as("if planned anew").isEqualTo("20000");
+      } catch (SQLException refused) {
+        assertThat(refused.getSQLState()).isEqualTo("40001");
+      }
+    }
+  }
+
+  /** Of the last statement. */
+  private static String value(Statement session, String script) throws SQLException {
+    int last = script.lastIndexOf(';');
+    session.execute(script.substring(0, last + 1));
+    try (ResultSet row = session.executeQuery(script.substring(last + 1))) {
+      row.next();
+      return row.getString(1);
     }
   }
 

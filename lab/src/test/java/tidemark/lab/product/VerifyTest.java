@@ -91,7 +91,7 @@ class VerifyTest {
       String computed = pairing.from == Postgres.Version.V18 ? "half" : "twice";
       tamper(replica, "items", "UPDATE %s SET note = NULL WHERE k = 2");
       tamper(replica, "items", "UPDATE %s SET k = -3 WHERE k = 3");
-      tamper(replica, "tally", "INSERT INTO %s VALUES (1, NULL), (1, NULL)");
+      tamper(replica, "tally", "INSERT INTO %s (v, w) VALUES (1, NULL), (1, NULL)");
       tamper(replica, "late", "DELETE FROM %s WHERE day = 150");
       assertThat(differences(verify(replication, 1)))
           .containsExactlyInAnyOrder(

@@ -24,9 +24,9 @@ import tidemark.node.task.Scope;
 public final class Collector {
   private static final long PAUSE_MILLIS = 1000;
 
-  /**
-   * Readers scan an undo table's empty pages too, so one that a burst has stretched is cut back.
-   */
+  static final String PATIENCE = "SET lock_timeout = '1s'";
+
+  /** For the tables that hold other things than undo, and are quiet between their bursts. */
   private static final long SHRINK_ABOVE_BYTES = 64 << 20;
 
   private static final int ROUNDS_HELD_BACK = 30;
@@ -35,37 +35,30 @@ public final class Collector {
 
   private static final String FIRST_ROW = "(0,0)";
 
-  private static final String OLDEST_SNAPSHOT =
-      """
-      SELECT backend_xmin FROM pg_stat_activity
-      WHERE datname = current_database() AND backend_xmin IS NOT NULL AND usesysid IS NOT NULL AND pid <> pg_backend_pid()
-      ORDER BY age(backend_xmin) DESC LIMIT 1
-      """;
-
   /** How far each may be collected, beside the copy's own consistent LSN. */
   public record Bounds(Lsn versions, Lsn handovers) {}
 
-  private record Statistics(long inserts, long writes, long rows, long bytes) {}
-
   private final Session session;
   private final Revisions revisions;
+  private final Compaction compaction;
+  private final Pin pin = new Pin();
 
   /** For each table that is known to be empty, its count of inserts at that time. */
   private final Map<String, Long> emptyAt = new HashMap<>();
 
-  private final Map<String, Statistics> analyzedAt = new HashMap<>();
+  private final Map<String, TableStatistics> analyzedAt = new HashMap<>();
   private final Deque<Lsn> recent = new ArrayDeque<>();
   private final Map<String, String> firstLive = new HashMap<>();
-  private Map<String, Statistics> statistics = Map.of();
-  private Optional<String> horizon = Optional.empty();
-  private boolean pinned;
+  private Map<String, TableStatistics> statistics = Map.of();
 
   public Collector(Scope scope, Replica replica) throws SQLException, UnbuiltException {
     session = replica.open(scope, "collect");
     session.execute(
-        "SET synchronous_commit = off; SET lock_timeout = '1s'; SET client_min_messages = error;"
+        PATIENCE
+            + "; SET synchronous_commit = off; SET client_min_messages = error;"
             + " SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0");
     revisions = new Revisions(session);
+    compaction = new Compaction(session);
   }
 
   public void run(Supplier<Bounds> allowed) throws SQLException, InterruptedException {
@@ -75,8 +68,9 @@ public final class Collector {
       Lsn consistent = new Installation(session).consistent().orElse(Lsn.ZERO);
       Bounds bounds = allowed.get();
       Lsn versions = bounds.versions().min(unwanted(consistent));
-      pinned = isPinned();
-      List<?> state = List.of(consistent, versions, bounds.handovers(), pinned);
+      statistics = TableStatistics.byName(session);
+      pin.look(session, statistics);
+      List<?> state = List.of(consistent, versions, bounds.handovers(), pin.holds());
       if (!state.equals(last)) {
         last = state;
         emptyAt.values().removeIf(inserts -> inserts < 0);
@@ -84,9 +78,9 @@ public final class Collector {
         // it.
         session.call(
             "UPDATE tidemark_data.shard SET collected = greatest(collected, ?)", versions.bits());
-        if (!pinned) {
-          session.execute("VACUUM (SKIP_LOCKED) tidemark.consistent, tidemark_data.channel");
-        }
+        session.execute(
+            "VACUUM (SKIP_LOCKED) tidemark.consistent"
+                + (pin.holds() ? "" : ", tidemark_data.channel"));
       }
       Optional<Revisions.Entry> newer = revisions.latestAfter(revision.number());
       if (newer.isPresent()) {
@@ -96,21 +90,25 @@ public final class Collector {
         analyzedAt.keySet().removeIf(name -> !statistics.containsKey(name));
       }
       sweep(versions, bounds.handovers());
-      statistics = readStatistics();
       collect("inserted", versions);
       collect("handover", bounds.handovers().min(consistent));
       collect("fragment", bounds.handovers().min(consistent));
       for (Table table : revision.catalog().tables()) {
-        Layout layout = new Layout(table);
-        // A barrier may have renamed or retired it a moment ago.
-        if (statistics.containsKey(layout.name("undo"))) {
-          collect(layout.name("undo"), versions);
-          analyze(layout);
-        }
+        tend(new Layout(table), versions);
       }
       // Collecting never takes more than half a core.
       Thread.sleep(
           Math.max(PAUSE_MILLIS, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started)));
+    }
+  }
+
+  private void tend(Layout layout, Lsn bound) throws SQLException, InterruptedException {
+    // A barrier may have renamed or retired it a moment ago.
+    if (statistics.containsKey(layout.name("undo"))) {
+      collect(layout.name("undo"), bound);
+      analyze(layout);
+      leaveRoom(layout);
+      compact(layout);
     }
   }
 
@@ -132,24 +130,26 @@ public final class Collector {
   }
 
   private void collect(String name, Lsn bound) throws SQLException {
-    Statistics now = statistics.get(name);
+    TableStatistics now = statistics.get(name);
     long known = emptyAt.getOrDefault(name, Long.MAX_VALUE);
     if (known == now.inserts() || known < 0) {
       return;
     }
     String table = "tidemark_data." + name;
     // While nothing can be removed the table grows at its end, and the rest need not be read again.
-    String from = pinned ? firstLive.getOrDefault(name, FIRST_ROW) : FIRST_ROW;
-    String rest = pinned ? "%s WHERE ctid >= '%s'".formatted(table, from) : table + " WHERE true";
+    String from = pin.holds() ? firstLive.getOrDefault(name, FIRST_ROW) : FIRST_ROW;
+    String rest =
+        pin.holds() ? "%s WHERE ctid >= '%s'".formatted(table, from) : table + " WHERE true";
     tolerateLock("DELETE FROM " + rest + " AND _tm_to <= " + bound.bits());
-    if (!pinned) {
-      boolean shrink = now.bytes() > SHRINK_ABOVE_BYTES;
-      tolerateLock("VACUUM (SKIP_LOCKED, INDEX_CLEANUP ON, TRUNCATE %s) %s".formatted(shrink, table));
+    if (!pin.holds()) {
+      boolean shrink = now.bytes() > SHRINK_ABOVE_BYTES && !name.startsWith("undo_");
+      tolerateLock(
+          "VACUUM (SKIP_LOCKED, INDEX_CLEANUP ON, TRUNCATE %s) %s".formatted(shrink, table));
     }
     Optional<String> left = firstRow(rest);
     firstLive.put(name, left.orElse(from));
     // What is left lies above the bound, or is yet to be vacuumed: -1 has it wait for a change.
-    emptyAt.put(name, left.isEmpty() && !pinned ? now.inserts() : -1);
+    emptyAt.put(name, left.isEmpty() && !pin.holds() ? now.inserts() : -1);
   }
 
   private Optional<String> firstRow(String rows) throws SQLException {
@@ -161,38 +161,35 @@ public final class Collector {
     }
   }
 
-  /** Whether the oldest snapshot is that of the last round, so that a vacuum would free nothing. */
-  private boolean isPinned() throws SQLException {
-    Optional<String> before = horizon;
-    horizon = session.first(OLDEST_SNAPSHOT, row -> row.getString(1));
-    return horizon.isPresent() && horizon.equals(before);
+  private void compact(Layout layout) throws SQLException, InterruptedException {
+    try {
+      if (!pin.holds()) {
+        compaction.trim(layout.undo(), statistics.get(layout.name("undo")));
+      }
+    } catch (SQLException e) {
+      rethrowUnlessLocked(e);
+    }
+  }
+
+  /** The wait is long enough for an autovacuum to give way, and holds up no reader or worker. */
+  private void leaveRoom(Layout layout) throws SQLException {
+    TableStatistics now = statistics.get(layout.name("current"));
+    int wanted = pin.fillfactor(layout.name("current"), now);
+    if (wanted != now.fillfactor()) {
+      tolerateLock(
+          "SET LOCAL lock_timeout = '2s'; ALTER TABLE %s SET (fillfactor = %d)"
+              .formatted(layout.current(), wanted));
+    }
   }
 
   /** Autovacuum never analyzes an inheritance parent, and that is what readers' plans rest on. */
   private void analyze(Layout layout) throws SQLException {
-    Statistics now = statistics.get(layout.name("current"));
-    Statistics then = analyzedAt.computeIfAbsent(layout.name("current"), name -> now);
+    TableStatistics now = statistics.get(layout.name("current"));
+    TableStatistics then = analyzedAt.computeIfAbsent(layout.name("current"), name -> now);
     if (Math.abs(now.writes() - then.writes()) > ANALYZE_AFTER_WRITES + 2 * then.rows()) {
       tolerateLock("ANALYZE (SKIP_LOCKED) " + layout.versions());
       analyzedAt.put(layout.name("current"), now);
     }
-  }
-
-  private Map<String, Statistics> readStatistics() throws SQLException {
-    Map<String, Statistics> all = new HashMap<>();
-    session.list(
-        "SELECT relname, pg_stat_get_tuples_inserted(oid), pg_stat_get_tuples_updated(oid)"
-            + " + pg_stat_get_tuples_deleted(oid), pg_stat_get_live_tuples(oid), relpages * 8192::int8"
-            + " FROM pg_class WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r'",
-        row ->
-            all.put(
-                row.getString(1),
-                new Statistics(
-                    row.getLong(2),
-                    row.getLong(2) + row.getLong(3),
-                    row.getLong(4),
-                    row.getLong(5))));
-    return all;
   }
 
   /**

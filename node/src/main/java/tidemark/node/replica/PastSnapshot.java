@@ -19,6 +19,9 @@ public final class PastSnapshot {
   /** "tm past" in ASCII. */
   private static final long LOCK = 0x746d2070617374L;
 
+  /** Held for as long as rows are read by their places. */
+  private static final long PLACES_LOCK = LOCK + 1;
+
   private static final long POLL_MILLIS = 10;
 
   /**
@@ -37,7 +40,12 @@ public final class PastSnapshot {
   /** To be made before the LSN is chosen. The session is this snapshot's own from here on. */
   public PastSnapshot(Session holder) throws SQLException {
     this.holder = holder;
-    holder.call("SELECT pg_advisory_lock_shared(?)", LOCK);
+    holder.call("SELECT pg_advisory_lock_shared(?), pg_advisory_lock_shared(?)", LOCK, PLACES_LOCK);
+  }
+
+  /** Whether rows may be moved: there is none, and none begins until the session unlocks all. */
+  static boolean keepOut(Session collector) throws SQLException {
+    return collector.holds("SELECT pg_try_advisory_lock(?)", PLACES_LOCK);
   }
 
   static boolean isWanted(Session collector) throws SQLException {
