@@ -31,6 +31,12 @@ class ShardsTest {
   private static final String ITEMS =
       "CREATE TABLE items (k int PRIMARY KEY, v int); INSERT INTO items SELECT k, 0 FROM generate_series(1, 300) k";
 
+  private static final String PARTITIONED =
+      """
+      CREATE TABLE sales (k int PRIMARY KEY, v int) PARTITION BY RANGE (k);
+      CREATE TABLE early PARTITION OF sales FOR VALUES FROM (0) TO (100)
+      """;
+
   private static final String SHOP =
       """
       CREATE TABLE customers (id int PRIMARY KEY, name text, region int);
@@ -142,6 +148,54 @@ class ShardsTest {
       String read = "SET ROLE reader; SELECT tidemark.consistent_lsn(), count(*) FROM customers";
       assertThat(refusal(sharded.head(), read)).isEmpty();
       assertThat(refusal(sharded.head(), "DELETE FROM customers")).isNotEmpty();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aFanOutAddsUpOnTheShardsAtOneLsnWithTheReadersRights() throws SQLException {
+    String sums =
+        "SELECT g, sum(s) FROM tidemark.fan_out('%s', 'SELECT k %% 3, sum(v) FROM shard GROUP BY 1') AS (g int, s int8) GROUP BY 1 ORDER BY 1";
+    try (Sharded sharded = Sharded.of(ITEMS + ";" + PARTITIONED, "apply.retention", "1000s");
+        Connection reader = snapshotOf(sharded);
+        Statement old = reader.createStatement()) {
+      Database head = sharded.head();
+      Replication replication = sharded.replication();
+      replication.assertSameAfter(
+          "UPDATE items SET v = k; CREATE TABLE later PARTITION OF sales DEFAULT",
+          "INSERT INTO sales SELECT * FROM items");
+      for (String table : List.of("items", "sales")) {
+        assertThat(head.rows(sums.formatted(table)))
+            .isEqualTo(
+                replication
+                    .source()
+                    .rows("SELECT k % 3, sum(v) FROM " + table + " GROUP BY 1 ORDER BY 1"));
+      }
+      String statement =
+          head.value("SELECT tidemark.fanned_out('items', 'SELECT sum(v) FROM shard')");
+      assertThat(head.rows("EXPLAIN VERBOSE " + statement))
+          .filteredOn(line -> line.matches(".*(Async Foreign Scan|Remote SQL: SELECT sum).*"))
+          .hasSize(2 * 3);
+
+      try (ResultSet then = old.executeQuery(sums.formatted("items"))) {
+        assertThat(then.next() && then.getLong(2) == 0).as("the sum at the old LSN").isTrue();
+      }
+      assertThat(refusalWithin(old, sums.formatted("sales"))).isEqualTo("40001");
+
+      head.execute("CREATE ROLE reader; GRANT SELECT ON items TO reader");
+      String portion =
+          head.value(
+              "SELECT oid::regclass FROM pg_class WHERE relkind = 'v' AND relname ~ '_early_' LIMIT 1");
+      assertThat(refusal(head, "SET ROLE reader; " + sums.formatted("items"))).isEmpty();
+      for (String trespass :
+          List.of(
+              sums.formatted("sales"),
+              "EXPLAIN TABLE " + portion,
+              "PREPARE p AS TABLE %s; RESET ROLE; EXECUTE p; SET ROLE reader; EXECUTE p"
+                  .formatted(portion),
+              "SELECT * FROM tidemark.fan_out('items', 'SELECT 1) a) UNION (SELECT * FROM (SELECT 1 FROM pg_authid') AS (i int)")) {
+        assertThat(refusal(head, "SET ROLE reader; " + trespass)).as(trespass).isEqualTo("42501");
+      }
     }
   }
 
@@ -332,6 +386,7 @@ class ShardsTest {
         "SELECT * FROM items WHERE k > 100000",
         "SELECT * FROM items WHERE v IS NULL",
         "SELECT count(*) FROM items",
+        "SELECT * FROM tidemark.fan_out('items', 'SELECT count(*) FROM shard WHERE v < 0') AS (n int8)",
         "SELECT * FROM (VALUES (-1)) one (v) LEFT JOIN items USING (v)");
   }
 

@@ -124,6 +124,7 @@ public record HeadLayout(
     Set<Integer> changed = difference.tables();
     for (Table table : difference.before().tables()) {
       if (changed.contains(table.id())) {
+        remotes(table).forEach(remote -> steps.add(new Layout(table).dropPortion(remote), ""));
         // Views that are changed in place rest on them until then.
         retirement.retire("TABLE", table.id(), objects(new Layout(table)), steps);
       }
@@ -131,7 +132,10 @@ public record HeadLayout(
     difference.changeTypes(retirement, steps);
     for (Table table : difference.after().tables()) {
       if (changed.contains(table.id())) {
-        steps.add(table(new Layout(table)), "");
+        Layout layout = new Layout(table);
+        steps.add(table(layout), "");
+        String guards = views.readable(table.id(), since, guard()) + guard();
+        remotes(table).forEach(remote -> steps.add(layout.portion(remote, guards), ""));
       }
     }
     views.create(since, guard()).forEach(view -> steps.add(view, ""));
@@ -139,11 +143,17 @@ public record HeadLayout(
   }
 
   private List<String> objects(Layout layout) {
-    List<String> objects = new ArrayList<>(List.of(layout.versions()));
-    if (isSliced(layout.table())) {
-      IntStream.range(0, site.shards()).forEach(shard -> objects.add(layout.object("on" + shard)));
-    }
-    return objects;
+    return Stream.concat(Stream.of("versions"), remotes(layout.table()).stream())
+        .distinct()
+        .map(layout::object)
+        .toList();
+  }
+
+  /** The kinds of the objects that are a table's foreign tables. */
+  private List<String> remotes(Table table) {
+    return isSliced(table)
+        ? IntStream.range(0, site.shards()).mapToObj(shard -> "on" + shard).toList()
+        : List.of("versions");
   }
 
   private boolean isSliced(Table table) {

@@ -26,6 +26,7 @@ public record Layout(Table table) {
   private static final Set<Integer> NEVER_KEPT =
       Set.of(16, 20, 21, 23, 700, 701, 1082, 1083, 1114, 1184, 2950);
 
+  private static final String PORTIONS = "tidemark_portions";
   private static final int MOST_INDEX_COLUMNS = 32;
 
   public String versions() {
@@ -178,6 +179,24 @@ public record Layout(Table table) {
 
   /** What readers use, on a lone server or a head. A head adds a condition for its shards. */
   String view(String shardGuard) {
+    return view(Sql.name(table.schema()), Sql.name(table), versions(), shardGuard);
+  }
+
+  /** On a head: the same for the rows behind one foreign table, under its name. */
+  String portion(String remote, String shardGuard) {
+    String name = PORTIONS + "." + name(remote);
+    String permitted =
+        "AND tidemark.permitted_planning(%1$s) AND (SELECT tidemark.permitted(%1$s))\n"
+            .formatted(Sql.literal(Sql.name(table)));
+    return view(PORTIONS, name, object(remote), permitted + shardGuard)
+        + "GRANT SELECT ON %s TO PUBLIC".formatted(name);
+  }
+
+  String dropPortion(String remote) {
+    return "DROP VIEW IF EXISTS %s.%s CASCADE".formatted(PORTIONS, name(remote));
+  }
+
+  private String view(String schema, String name, String versions, String shardGuard) {
     List<String> names = new ArrayList<>(table.columns().stream().map(Table.Column::name).toList());
     table.computed().forEach(computed -> names.add(computed.place(), computed.name()));
     return Sql.template(
@@ -185,13 +204,13 @@ public record Layout(Table table) {
         "view.sql",
         Map.of(
             "schema",
-            Sql.name(table.schema()),
+            schema,
             "view",
-            Sql.name(table),
+            name,
             "columns",
             shown(names),
             "versions",
-            versions(),
+            versions,
             "shard_guard",
             shardGuard));
   }
@@ -265,7 +284,8 @@ public record Layout(Table table) {
     String unique =
         table.key().size() > 1
             ? ""
-            : "; ALTER TABLE ONLY %s ALTER %s SET (n_distinct_inherited = -1)".formatted(versions(), key);
+            : "; ALTER TABLE ONLY %s ALTER %s SET (n_distinct_inherited = -1)"
+                .formatted(versions(), key);
     return "CREATE UNIQUE INDEX ON %s (%s); CREATE INDEX ON %s (%s)%s"
         .formatted(current(), key, undo(), hasRoom ? key + ", _tm_to" : key, unique);
   }
@@ -320,7 +340,8 @@ public record Layout(Table table) {
    * the live one is the last under its key. Equality alone would let the planner drop the order.
    */
   private String newestOfKey() {
-    List<String> tests = new ArrayList<>(table.key().stream().map(key -> compare(key, "=")).toList());
+    List<String> tests =
+        new ArrayList<>(table.key().stream().map(key -> compare(key, "=")).toList());
     Table.KeyColumn last = table.key().get(tests.size() - 1);
     if (!last.operatorSchema().equals("pg_catalog")) {
       return sameKey();
@@ -330,7 +351,8 @@ public record Layout(Table table) {
   }
 
   private String compare(Table.KeyColumn key, String operator) {
-    return "s.%1$s OPERATOR(%2$s.%3$s) n.%1$s".formatted(asIndexed(key), Sql.name(key.operatorSchema()), operator);
+    return "s.%1$s OPERATOR(%2$s.%3$s) n.%1$s"
+        .formatted(asIndexed(key), Sql.name(key.operatorSchema()), operator);
   }
 
   private String asIndexed(Table.KeyColumn key) {

@@ -24,7 +24,10 @@ import tidemark.node.postgres.Sql;
  */
 final class Views {
 
-  static final String READABLE = Sql.template(Views.class, "readable.sql", Map.of());
+  /** The functions for readers that are the same on a copy and a head. */
+  static final String READABLE =
+      Sql.template(Views.class, "readable.sql", Map.of())
+          + Sql.template(Views.class, "fan-out.sql", Map.of());
 
   /** {@code identity} stays the same when the column is renamed, and differs if it is retyped. */
   private record Shown(String identity, int typeOid, String name) {}
@@ -148,6 +151,11 @@ final class Views {
   }
 
   private String create(int id, Lsn since, String shardGuard) {
+    return after.get(id).create().apply(readable(id, since, shardGuard), shardGuard);
+  }
+
+  /** The conditions by which a view refuses a snapshot from before its table's change. */
+  String readable(int id, Lsn since, String shardGuard) {
     View view = after.get(id);
     Lsn floor = difference.after().isClosed(id) ? Lsn.MAX : since;
     String arguments =
@@ -157,7 +165,7 @@ final class Views {
       readable += "AND (SELECT tidemark.readable" + arguments + ")\n";
       readable += shardGuard.isEmpty() ? "" : "AND tidemark.readable_planning" + arguments + "\n";
     }
-    return view.create().apply(readable, shardGuard);
+    return readable;
   }
 
   private static boolean isExtendedBy(View old, View next, Set<Integer> brokenTypes) {

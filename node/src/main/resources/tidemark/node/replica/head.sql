@@ -100,6 +100,22 @@ BEGIN
   INSERT INTO tidemark.serving VALUES (pg_postmaster_start_time(), until);
 END $$;
 
+-- Portions are open to all, and let through those who may read their table: so a grant on that is enough.
+CREATE SCHEMA tidemark_portions;
+CREATE FUNCTION tidemark.permitted(whole text) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF has_table_privilege(whole, 'SELECT') THEN
+    RETURN true;
+  END IF;
+  RAISE 'permission denied for view %', whole USING ERRCODE = '42501';
+END $$;
+
+-- As guard_planning(): not even an estimate is fetched for a stranger.
+CREATE FUNCTION tidemark.permitted_planning(whole text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN tidemark.permitted(whole);
+END $$;
+
 {status}
-GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
+GRANT USAGE ON SCHEMA tidemark, tidemark_portions TO PUBLIC;
 GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.fenced TO PUBLIC;

@@ -1,0 +1,31 @@
+-- The statement that fan_out() runs, for EXPLAIN. A head has a portion for each table and shard that holds it,
+-- which postgres_fdw sees as one foreign table: so it ships whole aggregates, and runs those of a union at once.
+CREATE FUNCTION tidemark.fanned_out(whole regclass, query text) RETURNS text LANGUAGE plpgsql STABLE STRICT
+  SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  columns text;
+  branch text := E'(WITH shard AS NOT MATERIALIZED (SELECT %s FROM %s) SELECT * FROM (\n%s\n) answer)';
+BEGIN
+  -- Locks the view, and has it refuse a reader without the right, or a snapshot from before its present members.
+  EXECUTE format('SELECT FROM %s WHERE false', whole);
+  SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) INTO columns
+  FROM pg_attribute WHERE attrelid = whole AND attnum > 0 AND NOT attisdropped;
+  RETURN coalesce(
+    (SELECT string_agg(format(branch, columns, portion.oid::regclass, query), ' UNION ALL ' ORDER BY portion.relname)
+     FROM (SELECT DISTINCT refobjid AS versions FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
+           WHERE ev_class = whole AND refclassid = 'pg_class'::regclass) members
+     LEFT JOIN pg_inherits ON inhparent = versions
+     JOIN pg_class remote ON remote.oid = coalesce(inhrelid, versions) AND remote.relkind = 'f'
+                         AND remote.relnamespace = 'tidemark_data'::regnamespace
+     JOIN pg_class portion ON portion.relname = remote.relname AND portion.relnamespace = to_regnamespace('tidemark_portions')),
+    format(branch, columns, whole, query));
+END $$;
+
+-- Runs the query once for each shard of a table, whose rows there it reads as "shard", and returns all their rows.
+-- It has the caller's rights and the calling statement's snapshot, so the text can do nothing that the caller cannot.
+CREATE FUNCTION tidemark.fan_out(whole regclass, query text) RETURNS SETOF record LANGUAGE plpgsql STABLE STRICT ROWS 100 AS $$
+BEGIN
+  RETURN QUERY EXECUTE tidemark.fanned_out(whole, query);
+END $$;
+
+GRANT EXECUTE ON FUNCTION tidemark.fan_out, tidemark.fanned_out TO PUBLIC;
