@@ -128,7 +128,7 @@ final class BenchOptions {
   Map<String, String> settings = new LinkedHashMap<>();
 
   @Option(
-      names = "--replica-set",
+      names = "--set-replica",
       paramLabel = "NAME=VALUE",
       description = "A setting for Tidemark's replica, such as shared_buffers=512MB. Repeatable.")
   Map<String, String> replicaSettings = new LinkedHashMap<>();
