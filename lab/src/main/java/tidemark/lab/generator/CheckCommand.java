@@ -71,10 +71,17 @@ final class CheckCommand implements Callable<Integer> {
           "One copy of each shard, to compare every row there and not through the head. Repeatable.")
   private List<String> copies = List.of();
 
+  @Option(names = "--fan-out", description = "Read whole tables through tidemark.fan_out().")
+  private boolean fanOut;
+
   @Override
   public Integer call() throws Exception {
     try (GeneratorSource source = GeneratorSource.connect(uri);
-        Checker checker = Checker.start(replica, source.truth(), source.workload().readers())) {
+        Checker checker =
+            Checker.start(
+                replica,
+                fanOut ? new FannedOut(source.truth()) : source.truth(),
+                source.workload().readers())) {
       await(checker, source.buildBacklog(1));
       source.startLoad();
       Thread.sleep(Duration.ofSeconds(warmUp).toMillis());

@@ -47,6 +47,7 @@ final class Attempt {
   private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
   private static final int PARALLELISM = 64;
   private static final long TRIM_MILLIS = 500;
+  private static final int RENEWALS = 12;
   private static final long HELD_BYTES = 8 << 20;
   private static final long CUT_BYTES = 1 << 20;
 
@@ -239,6 +240,7 @@ final class Attempt {
   private void keepTrimming() throws Exception {
     while (true) {
       Thread.sleep(TRIM_MILLIS);
+      renewSome();
       Moment gate = pacer.lowestMark();
       manifests().trim(end -> gate.covers(end.mark()));
       List<Long> finished = pacer.durable().frames();
@@ -246,6 +248,16 @@ final class Attempt {
         long frames = finished.get(index);
         writers.get(index).trim(end -> end.frames() <= frames);
       }
+    }
+  }
+
+  /** All at once would double capture's work, for as long as coordination takes over it. */
+  private void renewSome() {
+    long room =
+        Math.max(RENEWALS, writers.size() / 8)
+            - writers.stream().filter(QueueWriter::isWritingTwice).count();
+    for (int i = 0; i < writers.size() && room > 0; i++) {
+      room -= writers.get(i).renew() ? 1 : 0;
     }
   }
 

@@ -58,7 +58,8 @@ final class CopyBuilder {
   }
 
   void start(Scope scope) {
-    scope.keep(new Retry("building " + state.copy().name(), state::notBuilt), this::watch);
+    scope.keepAfter(
+        term.inTurn(0), new Retry("building " + state.copy().name(), state::notBuilt), this::watch);
   }
 
   private void watch(Scope unused) throws Exception {

@@ -5,11 +5,13 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Moment;
+import tidemark.node.config.Copy;
 import tidemark.node.replica.HeadSession;
 
 /** Picks, for one head's turn, the copy of one shard that it reads from. */
@@ -36,9 +38,10 @@ final class CopyChooser {
    * How the turn began.
    *
    * @param resumed the head has readers already, who are to stay on the copy that they have
+   * @param read the copies that the head was sending reads to
    * @param rush how long the gate may be too busy to have reached every copy
    */
-  record Start(boolean resumed, Duration rush) {}
+  record Start(boolean resumed, List<Copy> read, Duration rush) {}
 
   private record Seen(Moment lsn, long nanos) {}
 
@@ -68,12 +71,13 @@ final class CopyChooser {
     this.probes = probes;
     settlingNanos = Math.max(SETTLING_NANOS, start.rush().toNanos());
     for (CopyState copy : site.copiesOf(shard)) {
-      if (start.resumed() && head.readsFrom(copy.copy())) {
+      if (start.resumed() && start.read().contains(copy.copy())) {
         site.readFrom(copy);
-        return;
       }
     }
-    head.readFrom(site.read(shard).copy());
+    if (!start.read().contains(site.read(shard).copy())) {
+      head.readFrom(site.read(shard).copy());
+    }
   }
 
   /** Moves the head to another copy if that is better, and returns how far its copy can serve. */

@@ -90,11 +90,11 @@ public final class GateRole {
       }
       scope.keep(new Retry("placing channels"), unused -> hub.placer().run(leadership::nextEpoch));
       for (SiteState site : hub.sites()) {
+        if (!site.site().heads().isEmpty()) {
+          new HeadKeeper(term, site).start(scope); // First, since it has the most steps to take.
+        }
         site.copies().forEach(copy -> new CopyKeeper(term, site, copy).start(scope));
         site.copies().forEach(copy -> new CopyBuilder(term, site, copy).start(scope));
-        if (!site.site().heads().isEmpty()) {
-          new HeadKeeper(term, site).start(scope);
-        }
       }
       scope.keep(new Retry("watching the lag"), unused -> diagnosis.keepObserving());
       scope.join();

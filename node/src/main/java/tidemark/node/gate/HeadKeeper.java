@@ -134,11 +134,10 @@ final class HeadKeeper {
                   term.config().round(),
                   () -> site.couldMoveFrom(copy)));
     }
+    CopyChooser.Start start = new CopyChooser.Start(resumed, session.copiesRead(), term.inTurn(0));
     List<CopyChooser> choosers = new ArrayList<>();
     for (int shard = 0; shard < site.site().shards(); shard++) {
-      choosers.add(
-          new CopyChooser(
-              site, shard, session, probes, new CopyChooser.Start(resumed, term.inTurn(0))));
+      choosers.add(new CopyChooser(site, shard, session, probes, start));
     }
     return choosers;
   }

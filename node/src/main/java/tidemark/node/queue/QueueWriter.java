@@ -121,17 +121,31 @@ public final class QueueWriter implements AutoCloseable {
     sendMore();
   }
 
-  /**
-   * Deletes the ledgers whose end is {@code finished}, and leaves one that is old or does badly.
-   */
+  /** Deletes the ledgers whose end is {@code finished}, and leaves one that does badly. */
   public void trim(Predicate<Offset> finished) throws Exception {
     synchronized (this) {
-      if (current.filter(pen -> isOld(pen) || isOvertakenWithin(pen.ageNanos())).isPresent()
-          || nodeChangesSeen != shared.nodes().changes()) {
+      if (current.filter(pen -> isOvertakenWithin(pen.ageNanos())).isPresent()) {
         rollOver(0);
       }
     }
     chain.trim(finished);
+  }
+
+  /** Begins to leave a ledger that is old, or older than a change of nodes. Returns whether so. */
+  public synchronized boolean renew() {
+    boolean due =
+        current.filter(QueueWriter::isOld).isPresent()
+            || nodeChangesSeen != shared.nodes().changes();
+    if (rolling || !due) {
+      return false;
+    }
+    rollOver(0);
+    return true;
+  }
+
+  /** Whether it sends each frame twice, as it does while it changes ledgers. */
+  public synchronized boolean isWritingTwice() {
+    return next.isPresent();
   }
 
   private static boolean isOld(Pen pen) {

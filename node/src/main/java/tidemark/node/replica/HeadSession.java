@@ -2,6 +2,7 @@ package tidemark.node.replica;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -148,8 +149,13 @@ public final class HeadSession {
     session.call("SELECT tidemark_data.stand_by(?)", activeEpoch);
   }
 
-  public boolean readsFrom(Copy copy) throws SQLException {
-    return server(copy).leadsTo(copy);
+  /** The copies that new reads are sent to. */
+  public List<Copy> copiesRead() throws SQLException {
+    Map<String, Map<String, String>> servers = ForeignServer.allOptions(session);
+    return layout.site().copies().stream()
+        .filter(
+            copy -> HeadLayout.pointsAt(copy, servers.getOrDefault(server(copy).name(), Map.of())))
+        .toList();
   }
 
   /** Sends new reads of the copy's shard to it. Any copy is safe: one that is behind refuses. */
