@@ -58,6 +58,9 @@ public final class Bank implements LoadedSource {
 
   /** Opens the bank in an empty database. The load is not started. */
   public static Bank open(Database source, BankLoad load) {
+    if (!load.batches().isEmpty()) {
+      return open(source, load, load.batches());
+    }
     createTables(source, load.accounts());
     return new Bank(source, load, List.of());
   }
@@ -82,6 +85,18 @@ public final class Bank implements LoadedSource {
   /** Whether a batch has yet to ask for its end. {@link #batchEnd} comes only after decoding. */
   public boolean isBatchPending(int batch) {
     return clerks.get(batch).isPending();
+  }
+
+  public boolean isAnyBatchPending() {
+    return clerks.stream().anyMatch(Clerk::isPending);
+  }
+
+  /** The tables of a replica that is to begin where the bank does, without copying. */
+  public static void createTables(Database replica, BankLoad load) {
+    createTables(replica, load.accounts());
+    if (!load.batches().isEmpty()) {
+      Clerk.createTables(replica, BankBatch.layOut(load.batches()));
+    }
   }
 
   /** The tables as they are before the first transfer. */

@@ -1,6 +1,8 @@
 package tidemark.lab.bank;
 
+import java.util.List;
 import java.util.SplittableRandom;
+import tidemark.lab.workload.Batch;
 import tidemark.node.config.ConfigException;
 
 /**
@@ -11,7 +13,14 @@ import tidemark.node.config.ConfigException;
  * @param pipeline the most that a teller takes in one round trip. Each is a transaction of its own,
  *     and the fsync of the last answers for all.
  */
-public record BankLoad(long seed, int accounts, Keys keys, double rate, int tellers, int pipeline) {
+public record BankLoad(
+    long seed,
+    int accounts,
+    Keys keys,
+    double rate,
+    int tellers,
+    int pipeline,
+    List<Batch> batches) {
   /** A prime above any number of accounts, so that multiplying by it permutes them. */
   private static final long SCATTER = 2_654_435_761L;
 
@@ -30,11 +39,16 @@ public record BankLoad(long seed, int accounts, Keys keys, double rate, int tell
 
   /** With tellers enough for commits of 20 ms, up to 64: more only contend for the log. */
   public static BankLoad of(long seed, int accounts, Keys keys, double rate) {
-    return new BankLoad(seed, accounts, keys, rate, (int) Math.max(4, Math.min(64, rate / 50)), 1);
+    return new BankLoad(
+        seed, accounts, keys, rate, (int) Math.max(4, Math.min(64, rate / 50)), 1, List.of());
   }
 
   public BankLoad withTellers(int count, int transfersAtOnce) {
-    return new BankLoad(seed, accounts, keys, rate, count, transfersAtOnce);
+    return new BankLoad(seed, accounts, keys, rate, count, transfersAtOnce, batches);
+  }
+
+  public BankLoad withBatches(List<Batch> large) {
+    return new BankLoad(seed, accounts, keys, rate, tellers, pipeline, large);
   }
 
   Transfer transfer(int number) {

@@ -124,8 +124,8 @@ public final class BenchCommand implements Callable<Integer> {
       Bank bank = openBank(stage);
       Replicator replicator =
           peer == Peer.FILTERED
-              ? Subscriptions.filtered(bank.database(), stage.replica(), load.accounts())
-              : Subscriptions.one(bank.database(), stage.replica(), load.accounts());
+              ? Subscriptions.filtered(bank.database(), stage.replica(), load)
+              : Subscriptions.one(bank.database(), stage.replica(), load);
       return peer(peer, stage, bank, replicator);
     }
   }
@@ -168,7 +168,8 @@ public final class BenchCommand implements Callable<Integer> {
         options.settings,
         options.layout().servers() == 1 ? null : options.shards,
         options.layout().servers() == 1 ? null : options.copies,
-        options.postgres);
+        options.postgres,
+        options.batch == 0 ? null : options.batch);
   }
 
   private static BenchReport.Machine machine() {

@@ -17,6 +17,7 @@ import tidemark.lab.bench.Phases.Phase;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
+import tidemark.lab.workload.Batch;
 import tidemark.lab.workload.Workload;
 import tidemark.node.config.ConfigException;
 
@@ -100,6 +101,13 @@ final class BenchOptions {
       paramLabel = "N",
       description = "Transactions to drain (default: 1,000,000).")
   long backlog = 1_000_000;
+
+  @Option(
+      names = "--batch",
+      paramLabel = "ROWS",
+      description =
+          "With postgres: one transaction of so many rows, open for 20 s of the lag phase.")
+  long batch;
 
   @Option(names = "--rows", paramLabel = "N", description = "Rows to copy (default: 50,000,000).")
   long rows = 50_000_000;
@@ -197,6 +205,9 @@ final class BenchOptions {
     require(
         !phases.contains(Phase.QUEUED) || !cluster.equals("run"),
         "the queued phase needs another --cluster than run");
+    require(
+        batch == 0 || (batch >= 100 && source == Source.POSTGRES && phases.contains(Phase.LAG)),
+        "--batch needs at least 100 rows, --source postgres and the lag phase");
     require(warmUp >= 0, "--warm-up cannot be negative");
     require(channels >= 1, "--channels must be at least 1");
     require(rate.stream().allMatch(each -> each > 0), "--rate must be above 0");
@@ -229,13 +240,19 @@ final class BenchOptions {
 
   BankLoad bankLoad() {
     BankLoad usual = BankLoad.of(seed, (int) Math.round(1e6 * size), keys, rate.orElse(25_000.0));
-    return usual.withTellers(tellers, pipeline);
+    return usual.withTellers(tellers, pipeline).withBatches(batches());
+  }
+
+  /** That of the workload {@code batch}, which begins five seconds after the warm-up. */
+  private List<Batch> batches() {
+    Batch nightly = Workload.load("batch").batches().get(0);
+    return batch == 0 ? List.of() : List.of(nightly.resized(batch, warmUp + 5));
   }
 
   /** Roughly what the lag phase writes. Beyond that, a server reuses its own files. */
   long lagLogBytes() {
     double transfers = phases.contains(Phase.LAG) ? bankLoad().rate() * (warmUp + seconds) : 0;
-    return (long) Math.min(8e9, 1500 * transfers);
+    return (long) Math.min(8e9, 1500 * transfers + 300.0 * batch);
   }
 
   Workload generatorWorkload() {

@@ -33,7 +33,8 @@ record BenchReport(
       Map<String, String> settings,
       Integer shards,
       Integer copies,
-      int postgres) {}
+      int postgres,
+      Long batch) {}
 
   record Machine(int cores, long memoryMb, String java, String fileSystem) {}
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import tidemark.core.ProblemException;
 import tidemark.lab.bank.Bank;
+import tidemark.lab.bank.BankLoad;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Usage;
 import tidemark.lab.rig.Wait;
@@ -54,17 +55,20 @@ final class Subscriptions implements Replicator {
   }
 
   /** One, which keeps transactions whole. The bank must not have made a transfer yet. */
-  static Subscriptions one(Database source, Database replica, int accounts) {
-    Bank.createTables(replica, accounts);
-    return start(source, replica, List.of("accounts, postings, holds"), ORIGIN);
+  static Subscriptions one(Database source, Database replica, BankLoad load) {
+    Bank.createTables(replica, load);
+    String more = load.batches().isEmpty() ? "" : ", statements, batches";
+    return start(source, replica, List.of("accounts, postings, holds" + more), ORIGIN);
   }
 
   /** Four that share out the accounts, and so commit the two sides of a transfer apart. */
-  static Subscriptions filtered(Database source, Database replica, int accounts) {
-    Bank.createTables(replica, accounts);
+  static Subscriptions filtered(Database source, Database replica, BankLoad load) {
+    Bank.createTables(replica, load);
+    String share =
+        ACCOUNTS_SHARE + (load.batches().isEmpty() ? "" : ", statements WHERE (id %1$s)");
     List<String> shares =
         IntStream.range(0, FILTERS)
-            .mapToObj(i -> ACCOUNTS_SHARE.formatted("% " + FILTERS + " = " + i))
+            .mapToObj(i -> share.formatted("% " + FILTERS + " = " + i))
             .toList();
     return start(source, replica, shares, SLOWEST);
   }

@@ -36,6 +36,9 @@ final class Trial {
   /** A replica may take as long as it needs, provided that it never stands still for this long. */
   private static final Duration STALL = Duration.ofMinutes(2);
 
+  /** However long the source takes over a batch, the load goes on for this long after it. */
+  private static final Duration AFTER_A_BATCH = Duration.ofSeconds(10);
+
   private final String name;
   private final Stage stage;
   private final LoadedSource source;
@@ -146,7 +149,10 @@ final class Trial {
   }
 
   private void watch(Meter meter, Duration length) {
-    for (long second = 1; second <= length.toSeconds(); second++) {
+    for (long second = 1, last = length.toSeconds(); second <= last; second++) {
+      if (source instanceof Bank bank && bank.isAnyBatchPending()) {
+        last = Math.max(last, second + AFTER_A_BATCH.toSeconds());
+      }
       replicator.requireHealthy();
       Wait.sleep(Duration.ofMillis((long) (1000 * ((double) second - meter.seconds()))));
     }

@@ -29,6 +29,12 @@ public record Batch(
     ABORT
   }
 
+  /** The same kind of batch, of this many rows and beginning then. */
+  public Batch resized(long count, double begin) {
+    long shared = Math.min(count / 2, sharedRows);
+    return new Batch(table, sharedTable, count, shared, 0, mix, channels, begin, open, outcome);
+  }
+
   Batch scaled(double size, double time) {
     return new Batch(
         table,
