@@ -75,9 +75,7 @@ record Storage(Session session, Spread spread) implements Home {
 
   @Override
   public String clear(Table table) {
-    Layout layout = new Layout(table);
-    return "DROP TABLE %s CASCADE; DROP FUNCTION %s; DROP TYPE %s"
-        .formatted(layout.versions(), layout.apply(), layout.object("write"));
+    return new Layout(table).drop();
   }
 
   /** A source may spell a type in another way than this server does. */

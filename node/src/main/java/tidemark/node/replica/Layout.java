@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
@@ -45,6 +46,10 @@ public record Layout(Table table) {
     return object("apply");
   }
 
+  String applyInBulk() {
+    return object("bulk");
+  }
+
   /** The name of an object in {@code tidemark_data}: readable, unique, and safe without quotes. */
   public String name(String kind) {
     String plain = table.name().toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
@@ -68,7 +73,7 @@ public record Layout(Table table) {
     return index("", current(), definition) + "; " + index("", undo(), definition);
   }
 
-  String drop() {
+  public String drop() {
     return "%s; DROP TABLE %s CASCADE".formatted(dropRoutines(), versions());
   }
 
@@ -79,7 +84,8 @@ public record Layout(Table table) {
   }
 
   String dropRoutines() {
-    return "DROP FUNCTION IF EXISTS %s; DROP TYPE IF EXISTS %s".formatted(apply(), object("write"));
+    return "DROP FUNCTION IF EXISTS %s, %s; DROP TYPE IF EXISTS %s"
+        .formatted(apply(), applyInBulk(), object("write"));
   }
 
   /** Ends every row at this LSN. */
@@ -126,9 +132,30 @@ public record Layout(Table table) {
             .filter(i -> !table.isKey(i))
             .mapToObj(i -> column(i) + " = " + orKept(i, "t." + column(i)) + ", ")
             .collect(Collectors.joining()));
-    String body = table.isKeyless() ? "apply-keyless.sql" : "apply.sql";
-    return "CREATE OR REPLACE FUNCTION %s(text[], text[], text[], text[]) RETURNS void LANGUAGE plpgsql AS %s;\n"
-        .formatted(apply(), Sql.literal(Sql.template(Layout.class, body, values)));
+    values.put("g_columns", withParked("g.", parked));
+    values.put(
+        "stored_size",
+        Stream.concat(table.columns().stream().map(c -> Sql.name(c.name())), parked.stream())
+            .map("coalesce(pg_column_size(g.%s), 0)::int8"::formatted)
+            .collect(Collectors.joining(" + ")));
+    values.put(
+        "copy",
+        Sql.literal(
+            "COPY %s (%s, _tm_from, _tm_to) FROM STDIN (FORMAT csv)"
+                .formatted(undo(), withParked("", parked))));
+    return ("CREATE OR REPLACE FUNCTION %s(text[], text[], text[], text[]) RETURNS void LANGUAGE plpgsql AS %s;\n"
+            + "CREATE OR REPLACE FUNCTION %s(text[], text[], text[], text[], int, OUT _tm_copy text, OUT _tm_rows text) LANGUAGE plpgsql AS %s;\n")
+        .formatted(
+            apply(),
+            applyBody("keep.sql", values),
+            applyInBulk(),
+            applyBody("keep-bulk.sql", values));
+  }
+
+  private String applyBody(String keep, Map<String, String> values) {
+    values.put("keep", Sql.template(Layout.class, keep, values));
+    return Sql.literal(
+        Sql.template(Layout.class, table.isKeyless() ? "apply-keyless.sql" : "apply.sql", values));
   }
 
   /** The columns that are stored, as one who only reads them declares them. */

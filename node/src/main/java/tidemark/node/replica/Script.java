@@ -3,6 +3,7 @@ package tidemark.node.replica;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.Stage;
 import tidemark.core.apply.Writes;
@@ -12,7 +13,7 @@ import tidemark.core.log.Key;
 import tidemark.core.log.Lsn;
 import tidemark.node.postgres.Session;
 
-/** A batch as SQL: one transaction, sent in one round trip unless it inserts many rows. */
+/** A batch as SQL: one transaction, sent in one round trip unless it has many rows. */
 final class Script {
   static final String ARRIVE =
       "INSERT INTO tidemark_data.arrival VALUES (?, ?) ON CONFLICT (channel) DO UPDATE SET barrier = excluded.barrier";
@@ -55,12 +56,7 @@ final class Script {
       if (bulk) {
         bulkInserts.add(new BulkInsert(writes.table(), writes.inserted()));
       }
-      call(
-          barriers.current().applyFunctions().get(writes.table().id()),
-          RowArray.of(writes.passing()),
-          RowArray.of(writes.deleted()),
-          RowArray.of(writes.updated()),
-          RowArray.of(bulk ? List.of() : writes.inserted()));
+      apply(writes, bulk ? List.of() : writes.inserted());
       if (!writes.inserted().isEmpty()) {
         insertedKeys.int32(writes.table().id()).varint(writes.inserted().size());
         writes.inserted().forEach(row -> new Key(writes.table(), row.row()).writeTo(insertedKeys));
@@ -151,12 +147,24 @@ final class Script {
     }
   }
 
-  private void call(String function, RowArray... lists) {
-    sql.append("SELECT ").append(function);
-    for (int i = 0; i < lists.length; i++) {
-      sql.append(i == 0 ? "(" : ", ").append(lists[i].placeholder());
+  private void apply(Writes writes, List<Writes.Version> inserted) throws SQLException {
+    RowArray[] lists = {
+      RowArray.of(writes.passing()),
+      RowArray.of(writes.deleted()),
+      RowArray.of(writes.updated()),
+      RowArray.of(inserted)
+    };
+    StringJoiner arguments = new StringJoiner(", ");
+    for (RowArray list : lists) {
+      arguments.add(list.placeholder());
     }
-    add(")", (Object[]) lists);
+    if (BulkUndo.suits(writes)) {
+      flush();
+      BulkUndo.write(session, writes, arguments.toString(), List.of(lists));
+    } else {
+      String function = barriers.current().applyFunctions().get(writes.table().id());
+      add("SELECT " + function + "(" + arguments + ")", (Object[]) lists);
+    }
   }
 
   private void add(String statement, Object... values) {

@@ -19,9 +19,8 @@ BEGIN
           WHERE tidemark_data.digest(ROW({s_columns})) = alike.digest AND ROW({s_columns})::text COLLATE "C" = alike.spelled
           LIMIT cardinality(alike.ends)) enough) b
       WHERE t.ctid = b.tid
-      RETURNING {t_columns}, t._tm_from, alike.ends[b.nth])
-    INSERT INTO {undo} ({undo_columns}, _tm_from, _tm_to) SELECT * FROM gone;
-    GET DIAGNOSTICS _tm_done = ROW_COUNT;
+      RETURNING {t_columns}, t._tm_from, alike.ends[b.nth] AS _tm_to)
+    {keep}
     IF _tm_done <> cardinality($2) THEN
       PERFORM tidemark_data.missing({name}, cardinality($2) - _tm_done);
     END IF;

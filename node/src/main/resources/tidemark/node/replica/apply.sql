@@ -14,21 +14,19 @@ BEGIN
       USING unnest($2::{write}[]) n, LATERAL (SELECT s.ctid AS _tm_tid FROM {current} s WHERE {newest_of_key} LIMIT 1) b
       WHERE t.ctid = b._tm_tid
       RETURNING {t_columns}, t._tm_from, n._tm_to)
-    INSERT INTO {undo} ({undo_columns}, _tm_from, _tm_to) SELECT * FROM gone;
-    GET DIAGNOSTICS _tm_done = ROW_COUNT;
+    {keep}
     IF _tm_done <> cardinality($2) THEN
       PERFORM tidemark_data.missing({name}, cardinality($2) - _tm_done);
     END IF;
   END IF;
 
   IF $3 IS NOT NULL THEN
-    WITH replaced AS (
+    WITH gone AS (
       UPDATE {current} t SET {assignments}_tm_from = n._tm_from
       FROM unnest($3::{write}[]) n, LATERAL (SELECT s.ctid AS _tm_tid, s.* FROM {current} s WHERE {newest_of_key} LIMIT 1) b
       WHERE t.ctid = b._tm_tid
       RETURNING {b_columns}, b._tm_from, n._tm_to)
-    INSERT INTO {undo} ({undo_columns}, _tm_from, _tm_to) SELECT * FROM replaced;
-    GET DIAGNOSTICS _tm_done = ROW_COUNT;
+    {keep}
     IF _tm_done <> cardinality($3) THEN
       PERFORM tidemark_data.missing({name}, cardinality($3) - _tm_done);
     END IF;
