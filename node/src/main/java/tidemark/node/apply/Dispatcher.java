@@ -18,7 +18,10 @@ import tidemark.node.cluster.Message;
 import tidemark.node.queue.QueueEnd;
 import tidemark.node.task.Signal;
 
-/** Decides which channels a free lane takes next. It goes round them, so that none starves. */
+/**
+ * Decides which channels a free lane takes next. It goes round them, so that none starves, unless a
+ * large part has {@link Precedence}.
+ */
 final class Dispatcher {
   /**
    * A turn gathers a lane's share of all that waits, within these bounds; see {@link Batch#effort}.
@@ -27,6 +30,9 @@ final class Dispatcher {
   private static final long LEAST_TURN = 160;
 
   private static final long MOST_TURN = 2000;
+
+  /** More lanes than this are used only when the turns are as large as they get. */
+  private static final int SHARERS = 16;
 
   private static final int TURN_CHANNELS = 256;
   private static final long READ_AHEAD_BYTES = 48 << 20;
@@ -45,6 +51,7 @@ final class Dispatcher {
   private final Signal progressed;
   private final long batchBytes;
   private final long roundNanos;
+  private final Precedence precedence;
   private final ReentrantLock lock = new ReentrantLock();
 
   /** The lanes that wait. The latest goes first: its caches, and its server process's, are warm. */
@@ -68,6 +75,7 @@ final class Dispatcher {
     this.placement = placement;
     this.channels = channels;
     this.progressed = progressed;
+    precedence = new Precedence(channels);
     batchBytes = batchBytes(channels.size());
   }
 
@@ -87,7 +95,10 @@ final class Dispatcher {
         channels.get(i).coast();
         waiting += channels.get(i).waitingEffort();
       }
-      turnEffort = Math.max(LEAST_TURN, Math.min(MOST_TURN, waiting / placement.connections()));
+      turnEffort =
+          Math.max(
+              LEAST_TURN,
+              Math.min(MOST_TURN, waiting / Math.min(SHARERS, placement.connections())));
       announce();
       wakeIfNeeded(System.nanoTime());
     } finally {
@@ -100,7 +111,12 @@ final class Dispatcher {
     try {
       while (true) {
         long now = System.nanoTime();
-        List<Channel> group = gather(now);
+        List<Channel> group =
+            precedence
+                .next(channel -> isReady(channel, now))
+                .map(List::of)
+                .orElseGet(() -> gather(now));
+        group.forEach(channel -> channel.inLane = true);
         if (!group.isEmpty()) {
           boolean patient = group.get(0).strikes > 1;
           patientTurns += patient ? 1 : 0;
@@ -128,6 +144,7 @@ final class Dispatcher {
       for (Channel channel : turn.channels()) {
         channel.inLane = false;
         channel.coast();
+        precedence.finished(channel);
       }
       patientTurns -= turn.patient() ? 1 : 0;
       turns.incrementAndGet();
@@ -201,7 +218,6 @@ final class Dispatcher {
         if (!group.isEmpty() && (size >= turnEffort || effort + size / 2 > turnEffort)) {
           break;
         }
-        channel.inLane = true;
         group.add(channel);
         effort += size;
       }

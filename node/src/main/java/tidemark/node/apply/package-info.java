@@ -7,6 +7,6 @@
  * batch fails travels alone from then on, so that it holds up no other.
  *
  * <p>A large part can use all lanes: each fills one batch and passes the channel on before it
- * writes. The {@code Relay} keeps their commits in order.
+ * writes. The {@code Relay} keeps their commits in order, and {@code Precedence} lets it go first.
  */
 package tidemark.node.apply;

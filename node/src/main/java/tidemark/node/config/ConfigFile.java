@@ -202,7 +202,7 @@ public final class ConfigFile {
   private static Config.Apply apply(Section section) {
     Config.Apply apply =
         new Config.Apply(
-            section.get("connections", Section.number(1, 1000)).orElse(16),
+            section.get("connections", Section.number(1, 1000)).orElse(24),
             section.get("skew", value -> Quantity.skew(Section.text(value))).orElse(Skew.UNLIMITED),
             section.get("give-up", ConfigFile::duration).orElse(Duration.ofMinutes(1)),
             section.get("retention", ConfigFile::duration).orElse(Duration.ofSeconds(10)),

@@ -1,0 +1,70 @@
+package tidemark.node.apply;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import tidemark.core.log.Lsn;
+
+/**
+ * Decides which channel amid a large part goes next. Nothing is published until that part is in, so
+ * it goes before all that was committed after it.
+ *
+ * <p>Its channels have neighbouring rows. If they kept abreast, all of a page's rows would be
+ * updated at once, and the page has room for only an eighth of them. The rest would each need new
+ * index entries. So the channels are kept in eight groups, each some way behind the last, which
+ * finds the room free again.
+ */
+final class Precedence {
+  private static final int GROUPS = 8;
+
+  /** About a tenth of a second's rows, over all channels: several transactions, and few pages. */
+  private static final long DISTANCE_ROWS = 128_000;
+
+  private final List<Channel> channels;
+
+  /** The ordinals of those that were amid a part when a lane last gave them back. */
+  private final Map<Channel, Long> amid = new HashMap<>();
+
+  Precedence(List<Channel> channels) {
+    this.channels = channels;
+  }
+
+  void finished(Channel channel) {
+    if (channel.strikes == 0 && channel.isAmidPart()) {
+      amid.put(channel, channel.position().progress().ordinal());
+    } else if (!amid.isEmpty()) {
+      amid.remove(channel);
+    }
+  }
+
+  /** Nothing if no such channel is ready, or if another one that is ready has earlier work. */
+  Optional<Channel> next(Predicate<Channel> isReady) {
+    if (amid.isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<Channel> first = Optional.empty();
+    Lsn lowest = Lsn.MAX;
+    long least = Long.MAX_VALUE;
+    for (int nth = 0; nth < channels.size(); nth++) {
+      Channel channel = channels.get(nth);
+      Lsn reach = channel.reach.moment().lsn();
+      if (!lowest.covers(reach) || !isReady.test(channel)) {
+        continue;
+      }
+      long rank = rank(channel, nth);
+      if (!reach.equals(lowest) || rank < least) {
+        first = Optional.of(channel);
+        lowest = reach;
+        least = rank;
+      }
+    }
+    return first.filter(amid::containsKey);
+  }
+
+  private long rank(Channel channel, int nth) {
+    Long ordinal = amid.get(channel);
+    return ordinal == null ? -1 : ordinal + nth % GROUPS * DISTANCE_ROWS / amid.size();
+  }
+}
