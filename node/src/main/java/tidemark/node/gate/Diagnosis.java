@@ -98,7 +98,7 @@ final class Diagnosis {
         new Status.Queues(queuedBytes(), config.queue().capBytes()),
         hub.intake().heard().map(Intake.Heard::node).orElse(""),
         withChannels ? channels(site, upstream, own.lagMs()) : List.of(),
-        lookout.nodes(upstream.heard().map(Intake.Heard::node), Optional.of(hub.placer().loads())),
+        lookout.nodes(upstream.captureNodes(), Optional.of(hub.placer().loads())),
         sites,
         hub.sites().stream().flatMap(each -> copies(each, upstream).stream()).toList());
   }

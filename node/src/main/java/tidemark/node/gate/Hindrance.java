@@ -105,9 +105,10 @@ record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> 
       Status.Cause cause = upstream.heard().isPresent() ? SOURCE : CAPTURE;
       return blame(upstream.notes().copying() == null ? cause : COPY, obstacle);
     }
-    return upstream.heard().isEmpty()
-        ? blame(CAPTURE, "it is not reporting to the gate")
-        : Optional.empty();
+    int all = hub.intake().captures();
+    int silent = all - upstream.reports().size();
+    String who = all == 1 ? "it is" : "%d of its %d shares are".formatted(silent, all);
+    return silent > 0 ? blame(CAPTURE, who + " not reporting to the gate") : Optional.empty();
   }
 
   /** The site has all that the gate has let through. */

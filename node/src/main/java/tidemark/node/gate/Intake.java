@@ -145,6 +145,10 @@ final class Intake {
     return Optional.ofNullable(heard.get(gate.laggard() % attempts.length));
   }
 
+  synchronized List<Heard> allHeard() {
+    return List.copyOf(heard.values());
+  }
+
   synchronized Optional<Heard> lastThrottled() {
     return throttled;
   }

@@ -138,16 +138,18 @@ final class Lookout {
   /**
    * Every member.
    *
-   * @param capture the node that is reporting marks
+   * @param captures the nodes that are reporting marks
    * @param applying how many channels each apply node with a link has
    */
-  List<Status.Node> nodes(Optional<String> capture, Optional<Map<String, Integer>> applying) {
+  List<Status.Node> nodes(List<String> captures, Optional<Map<String, Integer>> applying) {
     Optional<Roll> recent = roll.filter(last -> !isStale(last.atNanos()));
     List<Status.Node> nodes = new ArrayList<>();
     for (Member member : config.members()) {
       String name = member.name();
       List<String> leads = new ArrayList<>();
-      capture.filter(name::equals).ifPresent(it -> leads.add(Member.Role.CAPTURE.toString()));
+      if (captures.contains(name)) {
+ leads.add(Member.Role.CAPTURE.toString());
+}
       if (name.equals(self.name())) {
         leads.add(Member.Role.GATE.toString());
       }
@@ -186,7 +188,7 @@ final class Lookout {
         wait,
         Optional.ofNullable(now.copying()),
         source(Optional.empty()),
-        nodes(Optional.empty(), Optional.empty()));
+        nodes(List.of(), Optional.empty()));
   }
 
   private static boolean isStale(long nanos) {

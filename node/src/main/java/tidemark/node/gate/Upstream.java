@@ -1,5 +1,6 @@
 package tidemark.node.gate;
 
+import java.util.List;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,12 +13,14 @@ import tidemark.node.cluster.Notes;
 /**
  * One look at all that comes before the gate, which every site depends on.
  *
- * @param heard capture's report, if it is recent
- * @param throttle why it has stopped reading, if it has lately
+ * @param reports of the captures that have been heard lately
+ * @param heard that of the one that the others wait for, unless any is missing
+ * @param throttle why reading has stopped, if it has lately
  */
 record Upstream(
     long nowNanos,
     Moment gate,
+    List<Intake.Heard> reports,
     Optional<Intake.Heard> heard,
     Optional<String> throttle,
     Notes.Page notes,
@@ -27,10 +30,12 @@ record Upstream(
 
   static Upstream look(Intake intake, Lookout lookout) {
     long now = System.nanoTime();
+    List<Intake.Heard> reports = intake.allHeard().stream().filter(heard -> now - heard.atNanos() < OVERDUE_NANOS).toList();
     return new Upstream(
         now,
         intake.gate(),
-        intake.heard().filter(heard -> now - heard.atNanos() < OVERDUE_NANOS),
+        reports,
+        intake.heard().filter(unused -> reports.size() == intake.captures()),
         intake
             .lastThrottled()
             .filter(heard -> now - heard.atNanos() < OVERDUE_NANOS)
@@ -77,12 +82,15 @@ record Upstream(
   /** Why each channel's queue takes no frames, if it does not. */
   Map<Integer, String> queueTroubles() {
     Map<Integer, String> troubles = new HashMap<>();
-    heard.ifPresent(
-        report -> {
-          for (Message.Trouble trouble : report.marks().troubles()) {
-            troubles.put(trouble.channel(), trouble.reason());
-          }
-        });
+    for (Intake.Heard report : reports) {
+      for (Message.Trouble trouble : report.marks().troubles()) {
+        troubles.put(trouble.channel(), trouble.reason());
+      }
+    }
     return troubles;
+  }
+
+  List<String> captureNodes() {
+    return reports.stream().map(Intake.Heard::node).toList();
   }
 }
