@@ -190,7 +190,7 @@ class MonitoringTest {
       Child watch = cluster.command("status", "--watch=0.1", "--json");
       eventually(() -> assertThat(watch.log()).contains("{\"state\":\"following\""));
       cluster.node("queue1").kill();
-      eventually(() -> assertThat(watch.log()).contains("no gate is up"));
+      eventually(() -> assertThat(watch.log()).contains("no gate is running"));
       assertThat(get(page, "readyz").statusCode()).isEqualTo(503);
       assertThat(head.value(STATE)).isEqualTo("down");
     }

@@ -79,6 +79,7 @@ public final class CaptureRole {
               post.share() == 0
                   ? new Preparation(config, source, notes).prepare(scope, coordinator, leadership)
                   : Setup.await(coordinator).checkFits(config);
+          notes.copied();
           SequenceWatch.start(scope, config, setup.queues());
           Attempt attempt =
               new Attempt(

@@ -45,6 +45,13 @@ public final class Notes {
     changed.raise();
   }
 
+  /** Ends what {@link #copying} began, and leaves any other obstacle. */
+  public void copied() {
+    if (page.get().copying() != null) {
+      obstacle("it is opening the queues");
+    }
+  }
+
   public void warning(String text) {
     page.updateAndGet(now -> new Page(now.obstacle(), text, now.resync(), now.copying()));
     changed.raise();

@@ -30,6 +30,7 @@ final class Diagnosis {
   private final Lookout lookout;
   private final Map<SiteState, Lag> lags = new LinkedHashMap<>();
   private final History history = new History();
+  private final Chronicle chronicle = new Chronicle();
   private Catalog catalog = Catalog.EMPTY;
   private List<List<String>> tables = List.of();
 
@@ -43,7 +44,18 @@ final class Diagnosis {
   void keepObserving() throws InterruptedException {
     for (; ; Thread.sleep(OBSERVE_MILLIS)) {
       observe();
+      chronicle();
     }
+  }
+
+  private synchronized void chronicle() {
+    long now = System.nanoTime();
+    lags.forEach(
+        (site, lag) ->
+            chronicle.note(
+                site.site().name(),
+                lag.millis(now, System.currentTimeMillis()),
+                () -> site(site, observe())));
   }
 
   private synchronized Upstream observe() {
@@ -74,7 +86,6 @@ final class Diagnosis {
   /** As seen from the site with this number. */
   synchronized Status status(int number, boolean withChannels) {
     Upstream upstream = observe();
-    nameTables();
     SiteState site = hub.sites().get(number);
     List<Status.Site> sites = hub.sites().stream().map(each -> site(each, upstream)).toList();
     Status.Site own = sites.get(number);
@@ -105,13 +116,14 @@ final class Diagnosis {
 
   /** Which tables each channel carries, by their present names. */
   @SuppressWarnings("ReferenceEquality") // Comparing a large catalog costs more than the status.
-  private void nameTables() {
+  private List<List<String>> tables() {
     SiteState first = hub.sites().get(0);
     Catalog now = first.catalogs().at(first.consistent().lsn()).catalog();
     if (tables.isEmpty() || now != catalog) {
       catalog = now;
       tables = hub.setup().plan().tablesByChannel(now);
     }
+    return tables;
   }
 
   private long lagMillis(SiteState site, Upstream upstream) {
@@ -138,14 +150,15 @@ final class Diagnosis {
         site.head().map(DatabaseUri::toString).orElse(null),
         site.isOpen(),
         millis,
-        new Hindrance(hub, site, upstream, tables).find(lag, millis).orElse(null));
+        new Hindrance(hub, site, upstream, tables()).find(lag, millis).orElse(null));
   }
 
   private List<Status.Channel> channels(SiteState site, Upstream upstream, long lagMillis) {
+    List<List<String>> names = tables();
     Map<Integer, String> queueTroubles = upstream.queueTroubles();
     Map<CopyState, Map<Integer, String>> nodes = new HashMap<>();
     List<Status.Channel> channels = new ArrayList<>();
-    for (int channel = 0; channel < tables.size(); channel++) {
+    for (int channel = 0; channel < names.size(); channel++) {
       CopyState copy = site.read(channel % site.site().shards());
       Tail tail = hub.intake().tail(channel);
       int index = copy.copy().shard().indexOf(channel);
@@ -154,7 +167,7 @@ final class Diagnosis {
       channels.add(
           new Status.Channel(
               channel,
-              tables.get(channel),
+              names.get(channel),
               tail.mark().toString(),
               reach.toString(),
               lags.get(site).millisAt(reach, lagMillis),

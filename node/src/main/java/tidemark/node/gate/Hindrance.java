@@ -87,7 +87,7 @@ record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> 
     return apply(
         lag.standingMillis(upstream.nowNanos()) < TROUBLE_HEARD_MILLIS
             ? "it is still applying"
-            : "it is applying a large transaction");
+            : "it is still applying, perhaps a large transaction");
   }
 
   private Optional<Wait> apply(String usual) {

@@ -148,8 +148,8 @@ final class Lookout {
       String name = member.name();
       List<String> leads = new ArrayList<>();
       if (captures.contains(name)) {
- leads.add(Member.Role.CAPTURE.toString());
-}
+        leads.add(Member.Role.CAPTURE.toString());
+      }
       if (name.equals(self.name())) {
         leads.add(Member.Role.GATE.toString());
       }
@@ -183,7 +183,7 @@ final class Lookout {
     Status.Wait wait =
         Status.Wait.of(
             now.copying() == null ? Status.Cause.CAPTURE : Status.Cause.COPY,
-            now.obstacle().isEmpty() ? "it has not started" : now.obstacle());
+            now.obstacle().isEmpty() ? "it has not reported yet" : now.obstacle());
     return Status.preparing(
         wait,
         Optional.ofNullable(now.copying()),

@@ -1,8 +1,8 @@
 package tidemark.node.gate;
 
-import java.util.List;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
@@ -30,7 +30,8 @@ record Upstream(
 
   static Upstream look(Intake intake, Lookout lookout) {
     long now = System.nanoTime();
-    List<Intake.Heard> reports = intake.allHeard().stream().filter(heard -> now - heard.atNanos() < OVERDUE_NANOS).toList();
+    List<Intake.Heard> reports =
+        intake.allHeard().stream().filter(heard -> now - heard.atNanos() < OVERDUE_NANOS).toList();
     return new Upstream(
         now,
         intake.gate(),

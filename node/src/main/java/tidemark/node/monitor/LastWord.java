@@ -101,6 +101,6 @@ final class LastWord {
     } else if (traces.stream().anyMatch(Noticeboard.Trace::connected)) {
       return "Tidemark hangs or is cut off: it neither answers nor reports to the replica";
     }
-    return config.isAlone() ? "Tidemark is not running" : "Tidemark is not running: no gate is up";
+    return config.isAlone() ? "Tidemark is not running" : "no gate is running";
   }
 }

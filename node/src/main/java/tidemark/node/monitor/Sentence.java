@@ -2,6 +2,7 @@ package tidemark.node.monitor;
 
 import java.util.List;
 import java.util.Locale;
+import tidemark.core.log.Lsn;
 import tidemark.node.config.Quantity;
 
 /** The answer in one line, the same wherever it is shown. It takes the nulls of {@link Status}. */
@@ -16,8 +17,9 @@ public final class Sentence {
 
   static String position(String consistentLsn, Long lagMs, Status.Wait wait) {
     Status.State state = Status.State.of(wait);
-    if (consistentLsn == null) {
-      return state == Status.State.COPYING ? "No consistent state yet." : "No consistent LSN.";
+    // A new gate has 0/0 until the replica has answered it.
+    if (consistentLsn == null || consistentLsn.equals(Lsn.ZERO.toString())) {
+      return state == Status.State.COPYING ? "No consistent state yet." : "Consistent LSN unknown.";
     } else if (lagMs == null) {
       return "Consistent at " + consistentLsn + ".";
     }
