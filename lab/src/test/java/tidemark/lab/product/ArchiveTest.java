@@ -128,6 +128,9 @@ class ArchiveTest {
             command -> {
               String help = shell(link + " help " + command, 0);
               assertThat(help).containsPattern("(?s)Examples?:\n.*tidemark " + command);
+              assertThat(help.substring(help.indexOf("Example")))
+                  .as("an example that is broken over lines")
+                  .doesNotContainPattern("(?m)^  .*\\n[^ \\n]");
               assertThat(reference)
                   .contains("`tidemark " + command)
                   .contains(matches("(?m)^ +(?:-., )?(--[a-z-]+)", help));

@@ -40,7 +40,7 @@ import tidemark.node.task.Scope;
     footer = {
       "%nExamples:",
       "  tidemark destroy",
-      "  tidemark destroy --source postgresql://postgres@db1/ledger   # all else is lost"
+      "  tidemark destroy --source postgresql://db1/ledger   # if all else is lost"
     })
 final class DestroyCommand implements Callable<Integer> {
   /** {@code others} are the slots of other replicators, which stay. */

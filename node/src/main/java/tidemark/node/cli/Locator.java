@@ -1,8 +1,10 @@
 package tidemark.node.cli;
 
+import java.util.Optional;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidemark.node.config.Config;
+import tidemark.node.config.ConfigException;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.security.CertificateFolder;
 import tidemark.node.security.Identity;
@@ -25,6 +27,15 @@ final class Locator {
         .map(path -> ConfigFile.read(place.file(), ConfigFile.Flags.NONE))
         .filter(read -> read.members().isEmpty())
         .orElseGet(this::config);
+  }
+
+  /** For a command that lasts: a {@code run} may start later, and has a new port each time. */
+  Optional<Config> anew(Config earlier) {
+    try {
+      return Optional.of(earlier.members().size() > 1 ? earlier : config());
+    } catch (ConfigException e) {
+      return Optional.empty();
+    }
   }
 
   /** Also takes on a certificate, if the replicator's nodes ask for one. */

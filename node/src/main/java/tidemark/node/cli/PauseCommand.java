@@ -35,7 +35,7 @@ final class PauseCommand implements Callable<Integer> {
     Config config = locator.config();
     Lsn at = PauseClient.pause(config);
     boolean reached =
-        Arrival.at(config.sites().get(0), Optional.of(config))
+        Arrival.at(config.sites().get(0), () -> Optional.of(config))
             .await(at, Optional.of(PATIENCE))
             .isPresent();
     if (locator.json) {

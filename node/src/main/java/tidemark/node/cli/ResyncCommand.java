@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -138,11 +140,17 @@ final class ResyncCommand implements Callable<Integer> {
                             : status.summary())
                 .orElse("Tidemark is not running.");
         bar.update(
-            (double) done / tables.size(),
+            (done + shareIn(news)) / tables.size(),
             "%d of %d tables. %s".formatted(done, tables.size(), news));
         Thread.sleep(LOOK_MILLIS);
       }
     }
+  }
+
+  /** Capture's note ends with how far it is with the present table. */
+  private static double shareIn(String news) {
+    Matcher percent = Pattern.compile("(\\d+)%$").matcher(news);
+    return percent.find() ? Integer.parseInt(percent.group(1)) / 100.0 : 0;
   }
 
   /** How many of the tables have been copied. */

@@ -45,7 +45,7 @@ import tidemark.node.config.ConfigException;
 public final class Tidemark {
   private static final String[] EXAMPLES = {
     "%nExamples:",
-    "  tidemark run --source postgresql://db1/ledger --replica postgresql://db2/ledger",
+    "  tidemark run --source postgresql://db1/bank --replica postgresql://db2/bank",
     "  tidemark status --watch",
     "  tidemark help wait",
     "%nDatabases are named as for psql: by a URI or key=value pairs, with the PG*",

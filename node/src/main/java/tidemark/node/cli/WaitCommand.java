@@ -28,7 +28,7 @@ import tidemark.node.task.Scope;
     footer = {
       "%nExamples:",
       "  tidemark wait",
-      "  lsn=$(psql -qAt ledger -c 'UPDATE ...' -c 'SELECT pg_current_wal_insert_lsn()')",
+      "  lsn=$(psql -At ledger -c 'SELECT pg_current_wal_insert_lsn()')",
       "  tidemark wait --lsn $lsn --timeout 10s",
       "%nIn SQL, on the replica: CALL tidemark.wait_for_lsn('16/B374D848', '10s');"
     })
@@ -67,7 +67,7 @@ final class WaitCommand implements Callable<Integer> {
             .map(known -> site.map(known::site).orElse(known.sites().get(0)))
             .orElseGet(() -> Site.ofOneServer(Site.DEFAULT, Arguments.replica(replica.get())));
     Lsn target = lsn.orElseGet(() -> endOfLog(config.orElseThrow()));
-    Arrival arrival = Arrival.at(chosen, config.filter(known -> !known.members().isEmpty()));
+    Arrival arrival = Arrival.at(chosen, () -> config.flatMap(locator::anew));
     Lsn reached =
         arrival
             .await(target, timeout)

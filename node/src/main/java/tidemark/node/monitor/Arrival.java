@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import tidemark.core.log.Lsn;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
@@ -34,19 +35,19 @@ public final class Arrival {
   private static final Set<String> PASSING = Set.of("40001", "3F000", "42883", "42P01", "53300");
 
   private final Site site;
-  private final Optional<Config> replicator;
+  private final Supplier<Optional<Config>> replicator;
   private final Signal news = new Signal();
   private final AtomicReference<Optional<Lsn>> seen = new AtomicReference<>(Optional.empty());
   private volatile String refusal = "The replica has not answered.";
   private volatile Optional<Status> status = Optional.empty();
 
-  private Arrival(Site site, Optional<Config> replicator) {
+  private Arrival(Site site, Supplier<Optional<Config>> replicator) {
     this.site = site;
     this.replicator = replicator;
   }
 
-  /** The {@code replicator}, if it is known, is asked why it takes long. */
-  public static Arrival at(Site site, Optional<Config> replicator) {
+  /** The {@code replicator}, once it can be found, is asked why it takes long. */
+  public static Arrival at(Site site, Supplier<Optional<Config>> replicator) {
     return new Arrival(site, replicator);
   }
 
@@ -56,7 +57,7 @@ public final class Arrival {
     try (Scope scope = new Scope();
         ProgressBar bar = new ProgressBar()) {
       site.entrances().forEach(uri -> scope.spawn("asking", () -> keepAsking(scope, uri)));
-      replicator.ifPresent(config -> scope.spawn("status", () -> keepInformed(config)));
+      scope.spawn("status", this::keepInformed);
       for (Optional<Lsn> first = Optional.empty(); ; news.await(DRAW_NANOS)) {
         Optional<Lsn> now = seen.get();
         long waited = System.nanoTime() - began;
@@ -99,10 +100,13 @@ public final class Arrival {
     return (double) (now.get().bits() - start) / (double) (target.bits() - start);
   }
 
-  private void keepInformed(Config config) throws InterruptedException {
+  private void keepInformed() throws InterruptedException {
     for (long pause = STATUS_MILLIS / 4; ; pause = STATUS_MILLIS) {
       Thread.sleep(pause);
-      status = Optional.of(StatusClient.report(config).status());
+      Optional<Config> config = replicator.get();
+      if (config.isPresent()) {
+        status = Optional.of(StatusClient.report(config.get()).status());
+      }
     }
   }
 
@@ -119,7 +123,7 @@ public final class Arrival {
           throw new ConfigException(List.of(database.cannotUse(e)));
         }
         refusal =
-            "The replica does not answer yet: " + e.getMessage().lines().findFirst().orElse("");
+            e.getMessage().lines().findFirst().orElse("").replaceFirst("^[A-Z]+: ", "Not yet: ");
       }
     }
   }

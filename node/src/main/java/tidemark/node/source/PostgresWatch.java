@@ -32,7 +32,9 @@ final class PostgresWatch implements Source.Watch, AutoCloseable {
   private volatile boolean closed;
   private Optional<Session> kept = Optional.empty();
   private long openedNanos;
-  private Lsn logEnd = Lsn.ZERO;
+
+  /** Where the log ended at the last look; nothing if this session has failed to {@link #nudge}. */
+  private Optional<Lsn> logEnd = Optional.empty();
 
   PostgresWatch(Database database, Source.Slot slot, Backlogs backlogs) {
     this.backlogs = backlogs;
@@ -58,7 +60,7 @@ final class PostgresWatch implements Source.Watch, AutoCloseable {
     try {
       kept = Optional.of(database.open(connection, "watch").impatient(PostgresSource.SILENCE));
       openedNanos = System.nanoTime();
-      logEnd = Lsn.ZERO;
+      logEnd = Optional.of(Lsn.ZERO);
       return look(kept.get());
     } catch (SQLException e) {
       if (Database.isAway(e) || Thread.currentThread().isInterrupted()) {
@@ -84,12 +86,15 @@ final class PostgresWatch implements Source.Watch, AutoCloseable {
    */
   private void nudge(Session session) throws SQLException {
     try {
-      logEnd = Lsn.parse(session.text(NUDGE, logEnd.toString()));
+      if (logEnd.isPresent()) {
+logEnd = Optional.of(Lsn.parse(session.text(NUDGE, logEnd.get().toString())));
+}
     } catch (SQLException e) {
       if (Database.isAway(e)) {
         throw e;
       }
       // It is a standby, or our role may not write messages. The next commit will do as well.
+ logEnd = Optional.empty();
     }
   }
 
