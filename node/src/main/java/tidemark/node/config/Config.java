@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import tidemark.core.ProblemException;
 import tidemark.core.gate.Skew;
 
 /**
@@ -75,16 +76,17 @@ public record Config(
                     "Give --site one of those."));
   }
 
+  /** Not knowing it is no reason to exit: the nodes learn of a new copy one restart at a time. */
   public Copy copy(String name) {
     return copies().stream()
         .filter(copy -> copy.name().equals(name))
         .findAny()
         .orElseThrow(
             () ->
-                new ConfigException(
+                new ProblemException(
                     "the gate names the unknown copy " + name,
                     "",
-                    "Give every node the same cluster file."));
+                    "Restart this node with the same cluster file as the gate's."));
   }
 
   /** The first copy of the first site, by which the replicator as a whole is known. */

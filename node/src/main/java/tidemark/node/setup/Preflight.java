@@ -12,6 +12,7 @@ import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Site;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.Installation;
@@ -31,7 +32,7 @@ public final class Preflight {
   private Preflight(Config config) {
     this.config = config;
     source = Source.of(config);
-    replica = new Database("replica", config.replica());
+    replica = new Database(label(config.copies().get(0)), config.replica());
   }
 
   /**
@@ -97,7 +98,7 @@ public final class Preflight {
       }
       Optional<Catalog> catalog = checkSource(scope, stored.isPresent());
       List<Problem> onReplica = problemsOf(installation);
-      problems.addAll(onReplica);
+      onReplica.forEach(found -> problems.add(about(config.copies().get(0), found)));
       if (catalog.isPresent() && onReplica.isEmpty() && stored.isEmpty()) {
         problems.addAll(installation.typeProblems(catalog.get()));
       }
@@ -117,19 +118,19 @@ public final class Preflight {
   }
 
   /** What messages call a copy. */
-  static String label(Config config, Copy copy) {
-    return copy.uri().equals(config.replica()) ? "replica" : "copy " + copy.name();
+  static String label(Copy copy) {
+    return copy.name().equals(Site.DEFAULT) ? "replica" : "copy " + copy.name();
   }
 
-  static Problem about(Config config, Copy copy, Problem found) {
-    return copy.uri().equals(config.replica()) ? found : found.about(label(config, copy));
+  static Problem about(Copy copy, Problem found) {
+    return copy.name().equals(Site.DEFAULT) ? found : found.about(label(copy));
   }
 
   private void checkShard(Scope scope, Copy copy) {
-    Database database = new Database(label(config, copy), copy.uri());
+    Database database = new Database(label(copy), copy.uri());
     try {
       for (Problem found : problemsOf(new Installation(database.open(scope, "check")))) {
-        problems.add(about(config, copy, found));
+        problems.add(about(copy, found));
       }
     } catch (SQLException e) {
       failed(e, database.cannotUse(e));

@@ -70,7 +70,7 @@ public record Survey(
       for (Site site : config.sites()) {
         site.heads().forEach(head -> visit("head", head, (scope, session) -> head(head, session)));
         for (Copy copy : site.copies()) {
-          visit(Preflight.label(config, copy), copy.uri(), (scope, session) -> copy(copy, session));
+          visit(Preflight.label(copy), copy.uri(), (scope, session) -> copy(copy, session));
         }
       }
       nodes();
@@ -107,7 +107,7 @@ public record Survey(
       Installation installation = new Installation(session);
       setUp |= Setup.on(installation).isPresent();
       for (Problem found : installation.problems(config.apply().connections())) {
-        errors.add(Preflight.about(config, copy, found));
+        errors.add(Preflight.about(copy, found));
       }
       if (!session.holds("SELECT current_setting('fsync')::bool")) {
         warnings.add(

@@ -87,14 +87,14 @@ final class PostgresWatch implements Source.Watch, AutoCloseable {
   private void nudge(Session session) throws SQLException {
     try {
       if (logEnd.isPresent()) {
-logEnd = Optional.of(Lsn.parse(session.text(NUDGE, logEnd.get().toString())));
-}
+        logEnd = Optional.of(Lsn.parse(session.text(NUDGE, logEnd.get().toString())));
+      }
     } catch (SQLException e) {
       if (Database.isAway(e)) {
         throw e;
       }
       // It is a standby, or our role may not write messages. The next commit will do as well.
- logEnd = Optional.empty();
+      logEnd = Optional.empty();
     }
   }
 
