@@ -92,7 +92,7 @@ public record HeadLayout(
                 "servers",
                 servers,
                 "readable",
-                Views.READABLE,
+                Views.functions(true),
                 "status",
                 Noticeboard.views(true),
                 "catalog",

@@ -288,7 +288,7 @@ public final class Installation {
             "format",
             Integer.toString(Format.LAYOUT.written()),
             "readable",
-            Views.READABLE,
+            Views.functions(false),
             "status",
             Noticeboard.views(false)));
   }

@@ -24,10 +24,11 @@ import tidemark.node.postgres.Sql;
  */
 final class Views {
 
-  /** The functions for readers that are the same on a copy and a head. */
-  static final String READABLE =
-      Sql.template(Views.class, "readable.sql", Map.of())
-          + Sql.template(Views.class, "fan-out.sql", Map.of());
+  /** The functions for readers that a copy and a head both have. */
+  static String functions(boolean onHead) {
+    return Sql.template(Views.class, "readable.sql", Map.of())
+        + Sql.template(Views.class, "fan-out.sql", Map.of("operator_cost", onHead ? "1" : "0.0025"));
+  }
 
   /** {@code identity} stays the same when the column is renamed, and differs if it is retyped. */
   private record Shown(String identity, int typeOid, String name) {}

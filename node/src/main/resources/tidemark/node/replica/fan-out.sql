@@ -23,7 +23,9 @@ END $$;
 
 -- Runs the query once for each shard of a table, whose rows there it reads as "shard", and returns all their rows.
 -- It has the caller's rights and the calling statement's snapshot, so the text can do nothing that the caller cannot.
-CREATE FUNCTION tidemark.fan_out(whole regclass, query text) RETURNS SETOF record LANGUAGE plpgsql STABLE STRICT ROWS 100 AS $$
+-- Work on the head is made dear: a planner that expects many groups would otherwise fetch the rows and add them up here.
+CREATE FUNCTION tidemark.fan_out(whole regclass, query text) RETURNS SETOF record LANGUAGE plpgsql STABLE STRICT ROWS 100
+  SET cpu_operator_cost = {operator_cost} SET jit = off AS $$
 BEGIN
   RETURN QUERY EXECUTE tidemark.fanned_out(whole, query);
 END $$;
