@@ -27,7 +27,8 @@ final class Views {
   /** The functions for readers that a copy and a head both have. */
   static String functions(boolean onHead) {
     return Sql.template(Views.class, "readable.sql", Map.of())
-        + Sql.template(Views.class, "fan-out.sql", Map.of("operator_cost", onHead ? "1" : "0.0025"));
+        + Sql.template(
+            Views.class, "fan-out.sql", Map.of("operator_cost", onHead ? "1" : "0.0025"));
   }
 
   /** {@code identity} stays the same when the column is renamed, and differs if it is retyped. */
