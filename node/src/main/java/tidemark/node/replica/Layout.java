@@ -143,8 +143,10 @@ public record Layout(Table table) {
         Sql.literal(
             "COPY %s (%s, _tm_from, _tm_to) FROM STDIN (FORMAT csv)"
                 .formatted(undo(), withParked("", parked))));
-    return ("CREATE OR REPLACE FUNCTION %s(text[], text[], text[], text[]) RETURNS void LANGUAGE plpgsql AS %s;\n"
-            + "CREATE OR REPLACE FUNCTION %s(text[], text[], text[], text[], int, OUT _tm_copy text, OUT _tm_rows text) LANGUAGE plpgsql AS %s;\n")
+    return """
+    CREATE OR REPLACE FUNCTION %s(text[], text[], text[], text[]) RETURNS void LANGUAGE plpgsql AS %s;
+    CREATE OR REPLACE FUNCTION %s(text[], text[], text[], text[], int, OUT _tm_copy text, OUT _tm_rows text) LANGUAGE plpgsql AS %s;
+    """
         .formatted(
             apply(),
             applyBody("keep.sql", values),
