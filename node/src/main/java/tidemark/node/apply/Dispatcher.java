@@ -1,14 +1,10 @@
 package tidemark.node.apply;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import tidemark.core.gate.Clearance;
 import tidemark.core.log.Item;
@@ -27,7 +23,7 @@ final class Dispatcher {
    * A turn gathers a lane's share of all that waits, within these bounds; see {@link Batch#effort}.
    * Below the first, the cost of a transaction would outweigh that of its rows.
    */
-  private static final long LEAST_TURN = 160;
+  private static final long LEAST_TURN = 128;
 
   private static final long MOST_TURN = 2000;
 
@@ -54,9 +50,7 @@ final class Dispatcher {
   private final Precedence precedence;
   private final ReentrantLock lock = new ReentrantLock();
 
-  /** The lanes that wait. The latest goes first: its caches, and its server process's, are warm. */
-  private final Deque<Condition> idle = new ArrayDeque<>();
-
+  private final IdleLanes idle = new IdleLanes(lock);
   private int next;
   private long turnEffort = LEAST_TURN;
   private int patientTurns;
@@ -100,9 +94,9 @@ final class Dispatcher {
               LEAST_TURN,
               Math.min(MOST_TURN, waiting / Math.min(SHARERS, placement.connections())));
       announce();
-      wakeIfNeeded(System.nanoTime());
+      callLanes(System.nanoTime());
     } finally {
-      lock.unlock();
+      idle.unlock();
     }
   }
 
@@ -120,21 +114,15 @@ final class Dispatcher {
         if (!group.isEmpty()) {
           boolean patient = group.get(0).strikes > 1;
           patientTurns += patient ? 1 : 0;
-          wakeIfNeeded(now); // This lane may be long about it.
+          callLanes(now); // This lane may be long about it.
           // The shorter the transactions, the sooner a page's dead rows make room for updates.
           boolean staged = group.get(0).isAmidPart();
           return new Turn(group, patient, staged ? Item.Chunk.FULL_BYTES : batchBytes);
         }
-        Condition called = lock.newCondition();
-        idle.push(called);
-        try {
-          called.await(untilRested(now), TimeUnit.NANOSECONDS);
-        } finally {
-          idle.remove(called);
-        }
+        idle.await(untilRested(now));
       }
     } finally {
-      lock.unlock();
+      idle.unlock();
     }
   }
 
@@ -150,7 +138,7 @@ final class Dispatcher {
       turns.incrementAndGet();
       announce();
     } finally {
-      lock.unlock();
+      idle.unlock();
     }
   }
 
@@ -159,9 +147,9 @@ final class Dispatcher {
     lock.lock();
     try {
       finish(turn);
-      wakeIfNeeded(System.nanoTime());
+      callLanes(System.nanoTime());
     } finally {
-      lock.unlock();
+      idle.unlock();
     }
   }
 
@@ -197,13 +185,19 @@ final class Dispatcher {
     }
   }
 
-  /** Some lane has to take the channels that are ready, and to look after those that rest. */
-  private void wakeIfNeeded(long now) {
-    if (!idle.isEmpty()
-        && (untilRested(now) < Long.MAX_VALUE
-            || channels.stream().anyMatch(channel -> isReady(channel, now)))) {
-      idle.pop().signal();
+  /**
+   * Enough lanes have to take the channels that are ready, and one to look after those that rest.
+   */
+  private void callLanes(long now) {
+    boolean ready = false;
+    long effort = 0;
+    for (Channel channel : channels) {
+      if (isReady(channel, now)) {
+        ready = true;
+        effort += Math.min(turnEffort, channel.backlog());
+      }
     }
+    idle.call(ready || untilRested(now) < Long.MAX_VALUE ? Math.max(1, effort / turnEffort) : 0);
   }
 
   private List<Channel> gather(long now) {

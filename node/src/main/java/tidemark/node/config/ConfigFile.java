@@ -86,7 +86,7 @@ public final class ConfigFile {
     Selection selection =
         new Selection(patterns("include", flags.include()), patterns("exclude", flags.exclude()));
     int decoders = root.get("decoders", Section.number(0, 16)).orElse(4);
-    Duration tick = root.get("tick", ConfigFile::duration).orElse(Duration.ofMillis(1));
+    Duration tick = root.get("tick", ConfigFile::duration).orElse(Duration.ofMillis(3));
     int captures = captures(source, members, channels.orElse(Config.DEFAULT_CHANNELS));
     List<Site> sites = SitesReader.read(root, replica);
     checkSites(members, sites);
