@@ -22,8 +22,4 @@ The bank's load from the generator, on 32 cores; one run of 15 s each, so differ
 | 32 lanes, 3 kB, tick 3 ms, four processes | 17 / 31 | 5.1 | 3.9 |
 
 We expected smaller groups and a shorter tick to cut the lag. They only cost CPU, so most of the 18 ms is elsewhere; at 1,000
-transactions a second it is 8 ms. Where, has not been profiled yet.
-
-## Known weakness
-A reader's old snapshot pins every version of the progress rows, and each compare-and-set walks them. Finding a row by its `ctid`
-would avoid that.
+transactions a second it is 8 ms. It was [profiled later](hot-path.md), and turns are now sized otherwise.

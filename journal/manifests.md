@@ -23,4 +23,4 @@ all channels fall back on heartbeats.
 ## Wrong guesses
 - The first sketch kept only "the cut before this channel's first unacknowledged part" in memory. After a restart the new attempt
   cuts at other LSNs than the old manifests did, and could announce a gate that the next recovery would not reach. Hence the debts.
-- A quiet channel is cheap in the queues, but not yet in the replica: its progress row is still updated whenever the gate moves.
+- A quiet channel was cheap in the queues, but at first [not in the replica](hot-path.md): its progress row was updated whenever the gate moved.

@@ -16,3 +16,4 @@ all channels apply as one batch.
 [Large parts](../large-parts.md).
 [`revisions`](revisions/Measure.java) times [schema changes](../schema-changes.md) and [a resync](../resync.md).
 [`audit`](audit/README.md) is the recorder of [the faults on separate machines](../../docs/faults.md).
+[`hot-path`](hot-path/trace.patch) times [each stage of the way](../hot-path.md).
