@@ -21,8 +21,15 @@ record BulkUndo(String statement, byte[] rows) {
   /** Rule 8: a small change can replace a large row. Those go to undo on the server. */
   private static final int MOST_BYTES = 2 << 20;
 
+  /** Only a large part's: a backlog of small transactions is limited by CPU, and this adds some. */
   static boolean suits(Writes writes) {
-    return count(writes) >= WORTHWHILE_ROWS;
+    return count(writes) >= WORTHWHILE_ROWS
+        && Stream.concat(writes.deleted().stream(), writes.updated().stream())
+                .map(Writes.Version::to)
+                .distinct()
+                .limit(2)
+                .count()
+            == 1;
   }
 
   /** Makes the writes, given as the lists that {@code arguments} has the placeholders for. */
