@@ -38,6 +38,8 @@ A channel still has one position, set by compare-and-set, so nothing durable is 
 fails all later batches, and the channel goes on alone from what is stored. Batches that others must read back (fragments, handovers,
 deferred changes, barriers) are not overtaken. The simulation writes ahead too, and catches a relay that ignores shared keys.
 
+[Fewer log records](log-records.md) came later.
+
 With it, channels are dealt round the apply nodes, and a chunk and its batch end at 128 kB. On one channel a chunk had been megabytes.
 
 ## Measured
