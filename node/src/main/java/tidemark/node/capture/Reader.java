@@ -41,6 +41,10 @@ final class Reader {
   private final Complaint throttled = new Complaint(LOG);
   private final Complaint warnings = new Complaint(LOG);
   private volatile boolean wasThrottled;
+
+  /** False all through a large transaction, which a new stream would have to decode again. */
+  private volatile boolean couldStop;
+
   private volatile boolean outrun;
   private long lastReleaseNanos = System.nanoTime();
 
@@ -97,15 +101,24 @@ final class Reader {
     PgOutput decoder = new PgOutput();
     // Fed in a method of its own, so that a large message is let go before the next one is read.
     while (true) {
-      if (outrun && lineage.isBetweenTransactions()) {
-        throw new Source.StartAgain("the source is too far ahead for one walsender");
-      } else if (!feed(stream.next(), decoder, stream, release)) {
+      if (lineage.isBetweenTransactions()) {
+        considerStartingAgain();
+      }
+      if (!feed(stream.next(), decoder, stream, release)) {
         Optional<Problem> obstacle = pacer.obstacle();
         if (obstacle.isPresent()) {
           return obstacle.get();
         }
         waitOutThrottle(stream, release);
       }
+    }
+  }
+
+  private void considerStartingAgain() throws Source.StartAgain {
+    if (outrun) {
+      throw new Source.StartAgain("the source is too far ahead for one walsender");
+    } else if (!couldStop) {
+      couldStop = true;
     }
   }
 
@@ -161,9 +174,10 @@ final class Reader {
   private void keepWatching(Source.Watch watch) throws SQLException, InterruptedException {
     for (int behind = 0; ; outrun = behind >= LOOKS_BEHIND) {
       wasThrottled = false;
+      couldStop = false;
       Thread.sleep(WATCH_MILLIS);
       look(watch);
-      behind = !wasThrottled && watch.outruns(pacer.read()) ? behind + 1 : 0;
+      behind = couldStop && !wasThrottled && watch.outruns(pacer.read()) ? behind + 1 : 0;
     }
   }
 
