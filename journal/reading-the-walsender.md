@@ -30,13 +30,35 @@ test, and then a connection that had been held up by a full disk came back at 30
 size had grown to 7,605 bytes, half the largest window that it had seen, while the window had settled at 6,084. TCP does not send into
 less than a segment until its probe timer fires, five times a second. Java can pin neither number.
 
+## The second, and why it was not enough
+A 128 kB buffer, which leaves room for two full segments, and a pause of 60 ms, but only while the walsender was more than 100 ms
+behind. It drained at 1.4 times one subscription. But the bank's 120,000 rows a second are more than an eager reader gets, so at that load
+it would be pausing most of the time.
+
 ## The choice
-A 128 kB buffer, which leaves room for two full segments, and a pause of 60 ms, but only while the walsender is more than 100 ms
-behind by its own clock. A reader that has caught up never pauses. The price is paid between about 70,000 rows a second, where an
-eager reader falls behind, and the ceiling: there lag should swing around 100 ms, where the small window added 2.
+Do not empty the window at all. Each message says when it was sent, and on one machine that clock is ours. The reader stops when it comes
+within 7 ms of the sender, so the sender always has a queue, and the window stays shut. Below 4 MB a second it reads at once.
 
-With it, `./tidemark bench --source postgres --phases drain --backlog 400000` gave 26,054, 28,069 and 27,322 transactions a second,
-1.45, 1.42 and 1.47 times one native subscription, start included. Lag under this pacing has not been measured.
+| Window, and how far behind | k rows/s | Share of the walsender's time in the kernel |
+|---|---|---|
+| 8 kB, read at once | 66 | 78% |
+| 4 kB, 2 ms | 126 | 59% |
+| 8 kB, 3 ms | 189 | 45% |
+| 16 kB, 3 ms | 184 | 37% |
+| 16 kB, 5 ms | 213 | 46% |
+| 32 kB, 10 ms | 168 | 38% |
+| 128 kB, 25 ms | 149 | 45% |
 
-It applies only to a source on the same machine; what helps over a network has not been measured. What is left of the walsender's time
-is still half system calls, one of them a `recv` for each record of the log.
+Single runs of 2.5 s on a busy machine: from 8 kB on, the differences are noise. Under live load the log comes in bursts, and a longer
+distance leaves fewer packets. At the bank's load, one run each, p99 lag was 1,183 ms with the first choice (and a costlier load), 83 ms with
+16 kB and 4 ms, and 53 ms with 32 kB and 8 ms.
+
+A small window can still stick as described above. That is now noticed, after five reads in a row that each wait for the probe timer, and the
+process goes on with new connections that have the 128 kB buffer. We could not bring the sticking about again, so that path has never run.
+
+**What is left** is PostgreSQL's: 5 to 7 µs for each row, about 40% of it in a `send` for each message and a `recv` for each record of the log. At the
+bank's load the walsender is therefore nearly always busy, and whatever slows it for a moment shows in the lag. Two walsenders that share out
+the tables would each still decode every record, and would need a second publication kept in step; that was not built.
+A backlog is [read in another way](catching-up.md).
+
+All this applies only to a source on the same machine; what helps over a network has not been measured.

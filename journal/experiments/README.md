@@ -17,3 +17,4 @@ all channels apply as one batch.
 [`revisions`](revisions/Measure.java) times [schema changes](../schema-changes.md) and [a resync](../resync.md).
 [`audit`](audit/README.md) is the recorder of [the faults on separate machines](../../docs/faults.md).
 [`hot-path`](hot-path/trace.patch) times [each stage of the way](../hot-path.md).
+[`baseline-load.patch`](baseline-load.patch) gives the baseline's bench [the present load on PostgreSQL](../loading-the-source.md).
