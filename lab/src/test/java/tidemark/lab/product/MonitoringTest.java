@@ -215,22 +215,24 @@ class MonitoringTest {
           awaitWait(page, Status.Cause.APPLY, "pid " + lock.pid());
           stalled = awaitMetrics(page, "tidemark_waiting_for_channel{");
         }
+        finish(replication.cluster().command("pause"), 0);
+        String paused = awaitMetrics(page, "tidemark_paused 1");
+        eventually(() -> assertThat(replication.replica().value(STATE)).isEqualTo("paused"));
         replication.run().kill();
-        check(well, stalled, awaitMetrics(page, "tidemark_gate_up 0"));
+        check(well, stalled, paused, awaitMetrics(page, "tidemark_gate_up 0"));
       }
     }
   }
 
   /** What cannot be brought about quickly is a real scrape with one value changed. */
-  private static void check(String well, String stalled, String down) throws IOException {
+  private static void check(String well, String stalled, String paused, String down) throws IOException {
     String lag = "tidemark_lag_seconds";
-    String paused = with(well, "tidemark_state{site=\"replica\",state=\"paused\"", 1);
     Prometheus prometheus = new Prometheus();
     prometheus.expectAlerts(well + "up 1\n");
     prometheus.expectAlerts("up 0\n", "Unreachable");
     prometheus.expectAlerts(with(down, lag, 99), "Down", "Lagging");
     prometheus.expectAlerts(with(stalled, lag, 99), "Waiting", "Lagging", "ChannelTroubled");
-    prometheus.expectAlerts(with(with(paused, "tidemark_paused", 1), lag, 99), "PausedLong");
+    prometheus.expectAlerts(with(paused, lag, 99), "PausedLong");
     prometheus.expectAlerts(with(well, "tidemark_readable", 0), "Unreadable");
     prometheus.expectAlerts(with(well, "tidemark_source_retained_bytes", 3e10), "RetainsMuchLog");
     prometheus.expectAlerts(
