@@ -152,7 +152,7 @@ class MonitoringTest {
   void aClusterWithShardsAndASecondSiteIsWatchedThroughTls() throws Exception {
     Database source = Servers.newDatabase();
     source.execute(TABLE);
-    try (Site main = Site.start("main", new Site.Layout(2, 1, 1, false), Site::smallServer);
+    try (Site main = Site.start("main", new Site.Layout(2, 1, 2, false), Site::smallServer);
         Site far = Site.start("remote", Site.Layout.ONE_SERVER, Site::smallServer);
         LocalCluster cluster =
             Replication.usual(LocalCluster.between(source.uri(), main).site(far))
@@ -184,9 +184,13 @@ class MonitoringTest {
               assertThat(get(page, "readyz?site=remote&lag=1s").statusCode()).isEqualTo(503);
             });
         assertThat(finish(cluster.command("status"), 0))
+            .contains("Nodes that are down or in trouble: apply2.")
             .containsPattern("Site remote: .* pid " + lock.pid())
             .containsPattern("trouble\napply2 .* DOWN|channels\napply2 .* DOWN");
       }
+      main.heads().get(1).postgres().kill();
+      eventually(
+          () -> assertThat(status(page).warnings()).anyMatch(text -> text.contains("spare head")));
       Child watch = cluster.command("status", "--watch=0.1", "--json");
       eventually(() -> assertThat(watch.log()).contains("{\"state\":\"following\""));
       cluster.node("queue1").kill();
@@ -225,7 +229,8 @@ class MonitoringTest {
   }
 
   /** What cannot be brought about quickly is a real scrape with one value changed. */
-  private static void check(String well, String stalled, String paused, String down) throws IOException {
+  private static void check(String well, String stalled, String paused, String down)
+      throws IOException {
     String lag = "tidemark_lag_seconds";
     Prometheus prometheus = new Prometheus();
     prometheus.expectAlerts(well + "up 1\n");

@@ -94,6 +94,10 @@ class ResumptionTest {
         try (Traffic traffic = new Traffic(source)) {
           awaitStopped(first);
           assertProgressIsShown(replication);
+          if (shards == 1) { // A head is set up only once its shards are whole.
+            String state = "SELECT state FROM tidemark.status";
+            eventually(() -> assertThat(replication.replica().value(state)).isEqualTo("copying"));
+          }
           String before = firstRow(first, "b_keyed");
 
           traffic.awaitWrites();

@@ -104,7 +104,7 @@ final class Diagnosis {
             .findFirst()
             .orElse(null),
         upstream.throttle().orElse(null),
-        lookout.warnings(),
+        warnings(),
         lookout.source(upstream.heard().map(heard -> upstream.read().lsn())),
         new Status.Queues(queuedBytes(), config.queue().capBytes()),
         hub.intake().heard().map(Intake.Heard::node).orElse(""),
@@ -124,6 +124,12 @@ final class Diagnosis {
       tables = hub.setup().plan().tablesByChannel(now);
     }
     return tables;
+  }
+
+  private List<String> warnings() {
+    List<String> warnings = new ArrayList<>(lookout.warnings());
+    hub.sites().forEach(site -> warnings.addAll(site.warnings()));
+    return warnings;
   }
 
   private long lagMillis(SiteState site, Upstream upstream) {

@@ -31,6 +31,7 @@ final class SiteState {
   private final Signal due = new Signal();
   private final Deque<Sample> history = new ArrayDeque<>();
   private final Map<Integer, CopyState> read = new ConcurrentHashMap<>();
+  private final Map<DatabaseUri, String> spareFailures = new ConcurrentHashMap<>();
   private Lsn expired = Lsn.ZERO;
   private volatile Moment consistent = Moment.ZERO;
   private volatile Moment unshown = Moment.ZERO;
@@ -142,6 +143,18 @@ final class SiteState {
   /** Whether readers get answers, as far as the gate knows. */
   boolean isOpen() {
     return open && read.values().stream().allMatch(copy -> copy.failure().isEmpty());
+  }
+
+  void spareFailed(DatabaseUri spare, String reason) {
+    spareFailures.put(spare, "the spare head %s cannot take over: %s".formatted(spare, reason));
+  }
+
+  void spareAnswered(DatabaseUri spare) {
+    spareFailures.remove(spare);
+  }
+
+  List<String> warnings() {
+    return promoted ? List.of() : List.copyOf(spareFailures.values());
   }
 
   Optional<DatabaseUri> head() {

@@ -43,7 +43,7 @@ final class SpareHeads {
 
   void start(Scope scope) {
     for (Spare spare : spares) {
-      scope.keep(new Retry("the spare head " + spare.uri, reason -> spare.lost()), spare::keep);
+      scope.keep(new Retry("the spare head " + spare.uri, spare::lost), spare::keep);
     }
   }
 
@@ -78,7 +78,8 @@ final class SpareHeads {
       this.uri = uri;
     }
 
-    void lost() {
+    void lost(String reason) {
+      site.spareFailed(uri, reason);
       away = true;
       site.due().raise();
     }
@@ -87,6 +88,7 @@ final class SpareHeads {
       HeadSession session = new HeadSession(scope, uri, layout);
       has = Lsn.ZERO;
       away = false;
+      site.spareAnswered(uri);
       for (long told = 0; ; due.await(STAND_BY_NANOS)) {
         long epoch = site.epoch();
         if (epoch != told) {

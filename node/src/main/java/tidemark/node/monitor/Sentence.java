@@ -7,7 +7,7 @@ import tidemark.node.config.Quantity;
 
 /** The answer in one line, the same wherever it is shown. It takes the nulls of {@link Status}. */
 public final class Sentence {
-  private static final int TABLES_NAMED = 3;
+  private static final int NAMED = 3;
 
   private Sentence() {}
 
@@ -33,7 +33,7 @@ public final class Sentence {
     String why = wait.reason().lines().findFirst().orElse("?").replaceAll("\\.$", "") + ".";
     String verb = wait.moving() ? "Slowed by " : "Waiting for ";
     if (wait.channel() != null) {
-      String tables = wait.tables().isEmpty() ? "" : " (" + tables(wait.tables()) + ")";
+      String tables = wait.tables().isEmpty() ? "" : " (" + few(wait.tables()) + ")";
       return verb + "channel " + wait.channel() + tables + ": " + why;
     }
     return switch (wait.cause()) {
@@ -45,11 +45,9 @@ public final class Sentence {
     };
   }
 
-  static String tables(List<String> tables) {
-    return tables.size() <= TABLES_NAMED + 1
-        ? String.join(", ", tables)
-        : "%s and %d more"
-            .formatted(
-                String.join(", ", tables.subList(0, TABLES_NAMED)), tables.size() - TABLES_NAMED);
+  static String few(List<String> names) {
+    return names.size() <= NAMED + 1
+        ? String.join(", ", names)
+        : String.join(", ", names.subList(0, NAMED)) + " and " + (names.size() - NAMED) + " more";
   }
 }

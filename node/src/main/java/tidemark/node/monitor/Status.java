@@ -205,6 +205,12 @@ public record Status(
     return Sentence.of(consistentLsn, lagMs, waitingFor);
   }
 
+  /** What else is wrong, in a sentence each. */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public List<String> concerns() {
+    return Concerns.of(this);
+  }
+
   public Optional<Site> site(String name) {
     return sites.stream().filter(site -> site.name().equals(name)).findAny();
   }

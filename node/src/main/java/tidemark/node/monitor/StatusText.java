@@ -60,13 +60,7 @@ public final class StatusText {
       say(stuck ? RED : YELLOW, Sentence.reason(wait));
       wait.reason().lines().skip(1).forEach(line -> say(PLAIN, line));
     }
-    if (status.throttled() != null) {
-      say(YELLOW, "Capture is throttled: " + status.throttled() + ".");
-    }
-    status.sites().stream()
-        .skip(1)
-        .filter(site -> site.waitingFor() != null && !site.waitingFor().equals(wait))
-        .forEach(site -> say(YELLOW, "Site " + site.name() + ": " + site.summary()));
+    status.concerns().forEach(concern -> say(YELLOW, concern));
     for (String warning : status.warnings()) {
       ("WARNING: " + warning).lines().forEach(line -> say(YELLOW, line));
     }
@@ -118,7 +112,7 @@ public final class StatusText {
                     channel.mark(),
                     channel.reach(),
                     Objects.toString(channel.node(), "-"),
-                    Sentence.tables(channel.tables()),
+                    Sentence.few(channel.tables()),
                     firstLine(channel.trouble())));
     show(grid, channels.size(), 1);
   }

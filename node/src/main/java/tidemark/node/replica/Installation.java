@@ -20,7 +20,7 @@ import tidemark.node.postgres.Sql;
 /** Tidemark's own schemas on the replica, and the record there of who set them up. */
 public final class Installation {
   /** The connections beside those of apply: publishing, collecting, watching, and some slack. */
-  private static final int OTHER_CONNECTIONS = 6;
+  private static final int OTHER_CONNECTIONS = 8;
 
   private static final int NAMES_SHOWN = 5;
 

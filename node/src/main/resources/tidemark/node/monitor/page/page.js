@@ -55,12 +55,8 @@ function say(state, headline, reason, detail = '', warnings = []) {
 
 function showAnswer(status) {
   const [, headline, reason] = status.summary.match(/^(.*?\.)(?: (.*))?$/s);
-  const others = status.sites.slice(1).filter(site => site.waiting_for !== null);
-  say(status.state, headline, reason ?? '', status.waiting_for?.reason.split('\n').slice(1).join('\n'), [
-    ...(status.throttled ? [`Capture is throttled: ${status.throttled}.`] : []),
-    ...others.map(site => `Site ${site.name}: ${site.summary}`),
-    ...status.warnings,
-  ]);
+  const detail = status.waiting_for?.reason.split('\n').slice(1).join('\n');
+  say(status.state, headline, reason ?? '', detail, [...status.concerns, ...status.warnings]);
 }
 
 function showStages(status) {

@@ -1,0 +1,47 @@
+package tidemark.node.monitor;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** What is wrong beside the answer, so that a green light does not hide a lost spare. */
+final class Concerns {
+  private final List<String> sentences = new ArrayList<>();
+
+  private Concerns() {}
+
+  static List<String> of(Status status) {
+    Concerns concerns = new Concerns();
+    if (status.throttled() != null) {
+      concerns.sentences.add("Capture is throttled: " + status.throttled() + ".");
+    }
+    status.sites().stream()
+        .skip(1)
+        .filter(site -> site.waitingFor() != null && !site.waitingFor().equals(status.waitingFor()))
+        .forEach(site -> concerns.sentences.add("Site " + site.name() + ": " + site.summary()));
+    concerns.add(
+        "Nodes that are down or in trouble",
+        status.nodes().stream()
+            .filter(node -> Boolean.FALSE.equals(node.up()) || node.trouble() != null)
+            .map(Status.Node::name)
+            .toList());
+    concerns.add(
+        "Copies that are not following",
+        status.copies().stream()
+            .filter(copy -> status.copies().size() > 1 && !copy.state().equals("following"))
+            .map(Status.Copy::name)
+            .toList());
+    concerns.add(
+        "Channels in trouble, which hold nothing back yet",
+        status.channels().stream()
+            .filter(channel -> status.waitingFor() == null && channel.trouble() != null)
+            .map(channel -> Integer.toString(channel.channel()))
+            .toList());
+    return concerns.sentences;
+  }
+
+  private void add(String what, List<String> names) {
+    if (!names.isEmpty()) {
+      sentences.add(what + ": " + Sentence.few(names) + ".");
+    }
+  }
+}
