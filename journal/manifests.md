@@ -17,7 +17,7 @@ frame; its mark is the start of its first unpaid range. The same class, `Marks`,
 That is deliberate: the source has been released up to the old gate, so a recovery that proved less would find the slot ahead of it.
 
 Manifests are trimmed only below the gate, which makes the start of the oldest one a proven floor and keeps recovery short.
-Idle channels still send a heartbeat each second, so that a cut is noticed before it matters. If the manifests' own queue stalls,
+Idle channels still send heartbeats, 40 of them each second in turn, so that a cut is noticed before it matters. If the manifests' own queue stalls,
 all channels fall back on heartbeats.
 
 ## Wrong guesses

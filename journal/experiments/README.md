@@ -15,6 +15,7 @@ all channels apply as one batch.
 [`large-parts`](large-parts/Trial.java) came later. It asks how fast one server can take a batch's rows; its figures are in
 [Large parts](../large-parts.md), and those of `Records.java` and `watch.sh` in [Log records](../log-records.md).
 [`revisions`](revisions/Measure.java) times [schema changes](../schema-changes.md) and [a resync](../resync.md).
+[`scale`](scale/README.md) starts a cluster on many machines, for [the figures on scale](../../docs/scale.md).
 [`audit`](audit/README.md) is the recorder of [the faults on separate machines](../../docs/faults.md).
 [`hot-path`](hot-path/trace.patch) times [each stage of the way](../hot-path.md).
 [`baseline-load.patch`](baseline-load.patch) gives the baseline's bench [the present load on PostgreSQL](../loading-the-source.md).

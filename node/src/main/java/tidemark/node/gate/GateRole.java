@@ -2,9 +2,11 @@ package tidemark.node.gate;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import tidemark.core.ProblemException;
+import tidemark.core.publish.Proposal;
 import tidemark.core.routing.Share;
 import tidemark.node.Json;
 import tidemark.node.cluster.Candidate;
@@ -29,6 +31,7 @@ import tidemark.node.task.Signal;
 /** Waits to lead the gate, and then serves its links. Until then it keeps them waiting. */
 public final class GateRole {
   private static final long DOUBT_MILLIS = 500;
+  private static final int MOST_TRIALS = 1000;
 
   /** A term from the time when it can serve links. They end with its scope. */
   private record Open(Scope scope, Term term, Diagnosis diagnosis, Pause pause) {}
@@ -104,16 +107,22 @@ public final class GateRole {
     }
   }
 
-  /** Most of what a takeover costs a fresh JVM is loading the code for these steps. */
+  /**
+   * Most of what a takeover costs a fresh JVM is loading and compiling the code for these steps,
+   * which it takes for every copy at once. The more copies, the more of that is worth doing now.
+   */
   private void rehearse(Scope scope) throws Exception {
     coordinator.awaitConnection();
     Setup setup = Setup.await(coordinator);
     Json.write(setup);
-    for (Copy copy : config.copies()) {
+    List<Copy> copies = config.copies();
+    int trials = Math.min(MOST_TRIALS, copies.size() * (1 + copies.size() / 4));
+    for (int i = 0; i < trials && leading.isEmpty(); i++) {
+      Copy copy = copies.get(i % copies.size());
       try (Scope trial = scope.own(new Scope())) {
         Replica replica = new Replica(config, copy, setup.queues());
         new PublishSession(trial, replica, copy.shard().channels(setup.channels()), unused -> {})
-            .floor();
+            .checkpoint(Proposal.NONE);
       } catch (SQLException | UnbuiltException | ProblemException e) {
         // That is for the gate that leads to report.
       }

@@ -10,7 +10,7 @@ import tidemark.node.queue.Ledgers;
 record Term(
     Config config, Coordinator coordinator, Ledgers ledgers, Leadership leadership, Hub hub) {
   /** How many rounds a new gate needs to reach all copies, before it has time for anything else. */
-  private static final int FIRST_ROUNDS = 60;
+  private static final int FIRST_ROUNDS = 100;
 
   /** How long the chore with this number waits, so that those of many copies begin one by one. */
   Duration inTurn(int chore) {

@@ -1,0 +1,31 @@
+# A cluster on many machines
+
+What produced [docs/scale.md](../../../docs/scale.md). It is not part of the build. Each machine needs Java, a release of Tidemark,
+and PostgreSQL's binaries; the machines must know each other's names.
+
+| File | What it does |
+|---|---|
+| `cluster.py` | Prints the cluster file for the machines that you name |
+| `machine.sh` | Starts what that file gives one machine: a PostgreSQL server, a node, or both |
+| `runs.jsonl` | What `tidemark generator check` printed in each run, with a `run` label in front |
+
+Ten times the bank, with the generator on `g` and the other machines named `m1` to `m99`:
+
+```sh
+m() { seq -s, -f m%g "$1" "$2"; }
+./cluster.py --source g:7400 --coordination $(m 1 3) --queue $(m 1 15) --capture $(m 16 35) --gate $(m 36 37) \
+  --heads $(m 38 39) --copies $(m 40 99) --apply $(m 40 99) channels=420 captures=10 apply.connections=4 > cluster.toml
+tidemark certs --config cluster.toml
+
+# On g:
+tidemark generator --workload bank --rate 250000 --size 10 --seed 1 --listen 0.0.0.0:7400
+# On each of the others, with cluster.toml and certs/ in /var/lib/trial:
+./machine.sh "$(hostname)" /var/lib/trial /opt/tidemark/tidemark /usr/lib/postgresql/18/bin
+# On g, once "tidemark status" shows every copy following:
+copies() { seq -s, -f postgresql://postgres@m%g/bank "$1" 2 99; }
+tidemark generator check generator://g:7400 postgresql://postgres@m38,m39/bank \
+  --warm-up 60 --seconds 60 --fan-out --copies $(copies 40) --copies $(copies 41)
+```
+
+Add `--backlog 15000000` for the throughput. For a fault, cut a machine off while the check runs, and look at that second in the
+`timeline`, which begins at `began_micros`. A copy that is gone needs its twin in its place in `--copies`.
