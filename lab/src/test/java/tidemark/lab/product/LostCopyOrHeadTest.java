@@ -123,6 +123,35 @@ class LostCopyOrHeadTest {
     }
   }
 
+  /** It could answer no read, and lacks the views for the tables' newer shapes. */
+  @SideBySide
+  @Test
+  void aHeadIsNotMovedToACopyThatIsBelowWhatWasPublished() throws SQLException {
+    try (Site site = Site.start(new Site.Layout(1, 2, 1, true), Site::smallServer);
+        Replication replication = replicate(site, each -> each)) {
+      replication.assertSame();
+      awaitBuilt(replication);
+      Site.Server behind = site.copies().get(1);
+      try (Connection client = behind.database().connect();
+          Statement lock = client.createStatement()) {
+        lock.execute("BEGIN; LOCK tidemark_data.channel IN SHARE MODE");
+        replication.source().execute("ALTER TABLE items ADD later int");
+        eventually(
+            () -> assertThat(refusal(replication.replica(), "SELECT later FROM items")).isEmpty());
+        site.copies().get(0).postgres().stop();
+        eventually(
+            () ->
+                assertThat(replication.cluster().status().path("copies").findValuesAsText("state"))
+                    .contains("away"));
+        for (int read = 0; read < 20; read++) {
+          assertThat(refusal(replication.replica(), "TABLE items")).matches("40001|08...|57P0.");
+        }
+      }
+      eventually(() -> assertThat(refusal(replication.replica(), "TABLE items")).isEmpty());
+      replication.assertSameAfter("UPDATE items SET later = k");
+    }
+  }
+
   private static Replication replicate(Site site, UnaryOperator<LocalCluster.Builder> choices) {
     Database source = Servers.newDatabase();
     source.execute(ITEMS);

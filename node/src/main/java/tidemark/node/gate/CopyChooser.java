@@ -80,16 +80,19 @@ final class CopyChooser {
     }
   }
 
-  /** Moves the head to another copy if that is better, and returns how far its copy can serve. */
-  Moment choose() throws SQLException, IOException {
+  /**
+   * Moves the head to another copy if that is better, and returns how far its copy can serve. One
+   * below what is {@code published} never is: it could answer nothing, and may lack whole tables.
+   */
+  Moment choose(Moment published) throws SQLException, IOException {
     long now = System.nanoTime();
     Optional<CopyState> best =
         site.copiesOf(shard).stream()
             .filter(copy -> isReady(copy) && !probes.get(copy).isSilent())
             .max(Comparator.comparing(copy -> copy.consistent().lsn()));
-    if (best.isPresent()) {
+    if (best.filter(copy -> copy.consistent().covers(published)).isPresent()) {
       weigh(best.get(), now);
-    } else if (site.site().heads().size() > 1 && isCutOff()) {
+    } else if (best.isEmpty() && site.site().heads().size() > 1 && isCutOff()) {
       throw new IOException("it reaches no copy of shard " + shard + ", though the gate does");
     }
     if (now - sweptNanos > SWEEP_NANOS) {

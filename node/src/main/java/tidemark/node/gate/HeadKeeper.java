@@ -164,7 +164,7 @@ final class HeadKeeper {
       throws SQLException, IOException, InterruptedException {
     site.due().await(POLL_NANOS);
     for (int shard = 0; shard < choosers.size(); shard++) {
-      publisher.hint(shard, choosers.get(shard).choose());
+      publisher.hint(shard, choosers.get(shard).choose(publisher.consistent()));
     }
     Moment reached = spares.limit(publisher.lowestHint());
     Revisions.Entry revision = site.catalogs().at(reached.lsn());
