@@ -128,6 +128,8 @@ class SourceFaultsTest {
         load.awaitProgress();
       }
       replication.assertSame();
+      replication.assertSameAfter(
+          "CREATE TABLE later (k int PRIMARY KEY)", "INSERT INTO later VALUES (1)");
       if (!listsBothHosts) {
         pair.primary.restart();
         pair.port.set(pair.primary.port());
