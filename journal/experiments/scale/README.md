@@ -7,7 +7,7 @@ and PostgreSQL's binaries; the machines must know each other's names.
 |---|---|
 | `cluster.py` | Prints the cluster file for the machines that you name |
 | `machine.sh` | Starts what that file gives one machine: a PostgreSQL server, a node, or both |
-| `runs.jsonl` | What `tidemark generator check` printed in each run, with a `run` label in front |
+| `runs.jsonl` | What `tidemark generator check` printed in each run, with a label, and its timeline cut down to the worst lag of each second |
 
 Ten times the bank, with the generator on `g` and the other machines named `m1` to `m99`:
 
@@ -29,3 +29,10 @@ tidemark generator check generator://g:7400 postgresql://postgres@m38,m39/bank \
 
 Add `--backlog 15000000` for the throughput. For a fault, cut a machine off while the check runs, and look at that second in the
 `timeline`, which begins at `began_micros`. A copy that is gone needs its twin in its place in `--copies`.
+
+The plot:
+
+```sh
+jq -c 'select(.drained_rows_per_second > 0) | {results: {(.run | sub(" [0-9]$"; "")): .}}' runs.jsonl > drains.jsonl
+tidemark plot --title 'Rows a second' drained_rows_per_second drains.jsonl > scale-throughput.svg
+```
