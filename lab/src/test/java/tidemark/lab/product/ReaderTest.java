@@ -1,6 +1,7 @@
 package tidemark.lab.product;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static tidemark.lab.product.Replication.PATIENCE;
 import static tidemark.lab.product.Replication.eventually;
@@ -24,6 +25,25 @@ import tidemark.lab.rig.Site;
 
 /** The replica as its readers meet it. */
 class ReaderTest {
+  @SideBySide
+  @Test
+  void aFanOutUnderASnapshotFromBeforeASchemaChangeIsToldToTryAgain() throws SQLException {
+    try (Replication replication = Replication.of("CREATE TABLE t (k int PRIMARY KEY, gone int)")) {
+      replication.assertSame();
+      try (Connection reader = replication.replica().connect();
+          Statement old = reader.createStatement()) {
+        old.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT tidemark.consistent_lsn()");
+        replication.assertSameAfter("ALTER TABLE t DROP gone");
+        assertThatThrownBy(
+                () ->
+                    old.execute(
+                        "SELECT * FROM tidemark.fan_out('t', 'SELECT sum(k) FROM shard') AS (s int8)"))
+            .isInstanceOfSatisfying(
+                SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("40001"));
+      }
+    }
+  }
+
   private static final String SCHEMA =
       """
       CREATE SCHEMA own;

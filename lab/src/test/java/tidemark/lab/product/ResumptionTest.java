@@ -155,6 +155,30 @@ class ResumptionTest {
   }
 
   @SideBySide
+  @Test
+  void theFirstShardMayReturnEmptyInTheMiddleOfIt() {
+    try (Site site = Site.start(new Site.Layout(2, 1, 1, false), Site::smallServer)) {
+      Database source = Servers.newDatabase();
+      source.execute(TABLES);
+      Site.Server first = site.copies().get(0);
+      first.database().execute(TURNSTILE);
+      allow(first.database(), 0, 1);
+      try (Replication replication = start(source, site)) {
+        awaitStopped(first.database());
+        first.postgres().halt();
+        first.postgres().wipe(first.database().name());
+        first.postgres().restart();
+
+        replication.assertSame();
+        assertThat(
+                source.rows(
+                    "SELECT 1 FROM pg_replication_slots WHERE database = current_database()"))
+            .hasSize(1);
+      }
+    }
+  }
+
+  @SideBySide
   @ParameterizedTest
   @ValueSource(
       strings = {

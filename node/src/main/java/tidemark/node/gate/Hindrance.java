@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Quantity;
@@ -42,7 +43,12 @@ record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> 
         .or(this::brokenCapture)
         .or(() -> stuck ? beforeTheGate(lagMillis) : Optional.empty())
         .or(() -> lagMillis < BEHIND_MILLIS ? Optional.empty() : slowest(consistent, lagMillis))
-        .or(this::closed);
+        .or(this::closed)
+        .or(
+            () ->
+                consistent.lsn().equals(Lsn.ZERO)
+                    ? blame(REPLICA, "it has yet to answer this gate")
+                    : Optional.empty());
   }
 
   /** Whatever else is broken is told too: it would still be so after a resume. */

@@ -158,6 +158,12 @@ public final class Installation {
    * @param found what {@link #stored} said when it was decided to copy; it must still be so
    */
   public Stored beginCopy(String id, Copy copy, Optional<Stored> found) throws SQLException {
+    return beginCopy(id, copy, found, 1);
+  }
+
+  /** The same, with an attempt of at least this number. */
+  public Stored beginCopy(String id, Copy copy, Optional<Stored> found, int least)
+      throws SQLException {
     if (found.isEmpty()) {
       session.execute(
           "BEGIN; %s INSERT INTO tidemark_data.setup VALUES (%s, 0); COMMIT"
@@ -167,12 +173,14 @@ public final class Installation {
           copy.uri() + " belongs to another Tidemark", "", "Give the copy a new, empty database.");
     }
     endSessions("application_name ~ '^tidemark (load|apply)' AND pg_has_role(usesysid, 'USAGE')");
-    Stored begun = new Stored(id, found.map(Stored::attempt).orElse(0) + 1, Optional.empty());
+    int last = found.map(Stored::attempt).orElse(0);
+    Stored begun = new Stored(id, Math.max(least, last + 1), Optional.empty());
     session.execute("BEGIN");
     if (!session.holds(
-        "UPDATE tidemark_data.setup SET attempt = attempt + 1, place = ?, queues = NULL, setup = NULL WHERE attempt = ? RETURNING true",
+        "UPDATE tidemark_data.setup SET attempt = ?, place = ?, queues = NULL, setup = NULL WHERE attempt = ? RETURNING true",
+        begun.attempt(),
         copy.place(),
-        begun.attempt() - 1)) {
+        last)) {
       throw overtaken();
     }
     session.execute(

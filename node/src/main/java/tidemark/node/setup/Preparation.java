@@ -90,8 +90,9 @@ public final class Preparation {
   private Setup copy(Scope scope, Installation installation) throws Exception {
     byte[] random = new byte[6];
     new SecureRandom().nextBytes(random);
-    String id =
-        installation.stored().map(Installation.Stored::id).orElse(HexFormat.of().formatHex(random));
+    Optional<Installation.Stored> earlier = earlierAttempt(scope, installation);
+    String id = earlier.map(Installation.Stored::id).orElse(HexFormat.of().formatHex(random));
+    int attempt = earlier.map(Installation.Stored::attempt).orElse(0) + 1;
     List<Target> targets = new ArrayList<>();
     Map<Shard, Loader> loaders = new LinkedHashMap<>();
     for (Copy copy : firstCopies(config)) {
@@ -103,7 +104,7 @@ public final class Preparation {
       if (targets.isEmpty() && found.flatMap(Installation.Stored::setup).isPresent()) {
         throw new DeposedException("capture"); // Another attempt has finished meanwhile.
       }
-      Installation.Stored begun = target.beginCopy(id, copy, found);
+      Installation.Stored begun = target.beginCopy(id, copy, found, attempt);
       // The first is attached last: once it is whole, all are.
       targets.add(0, new Target(copy.shard(), target, begun));
       loaders.put(copy.shard(), new Loader(scope, copy, begun.attempt()));
@@ -134,6 +135,23 @@ public final class Preparation {
       target.attach(setup);
     }
     return setup;
+  }
+
+  /**
+   * The first shard knows it, unless that has lost its disk. Another's word counts only if its copy
+   * is unfinished, so that a whole one is never taken for ours and emptied.
+   */
+  private Optional<Installation.Stored> earlierAttempt(Scope scope, Installation first)
+      throws SQLException {
+    Optional<Installation.Stored> found = first.stored();
+    List<Copy> copies = firstCopies(config);
+    for (int shard = 1; found.isEmpty() && shard < copies.size(); shard++) {
+      found =
+          new Installation(new Database("replica", copies.get(shard).uri()).open(scope, "setup"))
+              .stored()
+              .filter(stored -> stored.setup().isEmpty());
+    }
+    return found;
   }
 
   /** A restored source gives out the ids and places of the rows that it has lost a second time. */

@@ -3,11 +3,15 @@
 CREATE FUNCTION tidemark.fanned_out(whole regclass, query text) RETURNS text LANGUAGE plpgsql STABLE STRICT
   SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
+  name text := whole;
   columns text;
   branch text := E'(WITH shard AS NOT MATERIALIZED (SELECT %s FROM %s) SELECT * FROM (\n%s\n) answer)';
 BEGIN
+  IF name = whole::oid::text THEN
+    RAISE 'the table has just been changed' USING ERRCODE = '40001', HINT = 'Try again, in a new transaction.';
+  END IF;
   -- Locks the view, and has it refuse a reader without the right, or a snapshot from before its present members.
-  EXECUTE format('SELECT FROM %s WHERE false', whole);
+  EXECUTE format('SELECT FROM %s WHERE false', name);
   SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) INTO columns
   FROM pg_attribute WHERE attrelid = whole AND attnum > 0 AND NOT attisdropped;
   RETURN coalesce(
@@ -18,7 +22,8 @@ BEGIN
      JOIN pg_class remote ON remote.oid = coalesce(inhrelid, versions) AND remote.relkind = 'f'
                          AND remote.relnamespace = 'tidemark_data'::regnamespace
      JOIN pg_class portion ON portion.relname = remote.relname AND portion.relnamespace = to_regnamespace('tidemark_portions')),
-    format(branch, columns, whole, query));
+    -- Not a head. The catalogs may be older in our snapshot than the view is, so only its name is used.
+    format(branch, '*', name, query));
 END $$;
 
 -- Runs the query once for each shard of a table, whose rows there it reads as "shard", and returns all their rows.
