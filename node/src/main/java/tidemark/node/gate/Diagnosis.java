@@ -29,6 +29,7 @@ final class Diagnosis {
   private final Hub hub;
   private final Lookout lookout;
   private final Map<SiteState, Lag> lags = new LinkedHashMap<>();
+  private final Lull lull = new Lull();
   private final History history = new History();
   private final Chronicle chronicle = new Chronicle();
   private Catalog catalog = Catalog.EMPTY;
@@ -61,7 +62,11 @@ final class Diagnosis {
   private synchronized Upstream observe() {
     Upstream upstream = Upstream.look(hub.intake(), lookout);
     long now = upstream.nowNanos();
-    lags.forEach((site, lag) -> lag.look(now, site.consistent(), upstream.end()));
+    // Without the source's own word, a capture that is finding commits may be far from their end.
+    boolean quiet = lull.holds(now, upstream.read());
+    Optional<Lag.End> end =
+        upstream.end().filter(unused -> quiet || upstream.sighting().isPresent());
+    lags.forEach((site, lag) -> lag.look(now, site.consistent(), end));
     SiteState first = hub.sites().get(0);
     Lsn consistent = first.consistent().lsn();
     if (history.isDue(now)
