@@ -117,7 +117,7 @@ public record Layout(Table table) {
     values.put("b_columns", withParked("b.", parked));
     values.put("n_columns", withParked("n.", List.of()));
     values.put("s_columns", withParked("s.", List.of()));
-    values.put("newest_of_key", table.isKeyless() ? "" : newestOfKey());
+    values.put("newest_of_key", table.isKeyless() ? "" : new KeyMatch(table).newestFirst());
     values.put(
         "passing_values",
         each(
@@ -361,31 +361,7 @@ public record Layout(Table table) {
               + " AND ROW(%1$s)::text COLLATE \"C\" = ROW(%2$s)::text")
           .formatted(each(i -> "s." + column(i)), each(i -> "n." + column(i)));
     }
-    return table.key().stream().map(key -> compare(key, "=")).collect(Collectors.joining(" AND "));
-  }
-
-  /**
-   * The same, read backward. While an old snapshot keeps a row's versions the table only grows, so
-   * the live one is the last under its key. Equality alone would let the planner drop the order.
-   */
-  private String newestOfKey() {
-    List<String> tests =
-        new ArrayList<>(table.key().stream().map(key -> compare(key, "=")).toList());
-    Table.KeyColumn last = table.key().get(tests.size() - 1);
-    if (!last.operatorSchema().equals("pg_catalog")) {
-      return sameKey();
-    }
-    tests.set(tests.size() - 1, compare(last, ">=") + " AND " + compare(last, "<="));
-    return String.join(" AND ", tests) + " ORDER BY s." + asIndexed(last) + " DESC";
-  }
-
-  private String compare(Table.KeyColumn key, String operator) {
-    return "s.%1$s OPERATOR(%2$s.%3$s) n.%1$s"
-        .formatted(asIndexed(key), Sql.name(key.operatorSchema()), operator);
-  }
-
-  private String asIndexed(Table.KeyColumn key) {
-    return column(key.position()) + (key.baseType().isEmpty() ? "" : "::" + key.baseType());
+    return new KeyMatch(table).same();
   }
 
   public String object(String kind) {
