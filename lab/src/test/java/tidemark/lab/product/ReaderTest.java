@@ -138,10 +138,9 @@ class ReaderTest {
       String undo =
           "SELECT pg_relation_size(oid) >> 20 FROM pg_class WHERE relname ~ '^undo_wide_\\d+$'";
       reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM wide LIMIT 1");
-      source.execute("UPDATE wide SET v = 1");
       eventually(
           () -> {
-            source.execute("UPDATE wide SET v = v + 1 WHERE k <= 2000");
+            source.execute("UPDATE wide SET v = v + 1");
             replication.catchUp();
             assertThat(replica.value(options)).doesNotContain("fillfactor=85");
             assertThat(Integer.parseInt(replica.value(undo))).isGreaterThan(70);
