@@ -32,7 +32,7 @@ can see it.
 
 ## What it costs, and wrong guesses
 - **An old snapshot is the main danger.** One reader that stayed open for 33 s took apply from 1.4 to 5.3 cores. Plain
-  tables suffer too (1.1 to 4.4).
+  tables suffer too (1.1 to 4.4). See [what was done about it](old-snapshots.md).
 - **The planner misjudges joins through the trial's view:** 18 to 46 million rows for a true 80,000. A later try, whose
   code was not kept, had both tables inherit from one empty, analyzed parent and hid the LSN test in a `CASE`. It
   estimated 79,374 rows and ran in 103 ms, against 98 on plain tables, but cannot use the LSNs as index bounds.

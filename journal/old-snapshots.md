@@ -1,0 +1,60 @@
+# Living with a reader's old snapshot
+
+## The problem
+While a `REPEATABLE READ` transaction is open, PostgreSQL removes no version that has died since it began. At the bank's load that is 50,000
+versions of accounts a second, as many rows of undo, and hundreds of versions of the rows that every read and every commit looks at.
+With 200 readers and two snapshots of 90 s, on 13 busy cores, lag reached 69 s and the replica took all of them.
+
+## What walked the dead versions
+| Who | Was | Now |
+|---|---|---|
+| Every read, twice, for the consistent LSN | A scan of all its versions | An index on the writer's transaction id, read backward from the snapshot's `xmax`: one step, for old snapshots too |
+| A worker, for its progress row | All versions of the channel's | A key that grows |
+| A worker, for the row to update | All its versions, oldest first | The key's index, read backward. The table only grows, so the live version comes first |
+| A look-up, in undo | Every version of that key | The index is on (key, `_tm_to`), and the view has a bound for it |
+| The collector | Scanned and vacuumed all of undo, to no effect | Deletes only at the table's end, and does not vacuum |
+| **The key's test for uniqueness** | All versions, on each update that leaves its page | Fewer updates leave their page |
+
+The last was what remained after the others: apply took 6 cores after 100 s, nearly all in fetching heap pages. Its cost goes with the square of a row's moves.
+
+| Option | |
+|---|---|
+| A key index that is not unique | Promotion would have to build every primary key, and a doubled row would go unnoticed. Not built |
+| Switch `indisunique` off in the catalog meanwhile | Needs a superuser, and edits a live catalog. Not built |
+| Keep a busy row's live version in undo | Every user of the current table would have to know. Not built |
+| A snapshot of our own: the reader names an LSN, and undo keeps only the versions at it | Avoids the problem altogether, but no ordinary client would use it. Not built; the best next step |
+| Fillfactor 85 throughout | Lag p50 282 ms and p99 4.3 s, growing |
+| **Lower the fillfactor while the pin lasts: 50, 25, then 10** | p50 65 ms and p99 1.5 s, not growing. Chosen (`Pin`) |
+
+Those two are one run each of `bench --phases lag --seconds 150 --readers 180,2,2 --hold 120`, on 13 cores of a busy machine. The fillfactor
+only says where a row goes that has to move anyway. It is lowered for tables that are mostly updated, and only as far as their dead versions
+have already outgrown them. The whole ten minutes, on a quiet machine, are in [performance](../docs/performance.md#readers).
+
+## A bound that the planner believes
+| `_tm_to` is compared with | Estimate for a join of 80,000 rows | Uses undo's index |
+|---|---|---|
+| The LSN, inside a `CASE` | 76,454 | No |
+| The LSN, bare, like `_tm_from` | 954 | Yes |
+| `ANY` of an array that holds the LSN | 73,825 | Yes, but each probe is priced seven times too high |
+| **The LSN at the time of planning, besides the `CASE`** | 71,123 | Yes |
+
+The consistent LSN only grows, so the one at planning stays a lower bound. A plan that is run under an *older* snapshot, which takes an imported one
+or a contrived function, is refused with 40001. A text key may already be as long as an index allows, so only keys of fixed width get the second column.
+
+Undo's versions of hot rows also made the key look far from unique in the parent's statistics, and a join of 80,000 rows was estimated at
+819,247. A key of one column is now declared unique there.
+
+## Afterwards
+Vacuum's truncation needs a lock that a busy table never gives, so undo stayed at its largest, and readers scanned the empty pages.
+`Compaction` now copies the few live rows to a new file, when no long reader is in the way: 199 MB became 28 within 10 s of a snapshot's end.
+Under analysts that overlap without a gap it has to wait. The current table keeps its size, as a plain one would.
+
+## What is left
+- The holder of the old snapshot still walks all *newer* undo entries of a hot row: seconds, after ten minutes. An upper bound would have to be
+  known at run time, and would cost every other reader.
+- A look-up that is planned each time pays for three tables and three subqueries. An inheritance parent with no test at all took 1.3 times a plain table's time.
+- Disk: undo grew by 6.5 MB a second for as long as the snapshot was held.
+- A head's own row of the consistent LSN has no such index.
+
+## Wrong guesses
+We expected the hottest rows to cost most. They keep their pages longest; by our arithmetic it is the thousands that change a few times a second.
