@@ -99,6 +99,7 @@ public final class PacedSockets extends AbortableSockets {
     private long periodBytes;
     private boolean busy;
     private int stuckReads;
+    private long bytesSinceWait;
 
     Paced(InputStream in, Pace own) {
       super(in);
@@ -116,7 +117,8 @@ public final class PacedSockets extends AbortableSockets {
       long now = nowMicros();
       count(read, now);
       // An idle source is silent too, but what it sent last came at once.
-      checkNotStuck(now - began > STUCK_MICROS && (length > LARGE_BYTES || age > STUCK_MICROS));
+      boolean behind = length > LARGE_BYTES || age > STUCK_MICROS;
+      checkNotStuck(behind, now - began > STUCK_MICROS, read);
       return read;
     }
 
@@ -130,8 +132,11 @@ public final class PacedSockets extends AbortableSockets {
       }
     }
 
-    private void checkNotStuck(boolean seemsSo) throws IOException {
-      stuckReads = seemsSo ? stuckReads + 1 : 0;
+    /** What one probe lets through takes several reads, and only the first of them waits. */
+    private void checkNotStuck(boolean behind, boolean waited, int bytes) throws IOException {
+      bytesSinceWait = waited ? bytes : bytesSinceWait + bytes;
+      boolean flows = !behind || bytesSinceWait > LARGE_BYTES;
+      stuckReads = flows ? 0 : stuckReads + (waited ? 1 : 0);
       if (stuckReads >= STUCK_READS && own.equals(QUICK)) {
         pace = SAFE;
         throw new IOException("the connection has become slow; the next will have a wider window");
