@@ -34,5 +34,5 @@ It is meant for ordinary transactions. A streamed one would begin anew in each s
 stream ends and a walsender takes over. The next try is put off by twice as much log each time. A walsender that falls behind later is
 given up in the same way, but not while capture is throttled, and not in the middle of a transaction.
 
-SQL does not honour `synchronized_standby_slots`, so the plan does. The price is on the source: about 2.5 cores and not 1, for well under half as long.
+SQL does not honour `synchronized_standby_slots`, so the plan does. The price is on the source: 2 to 2.5 cores and not 1, for well under half as long.
 The slot's `restart_lsn` stands nearly still until the end, so the source keeps the whole backlog that long. The figures are in [performance](../docs/performance.md).

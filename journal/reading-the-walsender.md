@@ -53,8 +53,12 @@ Single runs of 2.5 s on a busy machine: from 8 kB on, the differences are noise.
 distance leaves fewer packets. At the bank's load, one run each, p99 lag was 1,183 ms with the first choice (and a costlier load), 83 ms with
 16 kB and 4 ms, and 53 ms with 32 kB and 8 ms.
 
-A small window can still stick as described above. That is now noticed, after five reads in a row that each wait for the probe timer, and the
-process goes on with new connections that have the 128 kB buffer. We could not bring the sticking about again, so that path has never run.
+A small window can still stick as described above, and did: with bursts of 1.9 kB rows, the segment size came to 13,699 bytes and the window to 13,692,
+and each burst took 10 s. The first detector missed that, because only the first of a probe's reads waits. Now five probes in a row end the connection, and the
+process goes on with the 128 kB buffer and 25 ms. That has been seen to work once, and has no test.
+
+We took 16 kB and 7 ms. In three runs at the bank's load that gave a p99 of 56, 126 and 220 ms, against 93, 164 and 358 for the baseline, which has the first choice.
+So the goal of 50 ms is missed, and the gain is not proved.
 
 **What is left** is PostgreSQL's: 5 to 7 µs for each row, about 40% of it in a `send` for each message and a `recv` for each record of the log. At the
 bank's load the walsender is therefore nearly always busy, and whatever slows it for a moment shows in the lag. Two walsenders that share out
