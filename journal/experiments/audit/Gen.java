@@ -99,7 +99,7 @@ public class Gen {
   }
 
   static DataInputStream ask(int port, ByteBuffer b) throws IOException {
-    Socket s = new Socket("127.0.0.1", port);
+    Socket s = new Socket(port % 2 == 0 ? System.getProperty("source") : "127.0.0.1", port);
     s.getOutputStream().write(b.array(), 0, b.position());
     var in = new DataInputStream(new BufferedInputStream(s.getInputStream(), 1 << 18));
     if (in.readByte() != 'K') throw new IOException(new String(block(in)));
@@ -186,6 +186,14 @@ public class Gen {
               : " between " + a + " and " + b);
     }
 
+    String fanned() {
+      return "select sum(split_part(x,':',1)::bigint)||':'||sum(split_part(x,':',2)::numeric) from tidemark.fan_out('"
+          + T[t]
+          + "',$$"
+          + sql().replace("public." + T[t], "shard")
+          + "$$) as (x text)";
+    }
+
     String want(long lsn) {
       long n = 0, s = 0;
       int m = t == 1 ? 2 : 1;
@@ -218,6 +226,8 @@ public class Gen {
   static AtomicLong high = new AtomicLong(),
       reads = new AtomicLong(),
       wrong = new AtomicLong(),
+      waits = new AtomicLong(),
+      fans = new AtomicLong(),
       refused = new AtomicLong(),
       sens = new AtomicLong(),
       sensOf = new AtomicLong();
@@ -274,8 +284,17 @@ public class Gen {
         }
         List<String> s = new ArrayList<>(), a = new ArrayList<>();
         if (kind != 3) s.add("select tidemark.consistent_lsn()::text");
-        for (Q x : q) s.add(x.sql());
+        boolean fan = kind != 0 && kind != 3 && R.nextInt(3) == 0;
+        for (Q x : q) s.add(fan ? x.fanned() : x.sql());
         long floor = high.get();
+        if (kind == 5 && R.nextInt(4) == 0) {
+          long own = tl.get(idx(floor)) + R.nextInt(2000000);
+          if (!stopped) {
+            c.createStatement().execute("call tidemark.wait_for_lsn('" + text(own) + "','3 s')");
+            waits.incrementAndGet();
+            floor = Math.max(floor, own);
+          }
+        }
         t0 = now();
         if (kind == 2) {
           for (String x : s)
@@ -300,6 +319,7 @@ public class Gen {
             qs.append(' ').append(x.keys != null ? Arrays.toString(x.keys) : x.a + "-" + x.b);
         rd.println(id + qs);
         reads.incrementAndGet();
+        if (fan) fans.incrementAndGet();
         if (kind == 3) {
           boolean ok = false;
           for (long v = head[0].get(hot); v != 0 && !ok; v = vp.get(v)) {
@@ -322,6 +342,7 @@ public class Gen {
             sensOf.incrementAndGet();
             if (!q.get(1).want(tl.get(j - 1)).equals(a.get(2))) sens.incrementAndGet();
           }
+          seenAt.println(t0 + " " + t1 + " " + l + " " + (kind == 0 ? 1 : 0));
           if (roam && !stopped) {
             long n = idx(seen) + 1, c0 = n < ntx && last > 0 ? Math.min(t1, tt.get(n) + off) : t1;
             (kind == 0 ? probe : probe2)
@@ -367,6 +388,40 @@ public class Gen {
         nap(roam ? 30 : Math.max(40, pause));
       }
     }
+  }
+
+  static PrintStream seenAt, ticks;
+
+  static String text(long l) {
+    return String.format("%X/%X", l >> 32, l & 0xffffffffL);
+  }
+
+  /** Records what the nodes named in the property "pages" say of the replica. */
+  static void watch(String d) throws IOException {
+    seenAt = new PrintStream(d + "/seen");
+    ticks = new PrintStream(d + "/ticks");
+    var out = new PrintStream(d + "/status");
+    for (String h : System.getProperty("pages").split(","))
+      go(
+          () -> {
+            for (int n = 0; ; n++, nap(150)) {
+              String path = n % 4 == 0 ? "/status" : "/readyz?lag=2s";
+              long t0 = now();
+              try {
+                var u = (HttpURLConnection) URI.create("http://" + h + path).toURL().openConnection();
+                u.setConnectTimeout(1000);
+                u.setReadTimeout(5000);
+                int code = u.getResponseCode();
+                try (var in = code == 200 ? u.getInputStream() : u.getErrorStream()) {
+                  String b = in == null ? "" : new String(in.readAllBytes()).replace('\n', ' ');
+                  b = b.replaceAll("\"channels\":\\[\\{.*?\\}\\]", "\"channels\":0");
+                  out.println(t0 + " " + now() + " " + h + " " + path + " " + code + " " + b);
+                }
+              } catch (IOException e) {
+                nap(300);
+              }
+            }
+          });
   }
 
   static void go(Runnable r) {
@@ -422,6 +477,14 @@ public class Gen {
             .mapToLong(Map.Entry::getKey)
             .toArray();
     hot = fixed[0];
+    watch(d);
+    go(
+        () -> {
+          for (long i = 1; !stopped; nap(20)) {
+            while (i + 1 < ntx && tt.get(i + 1) + off < now()) i++;
+            ticks.println(tl.get(i) + " " + (tt.get(i) + off));
+          }
+        });
     go(() -> reader(0, 1, 0, H));
     go(() -> reader(6, 5, 0, H));
     int[] P = {0, 150, 200, 20, 300, 10};
@@ -441,6 +504,10 @@ public class Gen {
               + reads
               + " wrong "
               + wrong
+              + " waits "
+              + waits
+              + " fanned "
+              + fans
               + " refused "
               + refused
               + " one-tx-off-detectable "
