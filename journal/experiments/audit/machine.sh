@@ -52,7 +52,7 @@ start(){ mkdir -p $W $LOG $AUDIT_DISK; conf > $W/c.toml
  *client) until sql 1 -c select >/dev/null 2>&1; do sleep .2; done; sql 1 -v big=$BIG -1f $HERE/real.sql;;
  *) ispg || until [ $KIND = generator ] || sql 1 -c "table never" >/dev/null 2>&1; do sleep .5; done; ispg || sleep 4; [[ $I =~ ^(10|11|13)$ ]] && sleep 12; up;; esac; }
 record(){ [ $ROLE = client ] || return 0; local c="$J -Dpages=$(list 5 $PAGES) -cp $K/classes:$K/lib/*"
- tm wait --timeout 200s 2>&1 | tail -1
+ tm wait --lsn 0/1 --timeout 200s 2>&1 | tail -1
  if [ $KIND = generator ]; then touch $LOG/load; setsid $c -Dsource=$(host 0) -Xmx12g -XX:+UseZGC Gen $LOG $(port 0) $(port 0 1) $(list 0 $HEADS) $(list 0 $COPIES) $W/reads 'tidemark_data.current_@_#' >$LOG/rec 2>&1 </dev/null &
  else setsid $c -Dpace=${AUDIT_PACE:-16} "-Dwait=$TM wait --config $W/c.toml" Real $LOG $(list 0 1) $(list 0 $HEADS) >$LOG/rec 2>&1 </dev/null & fi; echo $! >> $W/pids; }
 storage(){ sql $1 -c "select oid::regclass from pg_class where relnamespace='tidemark_data'::regnamespace and relkind='r' and relname ~ '^current_$2_'" | tail -1; }
