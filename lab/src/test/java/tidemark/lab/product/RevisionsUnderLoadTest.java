@@ -126,6 +126,37 @@ class RevisionsUnderLoadTest {
     }
   }
 
+  /** What {@link #MOST_UNSEEN} leaves out: every transfer of a long backlog hands a row over. */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
+  void aBacklogOfHandoversAndRevisionsSurvivesKills(Pairing pairing) {
+    try (Postgres server = Postgres.start(pairing.from, Map.of("shared_buffers", "32MB"))) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      try (Pairing.Running running = pairing.start(source)) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        try (Books books = new Books(replication)) {
+          replication.run().kill();
+          for (String revision : REVISIONS) {
+            books.handOverRegardless(MOST_UNSEEN * 2 / 3);
+            source.execute("BEGIN; " + revision + "; COMMIT");
+          }
+          for (long kill = 1; kill <= 2; kill++) {
+            replication.run().restart();
+            books.awaitSeen(kill * MOST_UNSEEN);
+            replication.run().kill();
+          }
+          replication.run().restart();
+          AUDITS.forEach(books::awaitProgress);
+        }
+        replication.awaitOpen();
+        replication.assertSame();
+      }
+    }
+  }
+
   @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
@@ -273,6 +304,7 @@ class RevisionsUnderLoadTest {
   private static final class Books implements AutoCloseable {
     private final AtomicBoolean closed = new AtomicBoolean();
     private final AtomicLong committed = new AtomicLong();
+    private volatile boolean regardless;
     private final Map<String, Long> audited = new ConcurrentHashMap<>();
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<CompletableFuture<Void>> work = new ArrayList<>();
@@ -294,8 +326,25 @@ class RevisionsUnderLoadTest {
       AUDITS.forEach(audit -> work.add(CompletableFuture.runAsync(() -> audit(audit), threads)));
     }
 
+    /**
+     * Makes at least so many more transfers that change a key, however far behind the replica is.
+     */
+    void handOverRegardless(int transfers) {
+      regardless = true;
+      long goal = committed.get() + transfers + 1;
+      eventually(() -> assertThat(committed.get()).isGreaterThan(goal));
+      regardless = false;
+    }
+
     void awaitProgress(String audit) {
-      long before = committed.get();
+      awaitSeen(audit, committed.get());
+    }
+
+    void awaitSeen(long transfers) {
+      awaitSeen(AUDITS.get(2), transfers);
+    }
+
+    private void awaitSeen(String audit, long before) {
       eventually(
           () -> {
             work.forEach(task -> task.getNow(null));
@@ -310,7 +359,8 @@ class RevisionsUnderLoadTest {
       try (Connection connection = replication.source().connect();
           Statement statement = connection.createStatement()) {
         while (!closed.get()) {
-          boolean keepsUp = committed.get() - audited.getOrDefault(AUDITS.get(2), 0L) < MOST_UNSEEN;
+          boolean keepsUp =
+              regardless || committed.get() - audited.getOrDefault(AUDITS.get(2), 0L) < MOST_UNSEEN;
           statement.execute(
               TRANSFER.formatted(
                   21 + random.nextInt(ACCOUNTS - 20), keepsUp ? 1 + random.nextInt(20) : 0));

@@ -125,7 +125,8 @@ class SchemaChangeTest {
           .execute(step.startsWith("-- follow alone") ? step : "BEGIN; " + step + "; COMMIT");
       replication.catchUp();
       if (step.contains("CONCURRENTLY")) {
-        replication.awaitOpen();
+        eventually(
+            () -> assertThat(Replication.refusal(replication.replica(), "TABLE weeks")).isEmpty());
       }
       if (step.startsWith("-- follow")) {
         assertAlike(replication, step);

@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,7 +47,13 @@ class PostgresTest {
     try (Postgres server = Postgres.start();
         Connection connection = server.database("postgres").connect()) {
       folder = server.dataFolder().getParent();
-      started = ProcessHandle.current().descendants().filter(p -> !before.contains(p)).toList();
+      // The servers that other tests share are still there, and fork whenever they like.
+      started =
+          ProcessHandle.current()
+              .children()
+              .filter(child -> !before.contains(child))
+              .flatMap(child -> Stream.concat(Stream.of(child), child.descendants()))
+              .toList();
       server.pause();
       assertThat(connection.isValid(1)).isFalse();
       server.resume();

@@ -79,7 +79,10 @@ class MessageFuzzTest {
   @ParameterizedTest
   @MethodSource("messages")
   void comesBackAsItWas(Message message) {
-    assertThat(Message.decode(message.encode())).usingRecursiveComparison().isEqualTo(message);
+    assertThat(Message.decode(message.encode()))
+        .hasSameClassAs(message)
+        .usingRecursiveComparison()
+        .isEqualTo(message);
   }
 
   @ParameterizedTest
