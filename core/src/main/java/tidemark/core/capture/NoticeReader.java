@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import tidemark.core.log.Change;
-import tidemark.core.log.CorruptException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.revision.Notice;
@@ -37,17 +36,9 @@ final class NoticeReader {
         new Revision.Truncate(event.tables()), event.scope().savepoint(), event.at().bits(), into);
   }
 
-  /**
-   * A notice begins with its savepoint, because PostgreSQL streams a message under the id of the
-   * whole transaction, and would not say that it has been rolled back.
-   */
   void notice(Event.Notice event, Transaction into) {
-    String[] words = event.content().split(" ", 2);
-    if (words.length < 2 || !words[0].matches("\\d{1,9}")) {
-      throw new CorruptException("a notice from the source", "It names no savepoint.");
-    }
-    int savepoint = Integer.parseInt(words[0]);
-    Notice notice = subject.notices().read(words[1]);
+    int savepoint = event.savepoint();
+    Notice notice = subject.notices().read(event.body());
     if (notice instanceof Notice.Obstacle obstacle) {
       into.obstruct(savepoint, SchemaWatch.cannotFollow(obstacle.detail()));
     } else if (notice instanceof Notice.Piece piece) {

@@ -2,6 +2,7 @@ package tidemark.core.source;
 
 import java.util.List;
 import java.util.Optional;
+import tidemark.core.log.CorruptException;
 import tidemark.core.log.Fragment;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
@@ -57,7 +58,23 @@ public sealed interface Event {
   record Attribute(String name, int typeOid, int typeModifier) {}
 
   /** A transactional {@code pg_logical_emit_message}. Only a signed one may be given to capture. */
-  record Notice(Scope scope, Lsn at, String prefix, String content) implements Content {}
+  record Notice(Scope scope, Lsn at, String prefix, String content) implements Content {
+    /**
+     * Its text begins with that, because PostgreSQL streams a message under the id of the whole
+     * transaction, and would not say that it has been rolled back.
+     */
+    public int savepoint() {
+      int blank = content.indexOf(' ');
+      if (blank < 0 || !content.substring(0, blank).matches("\\d{1,9}")) {
+        throw new CorruptException("a notice from the source", "It names no savepoint.");
+      }
+      return Integer.parseInt(content.substring(0, blank));
+    }
+
+    public String body() {
+      return content.substring(content.indexOf(' ') + 1);
+    }
+  }
 
   record Commit(int xid, Moment commit) implements Event {}
 

@@ -128,15 +128,21 @@ final class PostgresLog implements Source.Log {
     List<Decoder> decoders = plan.isPresent() ? decoders(owner, plan.get()) : List.of();
     Session sender = same(Walsender.connect(owner, database));
     if (decoders.isEmpty()) {
-      return Walsender.start(sender, slot.name(), from);
+      return follow(owner, sender, from);
     }
     Lsn end = plan.get().end();
     LOG.info(
         "decoding a backlog of {} MB in {} sessions",
         (end.bits() - from.bits()) >> 20,
         decoders.size());
-    return new CatchUp(
-        owner, backlogs, plan.get(), decoders, Walsender.start(sender, slot.name(), end));
+    return new CatchUp(owner, backlogs, plan.get(), decoders, follow(owner, sender, end));
+  }
+
+  private Source.Stream follow(Scope owner, Session sender, Lsn from) throws SQLException {
+    return new Rollbacks(
+        owner,
+        Walsender.start(sender, slot.name(), from),
+        asking -> same(database.open(asking, "savepoints").impatient(PostgresSource.SILENCE)));
   }
 
   /** The source may have fewer connections or slots to spare than it seemed. */

@@ -1,0 +1,29 @@
+# The source does not report every rollback
+
+## The problem
+An [independent check](../docs/faults.md) killed `run` while a large transaction was inside a savepoint, which was then rolled back.
+18,342 of its rows reached the replica and were read there, with no error anywhere. That breaks P2, and had been so ever since large
+transactions were streamed.
+
+The cause is in PostgreSQL, and was shown on 15.18 without Tidemark, and on 18.1 with it. A walsender that starts inside a transaction may
+not stream until it has come to its starting point, so it spills to disk. Later it streams those changes, but does not note that their
+subtransaction has been streamed, and so sends no abort for it. We had trusted the absence of an abort.
+
+## Options
+- **Always start before any open large transaction.** The slot would be held back by it, and every commit since be sent again. And a
+  walsender also spills when a row's large values are incomplete, which needs no restart.
+- **No streaming.** The batch would stop all other transactions while it is sent.
+- **Ask `pg_xact_status()` at the commit.** By then later changes have higher savepoint numbers, and a rollback is "all from this number on".
+- **Ask at every change of subtransaction.** A loop with an `EXCEPTION` block would cost a query for each row.
+- **Ask before each block of the stream, and before the commit.** Chosen.
+
+A rollback that was decoded before a block is not in that block, so a missed one lies between two. It takes all later savepoints with it,
+so one question about the highest settles the usual case, and a binary search the other. The answer is put into the stream as the
+message that PostgreSQL left out, so nothing else has to know. Transactions without savepoints, or too small to be streamed, cost nothing.
+
+The price is one more connection while such a transaction is open, and a bit of memory for each id that the source gives out meanwhile.
+
+## Wrong guesses
+- Our simulated source sent every abort, and our tests of savepoints and of restarts never had a restart inside a large savepoint that
+  was then rolled back.
+- The first regression test passed without the fix. Its slot had not been released far enough, so the new walsender began before the transaction.
