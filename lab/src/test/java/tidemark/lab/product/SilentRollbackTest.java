@@ -27,7 +27,7 @@ class SilentRollbackTest {
       try (Replication replication = Replication.between(source, Servers.newDatabase());
           Connection client = source.connect();
           Statement open = client.createStatement()) {
-        pass(replication);
+        replication.catchUp();
         open.execute(
             "BEGIN; UPDATE t SET v = 'kept' WHERE k = 1; SAVEPOINT kept; UPDATE t SET v = 'kept' WHERE k = 2; SAVEPOINT gone");
         open.execute(LARGE);
