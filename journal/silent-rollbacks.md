@@ -22,6 +22,14 @@ so one question about the highest settles the usual case, and a binary search th
 message that PostgreSQL left out, so nothing else has to know. Transactions without savepoints, or too small to be streamed, cost nothing.
 
 The price is one more connection while such a transaction is open, and a bit of memory for each id that the source gives out meanwhile.
+Without a free connection, capture fails and tries again. A replica that an earlier version has fed needs `verify`, and `resync` of what that names.
+
+## Left open
+Both were found by reading, and stop capture without a wrong row:
+- An answer can tell of a rollback that is further on in the log. The savepoint's DDL is then taken back while its rows still come. If it had
+  changed the type of a key, they cannot be routed, and the attempt fails and starts again.
+- `Landmarks` files a streamed notice under the whole transaction. One whose only content is a large rolled-back savepoint with DDL then
+  counts as a commit with a change. Read again without streaming it is not sent, and the source is taken for a restored one.
 
 ## Wrong guesses
 - Our simulated source sent every abort, and our tests of savepoints and of restarts never had a restart inside a large savepoint that

@@ -89,7 +89,7 @@ class RevisionsUnderLoadTest {
 
   private static final List<String> AUDITS =
       List.of(
-          "SELECT transfers, (credited, 20000, 20) = (SELECT sum(balance)::int8, count(*), count(paper) FROM accounts) FROM total",
+          "SELECT transfers, (credited, 20000, 20) = (SELECT sum(balance)::int8, count(*), count(*) FILTER (WHERE abs(id) <= 20 AND paper = repeat(abs(id)::text, 3000)) FROM accounts) FROM total",
           "SELECT transfers, entered = (SELECT coalesce(sum(amount), 0) FROM entries) FROM total",
           "SELECT transfers, true FROM total");
 
@@ -129,8 +129,13 @@ class RevisionsUnderLoadTest {
   /** What {@link #MOST_UNSEEN} leaves out: every transfer of a long backlog hands a row over. */
   @SideBySide
   @ParameterizedTest
-  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
-  void aBacklogOfHandoversAndRevisionsSurvivesKills(Pairing pairing) {
+  @CsvSource({
+    "OLD_TO_NEW, true",
+    "NEW_TO_OLD_SHARDS, true",
+    "OLD_TO_NEW, false",
+    "NEW_TO_OLD_SHARDS, false"
+  })
+  void aBacklogOfHandoversSurvivesKills(Pairing pairing, boolean revised) {
     try (Postgres server = Postgres.start(pairing.from, Map.of("shared_buffers", "32MB"))) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
@@ -141,9 +146,13 @@ class RevisionsUnderLoadTest {
           replication.run().kill();
           for (String revision : REVISIONS) {
             books.handOverRegardless(MOST_UNSEEN * 2 / 3);
-            source.execute("BEGIN; " + revision + "; COMMIT");
+            // One of them has the accounts copied again, which would hide a handover that went
+            // wrong.
+            if (revised) {
+              source.execute("BEGIN; " + revision + "; COMMIT");
+            }
           }
-          for (long kill = 1; kill <= 2; kill++) {
+          for (long kill = 1; kill <= 5; kill++) {
             replication.run().restart();
             books.awaitSeen(kill * MOST_UNSEEN);
             replication.run().kill();

@@ -27,6 +27,7 @@ final class Rollbacks implements Source.Stream {
 
   private static final int TAG_AT = 25;
 
+  private final Scope scope;
   private final Source.Stream walsender;
   private final Opener opener;
   private final Savepoints savepoints = new Savepoints();
@@ -39,6 +40,7 @@ final class Rollbacks implements Source.Stream {
   private Optional<byte[]> held = Optional.empty();
 
   Rollbacks(Scope scope, Source.Stream walsender, Opener opener) {
+    this.scope = scope;
     this.walsender = walsender;
     this.opener = opener;
     scope.own(() -> asking.ifPresent(Scope::close));
@@ -66,7 +68,7 @@ final class Rollbacks implements Source.Stream {
       case 'E' -> blockStart = Optional.empty();
       case 'c' -> ended(new Event.Scope(id(message, 0), 0));
       case 'A' -> ended(scope(id(message, 0), id(message, 1)));
-      case 'I', 'U', 'D', 'T' ->
+      case 'I', 'U', 'D', 'T', 'R' ->
           blockStart.ifPresent(start -> savepoints.streamed(scope(id(start, 0), id(message, 0))));
       case 'M' -> blockStart.ifPresent(start -> noteNotice(start, message));
       default -> {}
@@ -96,6 +98,9 @@ final class Rollbacks implements Source.Stream {
   private boolean isRolledBack(int subXid) throws SQLException {
     if (session.isEmpty()) {
       asking = Optional.of(new Scope());
+      if (scope.hasEnded()) {
+        throw new SQLException("the stream has been closed", "08003");
+      }
       session = Optional.of(opener.open(asking.get()));
     }
     long id = Integer.toUnsignedLong(subXid);
