@@ -67,3 +67,7 @@ Seven nodes and 1,000 channels, under a light load. Healthy for 20 s, they wrote
 locked, and the replica, two queue nodes, the apply nodes, capture, the gate and the source were killed and brought back. No node
 wrote more than four lines in any of these spells. What was missing was the opposite: nothing said that the replica had fallen behind, or that it
 had recovered. `gate.Chronicle` now does.
+
+## Left open
+An independent check found two more green lights. Without a source that the gate can ask, as with the generator, and with several captures, the lag
+starts again from zero when the last of them returns. And a gate that takes over a paused replica answers `/readyz` with 200 for under half a second.

@@ -130,12 +130,17 @@ final class Demo {
     try (LagProbe probe = checker.probeLag(bank);
         Obstruction obstruction = new Obstruction(replica, bank.hottestAccount(), length)) {
       Instant start = Instant.now();
-      for (int second = 1; second <= length.toSeconds(); second++) {
+      boolean shown = false;
+      for (int second = 1; second <= length.toSeconds() || obstruction.isInPlace(); second++) {
         Wait.sleep(Duration.between(Instant.now(), start.plusSeconds(second)));
         cluster.nodes().forEach(Child::requireAlive);
         if (stall) {
-          obstruction.at(second, screen);
+          obstruction.at(second, shown, screen);
         }
+        Optional<Status> status = status(config);
+        shown |=
+            obstruction.isInPlace()
+                && status.map(Status::waitingFor).filter(wait -> !wait.moving()).isPresent();
         screen.show(
             new Screen.Moment(
                 second,
@@ -144,7 +149,7 @@ final class Demo {
                 probe.currentMs(),
                 checker.report(),
                 auditor.audit(),
-                status(config)));
+                status));
       }
       obstruction.close();
       Lsn end = bank.stopLoad();

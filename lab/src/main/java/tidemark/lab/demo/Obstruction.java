@@ -1,7 +1,9 @@
 package tidemark.lab.demo;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.Site;
 
@@ -12,7 +14,8 @@ final class Obstruction implements AutoCloseable {
   private final Site replica;
   private final long account;
   private final long from;
-  private final long until;
+  private final Duration length;
+  private Optional<Instant> since = Optional.empty();
   private List<ReplicaLock> locks = List.of();
 
   /** It leaves time to open the page before, and to see the replica catch up after. */
@@ -20,22 +23,37 @@ final class Obstruction implements AutoCloseable {
     this.replica = replica;
     this.account = account;
     from = Math.max(1, Math.min(LONGEST_SECONDS, demo.toSeconds() / 4));
-    until = from + Math.min(LONGEST_SECONDS, demo.toSeconds() / 2);
+    length = Duration.ofSeconds(Math.min(LONGEST_SECONDS, demo.toSeconds() / 2));
   }
 
-  /** Called once a second. Every copy is locked, or the head would just read another. */
-  void at(int second, Screen screen) {
+  boolean isInPlace() {
+    return since.isPresent();
+  }
+
+  /**
+   * Called once a second, or several times at once on a machine that has fallen behind. Every copy
+   * is locked, or the head would just read another.
+   *
+   * @param shown the screen has said that the replica is waiting, which is what this is for
+   */
+  void at(int second, boolean shown, Screen screen) {
     if (second == from) {
+      since = Optional.of(Instant.now());
       locks =
           replica.copies().stream()
               .map(copy -> ReplicaLock.onRow(copy.database(), "accounts", account))
               .toList();
       screen.interject(
           "Someone on the replica locks account %d, and its channel stalls.".formatted(account));
-    } else if (second == until) {
+    } else if (hasLasted(shown ? length : Duration.ofSeconds(LONGEST_SECONDS))) {
+      since = Optional.empty();
       close();
       screen.interject("The lock is released.");
     }
+  }
+
+  private boolean hasLasted(Duration time) {
+    return since.filter(then -> Instant.now().isAfter(then.plus(time))).isPresent();
   }
 
   @Override
