@@ -11,7 +11,7 @@ alone, and shares no code with Tidemark or the lab's checker. It needs Linux, ro
 | `Gen.java` | Readers for the generator's `bank`. It judges them against the log of a second, identical generator |
 | `status.py` | Holds `/status`, `/readyz` and `pause` against what readers saw, sorts the errors, and prints what each fault cost |
 | `machine.sh` | One machine's part: it starts its role, follows a timetable of faults, and at the end compares every copy with the source |
-| `*.tour` | The timetables |
+| `*.tour` | The timetables. `capped.tour` wants `AUDIT_BIG=200000` and `AUDIT_PACE=30` in `local.sh` |
 | `savepoints.py` | Random nested savepoints, with schema changes and new walsenders among them; it compares after each transaction |
 | `savepoint.sh`, `savepoint.sql` | The rolled-back savepoint that reached the replica: through Tidemark, and with PostgreSQL alone (`psql -v more=3000`) |
 | `kit.sh`, `local.sh` | Gather what a machine needs; play all machines on this one |

@@ -18,16 +18,21 @@ def say(q): story.append(q[:60]); s.stdin.write(q+"; select 'ok';\n"); s.stdin.f
 story=[]; gen=0
 try:
   for p in [m(i,'start',run=sp.Popen) for i in range(4)]: p.wait()
-  sql(1,"alter system set logical_decoding_work_mem='256kB'",'select pg_reload_conf()'); follow(); stop=time.time()+int(secs)
+  follow(); stop=time.time()+int(secs)
   while time.time()<stop:
-    s=sp.Popen(psql(1),stdin=sp.PIPE,stdout=sp.PIPE,text=True); story=[]; depth=0; down=False; say('begin')
-    for step in range(R.randint(8,22)):
+    sql(1,'truncate bulk'); s=sp.Popen(psql(1),stdin=sp.PIPE,stdout=sp.PIPE,text=True); story=[]; depth=0; down=False; say('begin'); next_=[]
+    left=R.randint(3,9)
+    while (left:=left-1)>=0 or next_:
       gen+=1; a=R.randint(1,35000); rows=f'id between {a} and {a+R.choice([0,20,3000,5000])}'
-      op=R.choices('update insert delete save release back loop ddl cut follow kill'.split(),[6,2,1,5,1,3,1,1,2.5,2,.15])[0]
+      op=R.choices('update insert delete save release back loop ddl cut follow kill'.split(),[3,1,1,8,1,2,1,1,.5,.5,.05])[0]
+      # The abort goes missing only if little more is written in the savepoint between the new walsender and the rollback.
+      if next_: op=next_.pop(0)
+      elif op=='save' and left>=0 and R.random()<.8: next_=R.choice([[],['save'],['loop'],['ddl'],['save','release']])+['insert',R.choice(['cut']*19+['kill']),'touch','follow']+R.choice([[],[],['save'],['ddl']])+[R.choice(['back','back','back','release'])]
+      if op=='touch': say(f'update big set gen={gen} where id between {a} and {a+3}')
       if op in('release','back') and not depth or down and op in('cut','follow','kill'): continue
       did[op]+=1
       if op=='update': say(f'update big set gen={gen} where {rows}')
-      if op=='insert': say(f'insert into bulk(id,gen) select {gen}*10000+g,{gen} from generate_series(1,3000) g')
+      if op=='insert': say(f'insert into bulk(id,gen) select {gen}*100000+g,{gen} from generate_series(1,35000) g')
       if op=='delete': say(f'delete from bulk where id%2={gen%2}')
       if op=='save': depth+=1; say(f'savepoint s{depth}; update big set gen={gen} where {rows}')
       if op=='release': k=R.randint(1,depth); say(f'release s{k}'); depth=k-1
@@ -35,7 +40,7 @@ try:
       if op=='loop': say(f'do $$begin for i in 0..199 loop begin update big set gen={gen} where id between {a}+i*20 and {a}+i*20+19; if i%3=0 then raise division_by_zero; end if; exception when division_by_zero then null; end; end loop; end$$')
       if op=='ddl': say(R.choice([f'alter table big add column c{gen} int default {gen}','truncate bulk',f'alter table bulk add column c{gen} int']))
       if op=='follow': story.append(op); follow()
-      if op=='cut': story.append(op); follow(); sql(1,'select pg_terminate_backend(pid) from pg_stat_replication'); R.random()<.7 and follow()
+      if op=='cut': story.append(op); follow(); m(2,'strike','kill','0') if R.random()<.7 else sql(1,'select pg_terminate_backend(pid) from pg_stat_replication'); follow()
       if op=='kill': story.append(op); follow(); m(2,'down'); down=True
     end='rollback' if R.random()<.1 else 'commit'; say(end); did[end]+=1; s.stdin.close(); s.wait()
     if down: m(2,'up')
