@@ -34,10 +34,11 @@ final class SecondSite {
   }
 
   private void lose(Checker remote) {
-    double struck = run.event(fault + " the second site");
+    run.event(fault + " the second site");
     site.servers().forEach(server -> fault.strike(Machine.of(server)));
     Lsn bound = run.source().end();
-    run.hold(struck, run.scale().outage());
+    // From now: on a busy machine, the striking alone can take as long as the outage.
+    run.hold(run.now(), run.scale().outage());
     Lsn end = run.source().end();
     run.awaitLsn(end);
     run.sheet().promise(name + ": the first site goes on", true, "to " + run.consistent());
