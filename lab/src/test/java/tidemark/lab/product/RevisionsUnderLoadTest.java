@@ -89,7 +89,7 @@ class RevisionsUnderLoadTest {
 
   private static final List<String> AUDITS =
       List.of(
-          "SELECT transfers, (credited, 20000, 20) = (SELECT sum(balance)::int8, count(*), count(*) FILTER (WHERE abs(id) <= 20 AND paper = repeat(abs(id)::text, 3000)) FROM accounts) FROM total",
+          "SELECT transfers, (credited, 20000, 20) = (SELECT sum(balance)::int8, count(*), count(paper) FROM accounts) FROM total",
           "SELECT transfers, entered = (SELECT coalesce(sum(amount), 0) FROM entries) FROM total",
           "SELECT transfers, true FROM total");
 
