@@ -2,7 +2,7 @@
 import sys,os,time,random,subprocess as sp,collections
 kit,d,port,v,secs,seed=sys.argv[1:]; R=random.Random(int(seed)); did=collections.Counter()
 def m(i,*a,run=sp.run,**k):
-  e=dict(os.environ,AUDIT_KIT=kit,AUDIT_KIND='lone',AUDIT_PORT=port,AUDIT_BIG='40000',AUDIT_CHANNELS='4',AUDIT_BUFFERS='256MB',AUDIT_INDEX=str(i),AUDIT_LOG=f'{d}/log/{i}',AUDIT_DISK=f'{d}/disk/{i}',AUDIT_WORK=f'{d}/work/{i}')
+  e=dict(os.environ,AUDIT_KIT=kit,AUDIT_KIND='lone',AUDIT_PORT=port,AUDIT_BIG='40000',AUDIT_CHANNELS='4',AUDIT_BUFFERS='256MB',AUDIT_INDEX=str(i),AUDIT_LOG=f'{d}/log/{i}',AUDIT_DISK=f'{d}/disk/{i}',AUDIT_WORK=f'{d}/run/{i}')
   if (i,v)==(1,'15'): e['AUDIT_PG']='/usr/lib/postgresql/15'
   return run([kit+'/machine.sh',*a],env=e,**k)
 psql=lambda i:['psql','-h','127.0.0.1','-p',str(int(port)+10*i),'-U','postgres','bank','-qAt','-v','ON_ERROR_STOP=1']
