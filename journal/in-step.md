@@ -36,3 +36,9 @@ Most of the time is PostgreSQL replaying its own log, 1 to 3 GB by where the kil
 quarter. In the slow run, the first answer came after 74 s and the lag was gone 1.4 s later, so the workers did not crawl: that fits a
 server, or a publisher, that was away for about a minute. Why is **not known**. Its logs were not kept, and neither these kills nor 60
 at the small size did it again. The scenario now reports the two times apart.
+
+## After a rebuild
+An outside check saw 2 MB between the highest `applied_lsn` and the lowest `reach_lsn`, at a skew of 256 kB, in the last second of a rebuild.
+No channel was ahead. All had been filled from one snapshot, but their stored reach stays under the gate, and `tidemark.progress` showed
+that. It now shows the snapshot. Reading that code turned up a real gap: a lone server that came back with an old disk was applied to under
+the limit from before, until the gate had asked it again. Now the limit is withdrawn while it is away. No test forces that race.

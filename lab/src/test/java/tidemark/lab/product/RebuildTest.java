@@ -130,6 +130,14 @@ class RebuildTest {
       awaitFollowing(cluster);
       assertThat(Replication.refusal(site.heads().get(0).database(), "TABLE accounts"))
           .isEqualTo("40001");
+      assertThat(
+              site.heads()
+                  .get(0)
+                  .database()
+                  .value("SELECT max(applied_lsn) - min(reach_lsn) FROM tidemark.progress"))
+          .as("no channel is ahead of another")
+          .isEqualTo("0");
+
       cluster.node("capture1").restart();
       try (Checker checker =
           Checker.start(site.uri(), generator.source().truth(), workload.readers())) {

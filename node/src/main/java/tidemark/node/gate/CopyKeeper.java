@@ -43,6 +43,7 @@ final class CopyKeeper {
     state.failed(reason);
     if (!state.copy().behindHead()) {
       site.closed();
+      hub.placer().wakeAll();
     }
     hub.placer().reconsider();
     site.due().raise();

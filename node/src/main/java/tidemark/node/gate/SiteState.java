@@ -34,6 +34,10 @@ final class SiteState {
   private final Map<DatabaseUri, String> spareFailures = new ConcurrentHashMap<>();
   private Lsn expired = Lsn.ZERO;
   private volatile Moment consistent = Moment.ZERO;
+
+  /** Zero while its only server is away, since that may return with less. */
+  private volatile Moment inStepWith = Moment.ZERO;
+
   private volatile Moment unshown = Moment.ZERO;
   private volatile long epoch;
   private volatile boolean promoted;
@@ -94,12 +98,13 @@ final class SiteState {
   boolean published(Moment now) {
     Moment before = limit();
     consistent = now;
+    inStepWith = now;
     catalogs.forgetBelow(now.lsn());
     return !limit().equals(before);
   }
 
   Moment limit() {
-    return settings.skew().limit(consistent.max(unshown));
+    return settings.skew().limit(inStepWith.max(unshown));
   }
 
   /** A copy that was filled from the source cannot show what came before its snapshot. */
@@ -137,6 +142,7 @@ final class SiteState {
 
   /** Its only server has failed. */
   void closed() {
+    inStepWith = Moment.ZERO;
     open = false;
   }
 

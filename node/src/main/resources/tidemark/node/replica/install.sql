@@ -99,12 +99,13 @@ CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PAR
   RETURN CASE WHEN tidemark.guard() THEN '0/0'::pg_lsn + tidemark.lsn() END;
 
 -- A channel with no part above the consistent LSN stands at that LSN, however old its last part is.
+-- One that was filled from a snapshot has reached that, although its stored reach has to stay under the gate.
 CREATE VIEW tidemark.progress AS
 SELECT channel,
        '0/0'::pg_lsn + greatest(applied_lsn, lsn) AS applied_lsn,
        'epoch'::timestamptz + greatest(applied_micros, micros) * interval '1 microsecond' AS applied_at,
        ordinal,
-       '0/0'::pg_lsn + greatest(reach_lsn, lsn) AS reach_lsn
+       '0/0'::pg_lsn + greatest(reach_lsn, applied_lsn, lsn) AS reach_lsn
 FROM tidemark_data.channel, tidemark.consistent;
 
 CREATE FUNCTION tidemark_data.advance(progress text[], applied_before int8[], patience text) RETURNS void LANGUAGE plpgsql AS $$
