@@ -1,6 +1,7 @@
 package tidemark.lab.product;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tidemark.lab.product.Replication.PATIENCE;
 import static tidemark.lab.product.Replication.eventually;
 import static tidemark.lab.product.Replication.refusal;
@@ -42,6 +43,13 @@ class KnownTablesTest {
           assertThat(state(onSpare, query)).isEqualTo("40001");
         }
       }
+
+      spare.postgres().halt();
+      spare.wipe();
+      spare.postgres().restart();
+      eventually(() -> assertThat(refusal(spare.database(), "TABLE new0")).isEqualTo("40001"));
+      assertThatThrownBy(() -> spare.database().rows("TABLE new0"))
+          .hasStackTraceContaining("this head is not serving");
 
       spare.postgres().pause();
       try {

@@ -68,6 +68,9 @@ END $$;
 -- Likewise. An older snapshot may still be on a copy that the head has left, and that lacks the table's new shape.
 CREATE FUNCTION tidemark.readable_planning(name text, since int8) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
+  IF tidemark.lsn() OPERATOR(pg_catalog.<) since THEN
+    PERFORM tidemark.guard(); -- A spare's LSN stands still, which says nothing about the table.
+  END IF;
   RETURN tidemark.readable(name, since);
 END $$;
 
