@@ -68,6 +68,9 @@ locked, and the replica, two queue nodes, the apply nodes, capture, the gate and
 wrote more than four lines in any of these spells. What was missing was the opposite: nothing said that the replica had fallen behind, or that it
 had recovered. `gate.Chronicle` now does.
 
-## Left open
-An independent check found two more green lights. Without a source that the gate can ask, as with the generator, and with several captures, the lag
-starts again from zero when the last of them returns. And a gate that takes over a paused replica answers `/readyz` with 200 for under half a second.
+## Two more green lights
+An independent check found them. Both came of taking a guess for a figure.
+- The generator could not be asked where its log ends, so 300 ms without a commit counted as a quiet source. A capture that has come back
+  and is still connecting looks the same, and the lag began again from zero. Now every source is asked (`LogGauge`), and the guess is gone.
+  The price: a gate that cannot reach a quiet source reports a lag that is not there, and says why.
+- A new gate counted the lag from its own start until it knew better. During a pause that could last. It now gives no figure until it has one.

@@ -138,6 +138,7 @@ public final class GeneratorServer implements AutoCloseable {
         Blocks.put(answer, log.identity()).int64(log.released());
         Blocks.put(answer, Json.write(log.layout().catalog())).drainTo(out);
       }
+      case 'N' -> answer.int64(log.end()).drainTo(out);
       case 'P' -> answer.int64(log.present()).drainTo(out);
       case 'C' -> copy(in.readLong(), in.readInt(), in.readInt(), in.readInt(), out);
       case 'S' -> stream(in.readLong(), 0, Optional.empty(), socket, in);

@@ -179,7 +179,7 @@ final class SourceLog implements AutoCloseable {
     timeline = changed;
   }
 
-  private long end() {
+  synchronized long end() {
     for (long limit = horizon(); head.next().time() < limit; ) {
       head.advance();
     }

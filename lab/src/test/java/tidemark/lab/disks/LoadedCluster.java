@@ -34,6 +34,7 @@ final class LoadedCluster implements AutoCloseable {
   private static final int CHANNELS = 4;
 
   private final Scope scope = new Scope();
+  final Child generator;
   final GeneratorSource source;
   final LocalCluster cluster;
   final Checker checker;
@@ -46,7 +47,9 @@ final class LoadedCluster implements AutoCloseable {
     try {
       Workload workload = Workload.load("bank").withRate(300).withSize(0.002);
       Database replica = scope.own(Postgres.start()).createDatabase("replica");
-      source = scope.own(GeneratorProcess.start(workload)).source();
+      GeneratorProcess process = scope.own(GeneratorProcess.start(workload));
+      generator = process.process();
+      source = process.source();
       LocalCluster.Builder wanted = LocalCluster.between(source.uri(), replica);
       settings.forEach(wanted::set);
       cluster =

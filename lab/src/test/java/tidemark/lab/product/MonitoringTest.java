@@ -131,6 +131,27 @@ class MonitoringTest {
     }
   }
 
+  /** The replica has no commit whose age would tell, and this gate never saw it have everything. */
+  @SideBySide
+  @Test
+  void aNewGateThatCannotKnowTheLagIsNotReady() throws Exception {
+    try (Replication replication = Replication.of(TABLE)) {
+      replication.cluster().awaitReadable(Replication.PATIENCE);
+      finish(replication.cluster().command("pause"), 0);
+      replication.source().execute("UPDATE holds SET v = 1");
+      replication.run().kill();
+      replication.run().restart();
+      eventually(() -> assertThat(replication.run().log()).containsPattern("(?s)paused.*open for"));
+
+      URI page = replication.cluster().page("run");
+      eventually(() -> assertThat(status(page).sites()).anyMatch(Status.Site::readable));
+      assertThat(get(page, "readyz").statusCode()).isEqualTo(503);
+      assertThat(status(page).lagMs()).isNull();
+      finish(replication.cluster().command("resume"), 0);
+      awaitFollowing(replication);
+    }
+  }
+
   private static void assertDown(Replication replication, String reason) {
     Database replica = replication.replica();
     eventually(() -> assertThat(replica.value(STATE)).isEqualTo("down"));

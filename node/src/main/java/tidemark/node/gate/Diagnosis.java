@@ -29,7 +29,6 @@ final class Diagnosis {
   private final Hub hub;
   private final Lookout lookout;
   private final Map<SiteState, Lag> lags = new LinkedHashMap<>();
-  private final Lull lull = new Lull();
   private final History history = new History();
   private final Chronicle chronicle = new Chronicle();
   private Catalog catalog = Catalog.EMPTY;
@@ -62,11 +61,8 @@ final class Diagnosis {
   private synchronized Upstream observe() {
     Upstream upstream = Upstream.look(hub.intake(), lookout);
     long now = upstream.nowNanos();
-    // Without the source's own word, a capture that is finding commits may be far from their end.
-    boolean quiet = lull.holds(now, upstream.read());
-    Optional<Lag.End> end =
-        upstream.end().filter(unused -> quiet || upstream.sighting().isPresent());
-    lags.forEach((site, lag) -> lag.look(now, site.consistent(), end));
+    lags.forEach((site, lag) -> lag.look(now, site.consistent(), upstream.end()));
+
     SiteState first = hub.sites().get(0);
     Lsn consistent = first.consistent().lsn();
     if (history.isDue(now)
@@ -113,7 +109,7 @@ final class Diagnosis {
         lookout.source(upstream.heard().map(heard -> upstream.read().lsn())),
         new Status.Queues(queuedBytes(), config.queue().capBytes()),
         hub.intake().heard().map(Intake.Heard::node).orElse(""),
-        withChannels ? channels(site, upstream, own.lagMs()) : List.of(),
+        withChannels ? channels(site, upstream) : List.of(),
         lookout.nodes(upstream.captureNodes(), Optional.of(hub.placer().loads())),
         sites,
         hub.sites().stream().flatMap(each -> copies(each, upstream).stream()).toList());
@@ -160,11 +156,12 @@ final class Diagnosis {
         lag.consistent().toString(),
         site.head().map(DatabaseUri::toString).orElse(null),
         site.isOpen(),
-        millis,
+        lag.isKnown() ? millis : null,
         new Hindrance(hub, site, upstream, tables()).find(lag, millis).orElse(null));
   }
 
-  private List<Status.Channel> channels(SiteState site, Upstream upstream, long lagMillis) {
+  private List<Status.Channel> channels(SiteState site, Upstream upstream) {
+    long lagMillis = lagMillis(site, upstream);
     List<List<String>> names = tables();
     Map<Integer, String> queueTroubles = upstream.queueTroubles();
     Map<CopyState, Map<Integer, String>> nodes = new HashMap<>();

@@ -44,11 +44,16 @@ record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> 
         .or(() -> stuck ? beforeTheGate(lagMillis) : Optional.empty())
         .or(() -> lagMillis < BEHIND_MILLIS ? Optional.empty() : slowest(consistent, lagMillis))
         .or(this::closed)
-        .or(
-            () ->
-                consistent.lsn().equals(Lsn.ZERO)
-                    ? blame(REPLICA, "it has yet to answer this gate")
-                    : Optional.empty());
+        .or(() -> unknown(lag));
+  }
+
+  private Optional<Wait> unknown(Lag lag) {
+    if (lag.consistent().lsn().equals(Lsn.ZERO)) {
+      return blame(REPLICA, "it has yet to answer this gate");
+    }
+    return lag.isKnown()
+        ? Optional.empty()
+        : blame(SOURCE, "this gate has yet to see the replica reach the end of its log");
   }
 
   /** Whatever else is broken is told too: it would still be so after a resume. */
@@ -175,6 +180,9 @@ record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> 
   }
 
   private String unread() {
+    if (upstream.sighting().isEmpty()) {
+      return "it does not tell the gate where its log ends";
+    }
     long bytes = upstream.sourceLsn().bits() - upstream.read().lsn().bits();
     return upstream.hasUnread()
         ? Quantity.showBytes(bytes) + " of its log have yet to be read"

@@ -41,7 +41,7 @@ final class Lag {
     if (!consistent.covers(published)) {
       contentNanos = nowNanos;
     }
-    consistent = published;
+    consistent = published.max(consistent); // A server with an old disk shows nothing meanwhile.
     chased.filter(this::hasReached).ifPresent(this::reached);
     end.filter(this::hasReached).ifPresent(this::reached);
     chased = chased.filter(old -> !hasReached(old)).or(() -> end);
@@ -66,6 +66,11 @@ final class Lag {
 
   long standingMillis(long nowNanos) {
     return TimeUnit.NANOSECONDS.toMillis(nowNanos - contentNanos);
+  }
+
+  /** Otherwise {@link #millis} is only the time since the looks began, and it may be far more. */
+  boolean isKnown() {
+    return wholeNanos.isPresent() || consistent.micros() != 0;
   }
 
   long millis(long nowNanos, long epochMillis) {

@@ -1,5 +1,6 @@
 package tidemark.node.gate;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,13 +13,13 @@ import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Notes;
 import tidemark.node.cluster.Presence;
 import tidemark.node.config.Config;
-import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Member;
 import tidemark.node.config.Quantity;
 import tidemark.node.monitor.Status;
 import tidemark.node.postgres.Database;
 import tidemark.node.queue.Enrolment;
 import tidemark.node.source.LogGauge;
+import tidemark.node.source.Source;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
@@ -46,7 +47,7 @@ final class Lookout {
   private volatile String replicator = "";
   private volatile Notes.Page notes = Notes.Page.BLANK;
   private volatile Optional<Sighting> sighting = Optional.empty();
-  private volatile Optional<SQLException> refusal = Optional.empty();
+  private volatile Optional<Exception> refusal = Optional.empty();
   private volatile Optional<Roll> roll = Optional.empty();
 
   Lookout(Config config, Member self) {
@@ -56,9 +57,7 @@ final class Lookout {
 
   void start(Scope scope, Coordinator coordinator) {
     scope.keep(new Retry("reading capture's notes"), unused -> keepReadingNotes(coordinator));
-    if (config.source() instanceof DatabaseUri source) {
-      scope.keepQuietly("asking the source", inner -> gauge(inner, source));
-    }
+    scope.keepQuietly("asking the source", this::gauge);
     if (!config.isAlone()) {
       scope.keep(new Retry("listing the nodes"), unused -> keepCallingRoll(coordinator));
     }
@@ -82,10 +81,10 @@ final class Lookout {
     }
   }
 
-  private void gauge(Scope scope, DatabaseUri source) throws SQLException, InterruptedException {
+  private void gauge(Scope scope) throws IOException, SQLException, InterruptedException {
     try {
       String ours = replicator;
-      LogGauge gauge = new LogGauge(scope, source, ours);
+      LogGauge gauge = Source.of(config).gauge(scope, ours);
       for (int readings = 1; ; readings++) {
         long asked = System.nanoTime();
         sighting = Optional.of(new Sighting(asked, gauge.read()));
@@ -95,7 +94,7 @@ final class Lookout {
         }
         Thread.sleep(GAUGE_MILLIS);
       }
-    } catch (SQLException e) {
+    } catch (IOException | SQLException e) {
       refusal = Optional.of(e);
       throw e;
     }
@@ -116,7 +115,7 @@ final class Lookout {
    */
   Optional<String> sourceSilence() {
     return sighting
-        .filter(last -> isStale(last.askedNanos()) && refusal.map(Database::isAway).orElse(true))
+        .filter(last -> isStale(last.askedNanos()) && refusal.map(Lookout::isAway).orElse(true))
         .map(last -> "it has not answered for " + since(last.askedNanos()));
   }
 
@@ -189,6 +188,10 @@ final class Lookout {
         Optional.ofNullable(now.copying()),
         source(Optional.empty()),
         nodes(List.of(), Optional.empty()));
+  }
+
+  private static boolean isAway(Exception refusal) {
+    return !(refusal instanceof SQLException answer) || Database.isAway(answer);
   }
 
   private static boolean isStale(long nanos) {

@@ -28,6 +28,9 @@ record Upstream(
     Optional<String> sourceSilence) {
   private static final long OVERDUE_NANOS = Duration.ofMillis(800).toNanos();
 
+  /** The source is asked once a second. */
+  private static final long RECENT_NANOS = Duration.ofSeconds(2).toNanos();
+
   static Upstream look(Intake intake, Lookout lookout) {
     long now = System.nanoTime();
     List<Intake.Heard> reports =
@@ -63,21 +66,24 @@ record Upstream(
 
   /**
    * What a site must reach to have had everything. Capture's word is the fresher, but it cannot
-   * tell a quiet source from one that is not sending, so it counts only while nothing is against
-   * it.
+   * tell a quiet source from one that is not sending, so it counts only while the source's own has
+   * just borne it out.
    */
   Optional<Lag.End> end() {
-    boolean trusted =
-        heard.isPresent()
-            && throttle.isEmpty()
-            && notes.obstacle().isEmpty()
-            && sourceSilence.isEmpty()
-            && !hasUnread();
-    return trusted
-        ? Optional.of(new Lag.End(nowNanos, read().lsn()))
-        : sighting
-            .filter(unused -> notes.obstacle().isEmpty()) // It may be another server's log.
-            .map(seen -> new Lag.End(seen.askedNanos(), seen.reading().sendable()));
+    return sighting
+        .filter(unused -> notes.obstacle().isEmpty()) // It may be another server's log.
+        .map(
+            seen ->
+                bearsOutCapture(seen)
+                    ? new Lag.End(nowNanos, read().lsn())
+                    : new Lag.End(seen.askedNanos(), seen.reading().sendable()));
+  }
+
+  private boolean bearsOutCapture(Lookout.Sighting seen) {
+    return nowNanos - seen.askedNanos() < RECENT_NANOS
+        && heard.isPresent()
+        && throttle.isEmpty()
+        && !hasUnread();
   }
 
   /** Why each channel's queue takes no frames, if it does not. */

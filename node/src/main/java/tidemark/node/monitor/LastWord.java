@@ -1,5 +1,6 @@
 package tidemark.node.monitor;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.replica.Noticeboard;
 import tidemark.node.source.LogGauge;
+import tidemark.node.source.Source;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
@@ -26,7 +28,7 @@ final class LastWord {
   private final Config config;
   private final Queue<Noticeboard.Trace> traces = new ConcurrentLinkedQueue<>();
   private volatile Optional<LogGauge.Reading> reading = Optional.empty();
-  private volatile Optional<String> sourceTrouble = Optional.empty();
+  private volatile Optional<String> sourceTrouble = Optional.of("it does not answer");
 
   private LastWord(Config config) {
     this.config = config;
@@ -43,10 +45,7 @@ final class LastWord {
     List<DatabaseUri> servers = Noticeboard.serversOf(config.sites().get(0));
     List<Runnable> questions = new ArrayList<>();
     servers.forEach(server -> questions.add(() -> askReplica(server)));
-    if (config.source() instanceof DatabaseUri source) {
-      sourceTrouble = Optional.of("it does not answer");
-      questions.add(() -> askSource(source));
-    }
+    questions.add(this::askSource);
     CountDownLatch answered = new CountDownLatch(questions.size());
     for (Runnable question : questions) {
       Thread thread =
@@ -69,11 +68,11 @@ final class LastWord {
     }
   }
 
-  private void askSource(DatabaseUri source) {
+  private void askSource() {
     try (Scope scope = new Scope()) {
-      reading = Optional.of(new LogGauge(scope, source, "").read());
+      reading = Optional.of(Source.of(config).gauge(scope, "").read());
       sourceTrouble = Optional.empty();
-    } catch (SQLException e) {
+    } catch (IOException | SQLException e) {
       sourceTrouble = Optional.of(Retry.reason(e));
     }
   }

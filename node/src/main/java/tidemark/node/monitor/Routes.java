@@ -111,7 +111,7 @@ final class Routes {
     }
     Status status = report().status();
     Optional<Status.Site> site = status.site(name);
-    boolean ready = site.filter(it -> it.readable() && it.lagMs() <= limit.toMillis()).isPresent();
+    boolean ready = site.filter(it -> it.isReady(limit)).isPresent();
     String summary = site.map(Status.Site::summary).orElse(status.summary());
     return Answer.text(ready ? 200 : 503, StatusText.printable(summary));
   }

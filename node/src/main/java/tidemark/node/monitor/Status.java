@@ -3,6 +3,7 @@ package tidemark.node.monitor;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -167,14 +168,19 @@ public record Status(
    *
    * @param head the active one, if any
    * @param readable whether it answers readers
+   * @param lagMs null while a new gate has nothing to judge it by
    */
   public record Site(
       String name,
       String consistentLsn,
       String head,
       boolean readable,
-      long lagMs,
+      Long lagMs,
       Wait waitingFor) {
+    boolean isReady(Duration lag) {
+      return readable && lagMs != null && lagMs <= lag.toMillis();
+    }
+
     @JsonProperty
     public State state() {
       return State.of(waitingFor);

@@ -145,7 +145,7 @@ public final class StatusText {
             grid.add(
                 site.name(),
                 site.state(),
-                showMillis(site.lagMs()),
+                site.lagMs() == null ? "?" : showMillis(site.lagMs()),
                 site.consistentLsn(),
                 site.head()));
     show(grid, sites.size(), sites.stream().anyMatch(site -> site.head() != null) ? 1 : 2);

@@ -80,11 +80,9 @@ final class GeneratorSource implements Source {
     Description now = describe(scope);
     SlotProblems.checkSystem(slot, now.system());
     while (true) {
-      try (Scope asking = new Scope()) {
-        Lsn present = new Lsn(new Exchange(asking, new ByteWriter(1).int8('P')).in.readLong());
-        if (!present.equals(Lsn.ZERO)) {
-          return snapshot(now, present);
-        }
+      Lsn present = ask(scope, 'P');
+      if (!present.equals(Lsn.ZERO)) {
+        return snapshot(now, present);
       }
       Thread.sleep(POLL_MILLIS);
     }
@@ -193,9 +191,23 @@ final class GeneratorSource implements Source {
   }
 
   @Override
+  public LogGauge gauge(Scope scope, String replicator) {
+    return () -> {
+      Lsn end = ask(scope, 'N');
+      return new LogGauge.Reading(end, end, Optional.empty(), Optional.empty());
+    };
+  }
+
+  @Override
   public Problem cannotUse(Exception failure) {
     return new Problem(
         "cannot use the source at " + uri, Retry.reason(failure), "Start \"tidemark generator\".");
+  }
+
+  private Lsn ask(Scope scope, char request) throws IOException {
+    try (Scope asking = scope.own(new Scope())) {
+      return new Lsn(new Exchange(asking, new ByteWriter(1).int8(request)).in.readLong());
+    }
   }
 
   private Description describe(Scope scope) throws IOException {

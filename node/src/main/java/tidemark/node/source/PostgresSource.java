@@ -122,6 +122,11 @@ final class PostgresSource implements Source {
   }
 
   @Override
+  public LogGauge gauge(Scope scope, String replicator) throws SQLException {
+    return new PostgresGauge(database.open(scope, "gauge").impatient(SILENCE), replicator);
+  }
+
+  @Override
   public Optional<Recopying> recopying(Scope scope, Slot slot) throws SQLException {
     return Optional.of(new Recopying(scope, database, slot));
   }

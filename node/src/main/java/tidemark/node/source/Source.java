@@ -168,6 +168,9 @@ public interface Source {
 
   Watch watch(Scope scope, Slot slot);
 
+  /** An empty {@code replicator} stands for any Tidemark that reads this source. */
+  LogGauge gauge(Scope scope, String replicator) throws SQLException;
+
   /** The same source, whose log may leave out the rows that are not on the share's channels. */
   default Source limitedTo(Plan plan, Share share) {
     return this;

@@ -1,5 +1,6 @@
 package tidemark.node.task;
 
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -59,7 +60,7 @@ public final class Scope implements AutoCloseable {
   private static void quietly(String name, Retry.Attempt attempt, Scope scope) throws Exception {
     try {
       attempt.run(scope);
-    } catch (SQLException e) {
+    } catch (IOException | SQLException e) {
       LOG.debug("{} failed", name, e);
     }
   }

@@ -63,6 +63,14 @@ class LagTest {
     assertThat(millis(HOUR + 5000)).isEqualTo(5000);
   }
 
+  @Test
+  void aServerThatReturnsWithAnOldDiskDoesNotTakeBackWhatWasPublished() {
+    look(HOUR, commit(200, HOUR), 200);
+    look(HOUR + 5000, commit(100, 1), 300);
+
+    assertThat(lag.consistent()).isEqualTo(commit(200, HOUR));
+  }
+
   private void look(long now, Moment consistent, long end) {
     lag.look(nanos(now), consistent, Optional.of(new Lag.End(nanos(now), new Lsn(end))));
   }

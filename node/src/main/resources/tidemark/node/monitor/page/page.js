@@ -94,7 +94,7 @@ function showStages(status) {
 
 function showTables({ channels, nodes, sites, copies }) {
   const troubled = each => each.trouble !== null;
-  const lag = each => millis(each.lag_ms);
+  const lag = each => each.lag_ms == null ? '?' : millis(each.lag_ms);
   const trouble = each => firstLine(each.trouble);
   const slowest = channels.toSorted((a, b) => position(a.reach) - position(b.reach) || b.queued_bytes - a.queued_bytes);
   showTable('channels', worstFirst(slowest, troubled).slice(0, WORST_CHANNELS), troubled, [
