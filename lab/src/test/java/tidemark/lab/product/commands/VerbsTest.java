@@ -1,0 +1,308 @@
+package tidemark.lab.product.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static tidemark.lab.product.fixture.Replication.PATIENCE;
+import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.fixture.Replication.refusal;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
+import tidemark.lab.product.fixture.Pairing;
+import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Servers;
+import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.product.fixture.Transfers;
+import tidemark.lab.rig.Child;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Scratch;
+import tidemark.lab.rig.Shape;
+import tidemark.node.Json;
+import tidemark.node.cli.Tidemark;
+
+/** {@code check}, {@code plan}, {@code pause}, {@code resume} and {@code wait}. */
+class VerbsTest {
+  private static final String TABLES =
+      """
+      CREATE TYPE mood AS ENUM ('calm');
+      CREATE TABLE t (k int PRIMARY KEY, m mood); CREATE INDEX ON t (m);
+      CREATE TABLE keyless (v int); CREATE UNLOGGED TABLE fleeting (v int)
+      """;
+
+  /** What a database holds, with the numbers that differ from one start to the next taken out. */
+  private static final String OBJECTS =
+      """
+      SELECT regexp_replace(name, '_[0-9a-f]{12}_\\d+|(?<=index_)\\w+|\\d+', '', 'g') FROM (
+        SELECT concat_ws(' ', oid::regclass, relkind, relreplident) FROM pg_class WHERE oid >= 16384 AND relnamespace <> 99
+        UNION ALL SELECT oid::regproc::text FROM pg_proc WHERE oid >= 16384
+        UNION ALL SELECT evtname FROM pg_event_trigger
+        UNION ALL SELECT pubname || ' ' || tablename FROM pg_publication_tables
+        UNION ALL SELECT slot_name FROM pg_replication_slots WHERE database = current_database()) found(name)
+      ORDER BY 1
+      """;
+
+  private static final Duration A_WHILE = Duration.ofSeconds(1);
+
+  @SideBySide
+  @Test
+  void checkAndPlanChangeNothingAndForetellTheFirstStart() throws IOException {
+    try (Scratch scratch = Scratch.create("plan")) {
+      Database source = withTables(Servers.newDatabase());
+      Database replica = Servers.newDatabase();
+      List<String> before = source.rows(OBJECTS);
+      List<String> both = List.of("--source", source.uri(), "--replica", replica.uri());
+
+      assertThat(run(scratch, 0, both, "check"))
+          .contains("PostgreSQL 18", "max_slot_wal_keep_size", "public.keyless", "public.fleeting")
+          .contains("Ready.");
+      JsonNode plan = json(run(scratch, 0, both, "plan", "--channels=8", "--json"));
+      Path file = scratch.folder().resolve("plan.toml");
+      Files.writeString(file, run(scratch, 0, both, "plan", "--channels=8"));
+      assertThat(json(run(scratch, 0, both, "plan", "--config=" + file, "--json")).get("tables"))
+          .as("the printed split is a configuration file")
+          .hasSize(2)
+          .isEqualTo(plan.get("tables"));
+      assertThat(source.rows(OBJECTS)).isEqualTo(before);
+      assertThat(replica.rows(OBJECTS)).isEmpty();
+
+      try (Replication replication = Replication.between(source, replica)) {
+        replication.catchUp();
+        assertForetold(plan.at("/sql/0"), withTables(Servers.newDatabase()), source);
+        assertForetold(plan.at("/sql/1"), Servers.newDatabase(), replica);
+        JsonNode inForce = json(finish(replication.cluster().command("plan", "--json"), 0));
+        assertThat(inForce.get("in_force").asBoolean()).isTrue();
+        assertThat(inForce.get("tables")).isEqualTo(plan.get("tables"));
+        assertThat(finish(replication.cluster().command("check"), 0)).contains("is set up");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void checkAndPlanCoverEveryHeadAndCopy() throws IOException {
+    try (Scratch scratch = Scratch.create("check")) {
+      Database head = withTables(Servers.newDatabase());
+      Path file = scratch.folder().resolve("cluster.toml");
+      Files.writeString(
+          file,
+          """
+          source = "%s"
+          sites.main.heads = ["%s"]
+          sites.main.shards = [["%s", "postgresql://127.0.0.1:1/gone"]]
+          """
+              .formatted(
+                  withTables(Servers.newDatabase()).uri(),
+                  head.uri(),
+                  Servers.newDatabase().uri()));
+
+      JsonNode found = json(run(scratch, 2, List.of("--config=" + file), "check", "--json"));
+
+      assertThat(found.get("servers")).hasSize(4);
+      assertThat(found.get("errors").findValuesAsText("message"))
+          .satisfiesExactly(
+              first -> assertThat(first).contains(head.name(), "not empty"),
+              second -> assertThat(second).contains("cannot use the copy main/0/1"));
+      JsonNode scripts =
+          json(run(scratch, 0, List.of("--config=" + file), "plan", "--json")).get("sql");
+      for (int ofSite : List.of(1, 2)) {
+        Database trial = Servers.newDatabase();
+        trial.execute(scripts.get(ofSite).get("sql").asText());
+        assertThat(trial.rows(OBJECTS)).anyMatch(object -> object.contains("versions_t_"));
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aPauseOutlastsRestartsAndEndsWithAResumeOrAPromotion() {
+    try (Postgres server = Postgres.start();
+        Replication replication =
+            Replication.between(withTables(Servers.newDatabase()), server.createDatabase("copy"))) {
+      LocalCluster cluster = replication.cluster();
+      Database replica = replication.replica();
+      replication.catchUp();
+      Lsn at = pause(cluster);
+      replication.source().execute("INSERT INTO t VALUES (1)");
+
+      assertThat(replication.run().stop()).isZero();
+      assertThat(finish(cluster.command("resume"), 1)).contains("has to be running");
+      server.restart();
+      replication.run().restart();
+      assertHeld(replication, at);
+      assertThat(replica.rows("TABLE t")).isEmpty();
+      assertThat(pause(cluster)).isEqualTo(at);
+      assertThat(finish(cluster.command("wait", "--timeout=3"), 1))
+          .contains("not reached", "to go");
+      assertThat(refusal(replica, waitFor(replication.sourceLsn(), "50 ms"))).isEqualTo("57014");
+
+      Child waiting = cluster.command("wait");
+      eventually(() -> assertThat(waiting.log()).contains("Paused by an operator"));
+      assertThat(finish(cluster.command("resume"), 0)).contains("Resumed from " + at);
+      finish(waiting, 0);
+      assertThat(replica.rows("SELECT k FROM t")).containsExactly("1");
+
+      pause(cluster);
+      replication.source().execute("INSERT INTO t VALUES (2)");
+      assertThat(finish(cluster.command("promote", "--yes"), 0)).contains("ending the pause");
+      assertThat(replica.rows("SELECT k FROM t")).containsExactlyInAnyOrder("1", "2");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aPauseOutlastsAFailoverOfTheGateUnderLoad() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(Transfers.SCHEMA);
+    Shape twoGates = Shape.parse("coordination+queue+capture+apply,2xgate");
+    try (Pairing.Running running =
+        Pairing.NEW_TO_OLD_SHARDS.start(source, cluster -> cluster.shape(twoGates))) {
+      Replication replication = running.replication();
+      LocalCluster cluster = replication.cluster();
+      replication.catchUp();
+      try (Transfers transfers = new Transfers(replication)) {
+        transfers.awaitProgress();
+        Lsn at = pause(cluster);
+        Child leader =
+            cluster.nodesWith("gate").stream()
+                .filter(gate -> gate.log().contains("paused at"))
+                .findAny()
+                .orElseThrow();
+        leader.kill();
+        running.site().orElseThrow().heads().get(0).postgres().restart();
+        assertHeld(replication, at);
+
+        assertThat(finish(cluster.command("resume"), 0)).contains("Resumed from " + at);
+        transfers.awaitProgress();
+      }
+      finish(cluster.command("check"), 0);
+      assertReadsItsOwnWrites(replication, "INSERT INTO total VALUES (%d + 2, 0)", "total");
+    }
+  }
+
+  /** Nothing else may write to this source, not even a replica in the same server. */
+  @SideBySide
+  @Test
+  void theEndOfAnIdleSourcesLogIsReachedAndOnlyOnAServerThatMayAnswer() throws SQLException {
+    Map<String, String> quiet = Map.of("autovacuum", "off", "bgwriter_delay", "10s");
+    try (Postgres server = Postgres.start(quiet);
+        Replication replication =
+            Replication.between(withTables(server.createDatabase("idle")), Servers.newDatabase());
+        Connection open = replication.source().connect();
+        Statement statement = open.createStatement()) {
+      Database source = replication.source();
+      Database replica = replication.replica();
+      replication.catchUp();
+      assertReadsItsOwnWrites(replication, "INSERT INTO t VALUES (%d)", "t");
+
+      // An open transaction's record is not flushed, and a new segment begins with a header.
+      for (String last :
+          List.of("", "BEGIN; INSERT INTO keyless VALUES (1)", "COMMIT; SELECT pg_switch_wal()")) {
+        statement.execute(last);
+        for (String end : List.of("pg_current_wal_lsn()", "pg_current_wal_insert_lsn()")) {
+          replica.execute(waitFor(Lsn.parse(source.value("SELECT " + end)), "3 min"));
+        }
+      }
+      assertThat(refusal(replica, "BEGIN; " + waitFor(Lsn.ZERO, "0"))).isEqualTo("2D000");
+
+      assertThat(replication.run().stop()).isZero();
+      replica.execute("DELETE FROM tidemark.serving");
+      assertThat(refusal(replica, waitFor(Lsn.ZERO, "0"))).isEqualTo("40001");
+      finish(replication.cluster().command("wait", "--lsn=0/1", "--timeout=2s"), 1);
+    }
+  }
+
+  /** As a head does by default, it reads under {@code REPEATABLE READ}. */
+  private static void assertReadsItsOwnWrites(Replication replication, String insert, String table)
+      throws SQLException {
+    Database source = replication.source();
+    try (Connection connection = replication.replica().connect();
+        Statement reader = connection.createStatement()) {
+      connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      for (int i = 0; i < 20; i++) {
+        source.execute(insert.formatted(i));
+        String written = source.value("SELECT count(*) FROM " + table);
+        reader.execute(waitFor(Lsn.parse(source.value("SELECT pg_current_wal_lsn()")), "3 min"));
+        try (ResultSet count = reader.executeQuery("SELECT count(*) FROM " + table)) {
+          count.next();
+          assertThat(count.getString(1)).isEqualTo(written);
+        }
+      }
+    }
+  }
+
+  /** Readers are answered at the LSN, and stay there though the queues have got further. */
+  private static void assertHeld(Replication replication, Lsn at) {
+    LocalCluster cluster = replication.cluster();
+    Lsn later = replication.sourceLsn();
+    eventually(
+        () -> {
+          JsonNode status = cluster.status();
+          assertThat(status.path("state").asText()).isEqualTo("paused");
+          assertThat(status.get("channels").findValuesAsText("mark"))
+              .isNotEmpty()
+              .allMatch(mark -> Lsn.parse(mark).covers(later));
+        });
+    cluster.awaitReadable(PATIENCE);
+    await()
+        .during(A_WHILE)
+        .atMost(PATIENCE)
+        .failFast(() -> cluster.consistentLsn().filter(lsn -> !lsn.equals(at)).isPresent())
+        .until(() -> cluster.consistentLsn().equals(Optional.of(at)));
+  }
+
+  private static Lsn pause(LocalCluster cluster) {
+    return Lsn.parse(json(finish(cluster.command("pause", "--json"), 0)).get("lsn").asText());
+  }
+
+  private static String waitFor(Lsn lsn, String timeout) {
+    return "CALL tidemark.wait_for_lsn('%s', '%s')".formatted(lsn, timeout);
+  }
+
+  /** A slot has to be made in a transaction of its own. */
+  private static void assertForetold(JsonNode script, Database trial, Database real) {
+    trial.execute(script.get("sql").asText().split("(?=SELECT pg_create_logical)"));
+    assertThat(trial.rows(OBJECTS)).isNotEmpty().isEqualTo(real.rows(OBJECTS));
+    trial.execute(
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
+            + " WHERE database = current_database()");
+  }
+
+  private static Database withTables(Database database) {
+    database.execute(TABLES);
+    return database;
+  }
+
+  private static String run(Scratch scratch, int exitCode, List<String> options, String... words) {
+    List<String> arguments = new ArrayList<>(Stream.of(words).toList());
+    arguments.addAll(options);
+    String name = words[0] + arguments.hashCode();
+    return finish(Child.java(scratch, name, Tidemark.class.getName(), arguments), exitCode);
+  }
+
+  private static String finish(Child command, int exitCode) {
+    assertThat(command.awaitExit(PATIENCE)).as(command::log).isEqualTo(exitCode);
+    return command.log();
+  }
+
+  private static JsonNode json(String output) {
+    return Json.read(
+        output.lines().filter(line -> line.startsWith("{")).findFirst().orElse(output),
+        JsonNode.class);
+  }
+}

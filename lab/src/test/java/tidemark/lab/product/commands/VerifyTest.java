@@ -1,0 +1,332 @@
+package tidemark.lab.product.commands;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tidemark.lab.product.fixture.Replication.PATIENCE;
+import static tidemark.lab.product.fixture.Replication.eventually;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Sets;
+import java.io.IOException;
+import java.io.InputStream;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.core.log.Lsn;
+import tidemark.lab.product.fixture.Pairing;
+import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Schemas;
+import tidemark.lab.product.fixture.Servers;
+import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.rig.Child;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
+import tidemark.node.Json;
+import tidemark.node.postgres.Session;
+import tidemark.node.replica.PastSnapshot;
+
+/** {@code verify} names exactly the rows that were tampered with, while the source is busy. */
+class VerifyTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE items (k int PRIMARY KEY, v int DEFAULT 0, note text DEFAULT '', twice int GENERATED ALWAYS AS (v * 2) STORED);
+      INSERT INTO items SELECT generate_series(1, 3000);
+      CREATE TABLE tally (v int, w text);
+      INSERT INTO tally SELECT n % 5, nullif(n % 2, 0) FROM generate_series(1, 100) n;
+      CREATE TABLE events (day int, name text, PRIMARY KEY (day, name)) PARTITION BY RANGE (day);
+      CREATE TABLE early PARTITION OF events FOR VALUES FROM (0) TO (100);
+      CREATE TABLE late PARTITION OF events DEFAULT;
+      INSERT INTO events SELECT n, 'é' || n FROM generate_series(1, 200) n
+      """;
+
+  /** Touches every table, but not the rows that the tests tamper with. */
+  private static final String TRAFFIC =
+      """
+      UPDATE items SET v = v + 1 WHERE k = 1000 + %1$d %% 7;
+      INSERT INTO items VALUES (10000 + %1$d); DELETE FROM items WHERE k = 9990 + %1$d;
+      INSERT INTO tally VALUES (9, 'busy'); DELETE FROM tally WHERE v = 9 AND %1$d %% 4 = 0;
+      UPDATE events SET day = 249 - day WHERE name = 'é50'
+      """;
+
+  /** It has the source's snapshot, and asks a copy how far it is. */
+  private static final String WAITING_FOR_THE_LSN =
+      "SELECT FROM pg_stat_activity WHERE application_name = 'tidemark verify'"
+          + " AND datname = current_database() AND query ~ '^SELECT collected'";
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
+  void serversThatSpellAndSortDifferentlyAreTheSameUntilRowsAreTamperedWith(Pairing pairing)
+      throws IOException {
+    Database source = Servers.newDatabase(pairing.from);
+    try (InputStream script = getClass().getResourceAsStream("/tidemark/lab/product/types.sql")) {
+      source.execute(SCHEMA, new String(script.readAllBytes(), UTF_8));
+    }
+    if (pairing.from == Postgres.Version.V18) {
+      source.execute("ALTER TABLE items ADD half int GENERATED ALWAYS AS (v / 2) VIRTUAL");
+    }
+    Database replica = new Database(Servers.newDatabase(pairing.to).port(), "sorted_otherwise");
+    new Database(replica.port(), "postgres")
+        .execute(
+            "CREATE DATABASE sorted_otherwise TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'sv'");
+    Schemas.setDefaults(
+        replica, "DateStyle = German", "TimeZone = 'Asia/Kathmandu'", "extra_float_digits = -5");
+    try (Replication replication = Replication.between(source, replica);
+        Traffic traffic = new Traffic(source)) {
+      replication.catchUp();
+      JsonNode same = verify(replication, 0);
+      assertThat(same.path("tables").findValuesAsText("table"))
+          .contains("public.early", "public.everything", "public.items", "public.tally");
+      assertThat(same.findValuesAsText("lsn")).containsOnly(same.findValue("lsn").asText());
+
+      tamper(replica, "items", "UPDATE %s SET v = 2 WHERE k = 1");
+      // From 18 on the log carries stored columns, and the replica works out only virtual ones.
+      String computed = pairing.from == Postgres.Version.V18 ? "half" : "twice";
+      tamper(replica, "items", "UPDATE %s SET note = NULL WHERE k = 2");
+      tamper(replica, "items", "UPDATE %s SET k = -3 WHERE k = 3");
+      tamper(replica, "tally", "INSERT INTO %s (v, w) VALUES (1, NULL), (1, NULL)");
+      tamper(replica, "late", "DELETE FROM %s WHERE day = 150");
+      assertThat(differences(verify(replication, 1)))
+          .containsExactlyInAnyOrder(
+              "public.items changed replica {\"k\":\"1\"} [\"v\",\"%s\"] 1".formatted(computed),
+              "public.items changed replica {\"k\":\"2\"} [\"note\"] 1",
+              "public.items missing replica {\"k\":\"3\"} [] 1",
+              "public.items extra replica {\"k\":\"-3\"} [] 1",
+              "public.tally extra replica {\"v\":\"1\",\"w\":null} [] 2",
+              "public.late missing replica {\"day\":\"150\",\"name\":\"é150\"} [] 1");
+      assertThat(outcome(replication.cluster().command("verify", "--table", "public.events"), 1))
+          .contains("public.late differs", "missing from replica: (day, name)=(150, ")
+          .doesNotContain("items");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void everyCopyOfEveryShardIsCheckedAndTheWrongOneIsNamed() {
+    Database source = Servers.newDatabase();
+    source.execute(SCHEMA);
+    try (Pairing.Running running =
+            Pairing.NEW_TO_OLD_SHARDS.start(
+                source, 2, usual -> usual.plan(Map.of("public.items", "0-3")));
+        Traffic traffic = new Traffic(source)) {
+      Replication replication = running.replication();
+      Site site = running.site().orElseThrow();
+      replication.catchUp();
+      eventually(
+          () ->
+              assertThat(replication.cluster().status().path("copies").findValuesAsText("state"))
+                  .containsOnly("following"));
+      assertThat(verify(replication, 0).path("copies")).hasSize(4);
+
+      Database spare = site.copiesOf(1).get(1).database();
+      String key = spare.value("SELECT min(k) FROM " + storage(spare, "items"));
+      tamper(spare, "items", "DELETE FROM %s WHERE k = " + key);
+      assertThat(differences(verify(replication, 1)))
+          .containsExactly("public.items missing main/1/1 {\"k\":\"%s\"} [] 1".formatted(key));
+      verify(replication, 0, "--copy", "main/1/0");
+
+      site.copiesOf(1).get(1).postgres().stop();
+      JsonNode report = verify(replication, 1);
+      assertThat(report.path("verdict").asText()).isEqualTo("incomplete");
+      assertThat(report.findValue("unchecked").toString()).contains("main/1/1");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aTableThatIsAllWrongIsNamedInPartThoughTheEncodingsDiffer() {
+    Database replica = Servers.newDatabase();
+    new Database(replica.port(), "postgres")
+        .execute("CREATE DATABASE verify_latin TEMPLATE template0 ENCODING LATIN1");
+    Database source = new Database(replica.port(), "verify_latin");
+    source.execute(
+        "CREATE TABLE wide (k int PRIMARY KEY, v text); CREATE TABLE fine (k text PRIMARY KEY)",
+        "INSERT INTO wide SELECT generate_series(1, 400000), 'é'; INSERT INTO fine VALUES ('é')");
+    try (Replication replication = Replication.between(source, replica)) {
+      replication.catchUp();
+      tamper(replica, "wide", "UPDATE %s SET v = 'e'");
+      // So many buckets hold more rows than are fetched at once, and have to be split.
+      JsonNode report = verify(replication, 1, "--limit=1000");
+      assertThat(differences(report)).hasSize(1000).allMatch(row -> row.endsWith("[\"v\"] 1"));
+      assertThat(report.path("tables").findValuesAsText("more")).containsExactly("false", "true");
+
+      source.execute("ALTER TABLE fine ADD _tm_ours int");
+      assertThat(outcome(replication.cluster().command("verify", "--table=fine"), 1))
+          .contains("Not checked: public.fine", "closed to readers");
+
+      replication.run().kill();
+      assertThat(outcome(replication.cluster().command("verify", "--patience=1"), 1))
+          .contains("no copy can be read", "has to be running");
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
+  void aTableThatChangesUnderItIsComparedAgainAtALaterLsn(Pairing pairing) throws SQLException {
+    Map<String, String> changes =
+        Map.of(
+            "added", "ALTER TABLE added ADD w int DEFAULT 7",
+            "dropped", "DROP TABLE dropped",
+            "narrowed", "ALTER TABLE narrowed DROP v",
+            "relabelled", "ALTER TYPE mood RENAME VALUE 'good' TO 'fine'",
+            "renamed", "ALTER TABLE renamed RENAME v TO w; ALTER TABLE renamed RENAME TO moved",
+            "rewritten", "ALTER TABLE rewritten ALTER v TYPE int USING -v",
+            "truncated", "TRUNCATE truncated; INSERT INTO truncated VALUES (1, 1)",
+            "vacuumed", "VACUUM FULL vacuumed");
+    // Not the shared server: open transactions hold up every new slot.
+    try (Postgres server = Postgres.start(pairing.from, Map.of());
+        Pairing.Running running = pairing.start(server.createDatabase("source"))) {
+      Replication replication = running.replication();
+      Database source = replication.source();
+      replication.catchUp();
+      for (String table : Sets.union(changes.keySet(), Set.of("a", "resynced", "untouched"))) {
+        source.execute(
+            "CREATE TABLE %1$s (k int PRIMARY KEY, v int); INSERT INTO %1$s SELECT n, n FROM generate_series(1, 99) n"
+                .formatted(table));
+      }
+      source.execute(
+          "CREATE TYPE mood AS ENUM ('good'); ALTER TABLE relabelled ADD m mood DEFAULT 'good'");
+      Database copy =
+          running.site().map(s -> s.copies().get(0).database()).orElse(replication.replica());
+      replication.catchUp();
+      verify(replication, 0);
+
+      Child verify;
+      try (Connection locker = source.connect();
+          Statement statement = locker.createStatement()) {
+        // Its copies have their snapshots by the time that it reads the first table.
+        Child run = replication.run();
+        run.pause();
+        verify = replication.cluster().command("verify", "--json");
+        eventually(() -> assertThat(copy.rows(WAITING_FOR_THE_LSN)).isNotEmpty());
+        statement.execute("BEGIN; LOCK a");
+        run.resume();
+        eventually(
+            () -> assertThat(source.rows("SELECT FROM pg_locks WHERE NOT granted")).isNotEmpty());
+        source.execute(changes.values().toArray(String[]::new));
+        outcome(replication.cluster().command("resync", "--no-wait", "public.resynced"), 0);
+        replication.catchUp();
+      }
+      JsonNode report = Json.read(outcome(verify, 0), JsonNode.class);
+      Map<String, String> lsns = new HashMap<>();
+      report
+          .path("tables")
+          .forEach(t -> lsns.put(t.path("table").asText(), t.path("lsn").asText()));
+      assertThat(lsns).containsKey("public.moved").doesNotContainKey("public.dropped");
+      assertThat(lsns.get("public.untouched"))
+          .isEqualTo(lsns.get("public.a"))
+          .isNotIn(
+              lsns.get("public.truncated"), lsns.get("public.rewritten"), lsns.get("public.added"));
+
+      tamper(copy, "added", "UPDATE %s SET w = 8");
+      assertThat(differences(verify(replication, 1)))
+          .isNotEmpty()
+          .allMatch(row -> row.contains("[\"w\"]"));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void oldVersionsAreKeptOnlyWhileASnapshotWaitsForItsLsn() throws Exception {
+    try (Replication replication = Replication.of(SCHEMA);
+        Traffic traffic = new Traffic(replication.source());
+        Connection first = replication.replica().connect();
+        Connection second = replication.replica().connect()) {
+      Database replica = replication.replica();
+      replication.catchUp();
+      PastSnapshot waiting = new PastSnapshot(new Session(first));
+      Lsn lsn = replication.sourceLsn();
+      replication.catchUp();
+      String rounds = "SELECT pg_stat_get_vacuum_count('tidemark.consistent'::regclass)";
+      long before = Long.parseLong(replica.value(rounds));
+      eventually(() -> assertThat(Long.parseLong(replica.value(rounds))).isGreaterThan(before + 1));
+      assertThat(waiting.takeAt(lsn, PATIENCE).begin()).contains("SNAPSHOT");
+
+      String collected = "SELECT collected > %d FROM tidemark_data.shard".formatted(lsn.bits());
+      eventually(() -> assertThat(replica.value(collected)).isEqualTo("t"));
+      assertThatThrownBy(() -> new PastSnapshot(new Session(second)).takeAt(lsn, PATIENCE))
+          .hasMessageContaining("no longer has its rows");
+    }
+  }
+
+  private static JsonNode verify(Replication replication, int exitCode, String... options) {
+    List<String> arguments = new ArrayList<>(List.of("verify", "--json"));
+    arguments.addAll(List.of(options));
+    Child command = replication.cluster().command(arguments.toArray(String[]::new));
+    return Json.read(outcome(command, exitCode), JsonNode.class);
+  }
+
+  private static String outcome(Child command, int exitCode) {
+    assertThat(command.awaitExit(PATIENCE)).as(command::log).isEqualTo(exitCode);
+    assertThat(command.log()).doesNotContain("\tat ");
+    return command.log();
+  }
+
+  private static List<String> differences(JsonNode report) {
+    List<String> lines = new ArrayList<>();
+    for (JsonNode table : report.path("tables")) {
+      for (JsonNode row : table.path("differences")) {
+        lines.add(
+            String.join(
+                " ",
+                table.path("table").asText(),
+                row.path("kind").asText(),
+                row.path("copy").asText(),
+                row.path("key").toString(),
+                row.path("columns").toString(),
+                row.path("count").asText()));
+      }
+    }
+    return lines;
+  }
+
+  private static void tamper(Database copy, String table, String statement) {
+    copy.execute(statement.formatted(storage(copy, table)));
+  }
+
+  private static String storage(Database copy, String table) {
+    return copy.value(
+        "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^current_%s_\\d+$'"
+            .formatted(table));
+  }
+
+  /** Commits one transaction after another until it is closed. */
+  private static final class Traffic implements AutoCloseable {
+    private final AtomicBoolean closed = new AtomicBoolean();
+    private final CompletableFuture<Void> writing;
+
+    Traffic(Database source) {
+      writing = CompletableFuture.runAsync(() -> write(source), task -> new Thread(task).start());
+    }
+
+    private void write(Database source) {
+      try (Connection connection = source.connect();
+          Statement statement = connection.createStatement()) {
+        for (int number = 0; !closed.get(); number++) {
+          statement.execute(TRAFFIC.formatted(number) + "; SELECT pg_sleep(0.002)");
+        }
+      } catch (SQLException e) {
+        throw new AssertionError(e);
+      }
+    }
+
+    @Override
+    public void close() {
+      closed.set(true);
+      writing.join();
+    }
+  }
+}

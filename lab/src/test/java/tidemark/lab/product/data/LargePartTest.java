@@ -1,0 +1,66 @@
+package tidemark.lab.product.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Replication.contents;
+import static tidemark.lab.product.fixture.Replication.eventually;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Servers;
+import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+
+/** The versions that a large part replaces take another way to the undo table than a few do. */
+class LargePartTest {
+  private static final String SCHEMA =
+      """
+      CREATE TYPE pair AS (a text, b int[]);
+      CREATE TABLE odd (k int PRIMARY KEY, g text, p pair, f float8, c char(4), b bytea, twice int GENERATED ALWAYS AS (2 * k) STORED);
+      INSERT INTO odd SELECT k, v, ROW(v, ARRAY[k, NULL])::pair, 1.0 / k, 'a', convert_to(left(v, 9), 'UTF8')
+      FROM generate_series(1, 6000) k, LATERAL (SELECT CASE WHEN k % 500 = 0 THEN (SELECT string_agg(md5(n::text), '') FROM generate_series(k, k + 999) n)
+        WHEN k % 501 = 0 THEN repeat('z', 50000)
+        ELSE (ARRAY['', NULL, '"', '\\', '\\"', '\\.', E'\\n\\\\.\\n', E'\\r', '(a,b)', ')(', ' ', '\\N', 'größe'])[1 + k % 13] END) x(v);
+      CREATE TABLE keyless AS SELECT g, k % 7 AS v FROM odd;
+      CREATE TABLE last (k int PRIMARY KEY)
+      """;
+
+  @SideBySide
+  @Test
+  void readersSeeTheOldRowsExactlyUntilItIsPublished() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(SCHEMA);
+    Database replica = Servers.newDatabase();
+    Map<String, String> plan =
+        Map.of("public.odd", "0-1", "public.keyless", "2", "public.last", "3");
+    try (Replication replication =
+        Replication.between(source, replica, cluster -> cluster.plan(plan))) {
+      replication.assertSame();
+      Map<String, String> before = contents(source, source);
+      try (Connection blocker = replica.connect();
+          Statement blocking = blocker.createStatement()) {
+        blocking.execute("BEGIN; LOCK " + storage(replica, "current_last") + " IN SHARE MODE");
+        source.execute(
+            "DELETE FROM odd WHERE k % 3 = 0; UPDATE odd SET f = 0, p = NULL; DELETE FROM keyless; INSERT INTO last VALUES (1)");
+        for (String undo : new String[] {"undo_odd", "undo_keyless"}) {
+          String count = "SELECT count(*) FROM " + storage(replica, undo);
+          eventually(
+              () ->
+                  assertThat(replica.value(count))
+                      .as(replication.cluster()::logTails)
+                      .isEqualTo("6000"));
+        }
+        assertThat(contents(replica, source)).isEqualTo(before);
+      }
+      replication.assertSame();
+    }
+  }
+
+  private static String storage(Database replica, String prefix) {
+    return replica.value(
+        "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^" + prefix + "_'");
+  }
+}

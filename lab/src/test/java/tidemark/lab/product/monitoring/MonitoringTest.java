@@ -1,0 +1,359 @@
+package tidemark.lab.product.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.monitoring.Prometheus.with;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Servers;
+import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.product.fixture.Tools;
+import tidemark.lab.rig.Child;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.ReplicaLock;
+import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.Site;
+import tidemark.node.Json;
+import tidemark.node.monitor.Gauge;
+import tidemark.node.monitor.Status;
+
+/** What an operator is told, by every way of asking, when all is well and when it is not. */
+class MonitoringTest {
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+  private static final String[] TABLE = {
+    "CREATE TABLE holds (id int PRIMARY KEY, v int)",
+    "INSERT INTO holds SELECT generate_series(1, 100), 0"
+  };
+  private static final String STATE = "SELECT state FROM tidemark.status";
+
+  @SideBySide
+  @Test
+  void aLockAndASchemaChangeAreNamedEverywhere() throws Exception {
+    Database source = Servers.newDatabase();
+    source.execute(TABLE);
+    try (Postgres server = Postgres.start();
+        Replication replication =
+            Replication.between(
+                source,
+                server.createDatabase("replica"),
+                it -> it.set("apply.evict-after", "1h"))) {
+      Database replica = replication.replica();
+      URI page = awaitFollowing(replication);
+      assertThat(replication.run().log()).contains(page.toString()).doesNotContain("WARN", "ERROR");
+      assertThat(get(page, "readyz?lag=soon").statusCode()).isEqualTo(400);
+      assertThat(send(HttpRequest.newBuilder(page).DELETE()).statusCode()).isEqualTo(405);
+
+      try (ReplicaLock lock = ReplicaLock.onRow(replica, "holds", 7)) {
+        source.execute("UPDATE holds SET v = 1");
+        eventually(() -> assertNamed(replication, "lock held by pid " + lock.pid()));
+        eventually(() -> assertThat(get(page, "readyz?lag=1s").statusCode()).isEqualTo(503));
+        assertThat(get(page, "readyz?lag=1h").statusCode()).isEqualTo(200);
+        assertThat(get(page, "healthz").statusCode()).isEqualTo(200);
+      }
+      awaitFollowing(replication);
+      try (ReplicaLock reader = new ReplicaLock(replica, "SELECT count(*) FROM holds")) {
+        source.execute("ALTER TABLE holds ADD note text");
+        awaitWait(
+            page,
+            Status.Cause.APPLY,
+            "a schema change (ALTER TABLE public.holds) is blocked by a lock held by pid "
+                + reader.pid());
+      }
+      awaitFollowing(replication);
+      assertThat(replication.run().log().lines().filter(line -> line.contains("WARN")))
+          .as("the same trouble is logged once a minute")
+          .hasSizeBetween(2, 8);
+    }
+  }
+
+  private static void assertNamed(Replication replication, String reason) {
+    List<String> text = finish(replication.cluster().command("status"), 0).lines().toList();
+    JsonNode json = replication.cluster().status();
+    int channel = json.at("/waiting_for/channel").asInt(-1);
+    assertThat(json.at("/waiting_for/reason").asText()).contains(reason);
+    assertThat(json.at("/waiting_for/tables").toString()).isEqualTo("[\"public.holds\"]");
+    assertThat(json.get("lag_ms").asLong()).isPositive();
+    assertThat(json.get("gate_lsn")).isNotEqualTo(json.get("consistent_lsn"));
+    assertThat(text.get(0)).startsWith("Consistent at " + json.get("consistent_lsn").asText());
+    assertThat(text.get(1)).startsWith("Waiting for channel " + channel + " (public.holds): ");
+    assertThat(text.stream().dropWhile(line -> !line.startsWith("channel")).skip(1).findFirst())
+        .hasValueSatisfying(
+            worst -> assertThat(worst.strip()).startsWith(channel + " ").contains(reason));
+    Database replica = replication.replica();
+    assertThat(
+            replica.value(
+                "SELECT (state, wait_channel, wait_tables, wait_reason) FROM tidemark.status"))
+        .startsWith("(waiting," + channel + ",{public.holds},")
+        .contains(reason);
+    assertThat(replica.rows("SELECT channel FROM tidemark.channels WHERE trouble IS NOT NULL"))
+        .containsExactly("" + channel);
+  }
+
+  @SideBySide
+  @Test
+  void silenceIsNeverAGreenLight() throws Exception {
+    try (Postgres server = Postgres.start()) {
+      Database source = server.createDatabase("source");
+      source.execute(TABLE);
+      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+        URI page = awaitFollowing(replication);
+        String walsender = source.value("SELECT active_pid FROM pg_replication_slots");
+        signal("-STOP", walsender);
+        try {
+          source.execute("UPDATE holds SET v = 1");
+          assertThat(awaitWait(page, Status.Cause.SOURCE, "yet to be read").lagMs())
+              .isGreaterThan(1000);
+        } finally {
+          signal("-CONT", walsender);
+        }
+        awaitFollowing(replication);
+        server.pause();
+        assertThat(awaitWait(page, Status.Cause.SOURCE, "has not answered").lagMs()).isPositive();
+        eventually(() -> assertThat(get(page, "readyz?lag=1s").statusCode()).isEqualTo(503));
+        server.resume();
+        awaitFollowing(replication);
+
+        replication.run().pause();
+        assertDown(replication, "hangs");
+        replication.run().kill();
+        assertDown(replication, "Tidemark is not running");
+      }
+    }
+  }
+
+  /** The replica has no commit whose age would tell, and this gate never saw it have everything. */
+  @SideBySide
+  @Test
+  void aNewGateThatCannotKnowTheLagIsNotReady() throws Exception {
+    try (Replication replication = Replication.of(TABLE)) {
+      replication.cluster().awaitReadable(Replication.PATIENCE);
+      finish(replication.cluster().command("pause"), 0);
+      replication.source().execute("UPDATE holds SET v = 1");
+      replication.run().kill();
+      replication.run().restart();
+      eventually(() -> assertThat(replication.run().log()).containsPattern("(?s)paused.*open for"));
+
+      URI page = replication.cluster().page("run");
+      eventually(() -> assertThat(status(page).sites()).anyMatch(Status.Site::readable));
+      assertThat(get(page, "readyz").statusCode()).isEqualTo(503);
+      assertThat(status(page).lagMs()).isNull();
+      finish(replication.cluster().command("resume"), 0);
+      awaitFollowing(replication);
+    }
+  }
+
+  private static void assertDown(Replication replication, String reason) {
+    Database replica = replication.replica();
+    eventually(() -> assertThat(replica.value(STATE)).isEqualTo("down"));
+    assertThat(replica.rows("TABLE tidemark.channels")).isEmpty();
+    String lag = replica.value("SELECT lag FROM tidemark.status");
+    eventually(
+        () ->
+            assertThat(replica.value("SELECT lag > '" + lag + "' FROM tidemark.status"))
+                .isEqualTo("t"));
+    String lsn = replica.value("SELECT tidemark.consistent_lsn()");
+    eventually(
+        () ->
+            assertThat(finish(replication.cluster().command("status"), 1))
+                .contains("Consistent at " + lsn + ", up to", reason, "of log for Tidemark"));
+  }
+
+  @SideBySide
+  @Test
+  void aClusterWithShardsAndASecondSiteIsWatchedThroughTls() throws Exception {
+    Database source = Servers.newDatabase();
+    source.execute(TABLE);
+    try (Site main = Site.start("main", new Site.Layout(2, 1, 2, false), Site::smallServer);
+        Site far = Site.start("remote", Site.Layout.ONE_SERVER, Site::smallServer);
+        LocalCluster cluster =
+            Replication.usual(LocalCluster.between(source.uri(), main).site(far))
+                .shape(Shape.parse("coordination+queue+capture+gate,2xapply"))
+                .set("tls.dir", "certs")
+                .start()) {
+      Database head = main.heads().get(0).database();
+      Database remote = far.copies().get(0).database();
+      URI page = serve(cluster);
+      eventually(() -> assertThat(get(page, "readyz?site=remote").statusCode()).isEqualTo(200));
+      eventually(() -> assertThat(get(page, "readyz").statusCode()).isEqualTo(200));
+      eventually(
+          () -> assertThat(head.rows("SELECT name FROM tidemark.nodes WHERE up")).hasSize(3));
+
+      cluster.node("apply2").kill();
+      try (ReplicaLock lock = ReplicaLock.onRow(remote, "holds", 7)) {
+        source.execute("UPDATE holds SET v = 1");
+        eventually(
+            () -> {
+              assertThat(remote.value("SELECT summary FROM tidemark.status"))
+                  .contains("pid " + lock.pid());
+              assertThat(head.value(STATE)).isEqualTo("following");
+              assertThat(head.rows("SELECT state FROM tidemark.sites"))
+                  .containsExactly("following", "waiting");
+              assertThat(head.rows("SELECT name FROM tidemark.nodes WHERE NOT up"))
+                  .containsExactly("apply2");
+              assertThat(head.rows("SELECT name FROM tidemark.copies WHERE trouble IS NOT NULL"))
+                  .containsExactly("remote");
+              assertThat(get(page, "readyz?site=remote&lag=1s").statusCode()).isEqualTo(503);
+            });
+        assertThat(finish(cluster.command("status"), 0))
+            .contains("Nodes that are down or in trouble: apply2.")
+            .containsPattern("Site remote: .* pid " + lock.pid())
+            .containsPattern("trouble\napply2 .* DOWN|channels\napply2 .* DOWN");
+      }
+      main.heads().get(1).postgres().kill();
+      eventually(
+          () -> assertThat(status(page).warnings()).anyMatch(text -> text.contains("spare head")));
+      Child watch = cluster.command("status", "--watch=0.1", "--json");
+      eventually(() -> assertThat(watch.log()).contains("{\"state\":\"following\""));
+      cluster.node("queue1").kill();
+      eventually(() -> assertThat(watch.log()).contains("no gate is running"));
+      assertThat(get(page, "readyz").statusCode()).isEqualTo(503);
+      assertThat(head.value(STATE)).isEqualTo("down");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theAlertsAndTheDashboardFitWhatIsServed() throws Exception {
+    Tools.require("promtool");
+    try (Postgres server = Postgres.start(Map.of("max_slot_wal_keep_size", "100GB"))) {
+      Database source = server.createDatabase("source");
+      source.execute(TABLE);
+      try (Replication replication =
+          Replication.between(source, server.createDatabase("replica"))) {
+        awaitFollowing(replication);
+        URI page = serve(replication.cluster());
+        String well =
+            awaitMetrics(page, "tidemark_source_retained_bytes ", "state=\"following\"} 1");
+        String stalled;
+        try (ReplicaLock lock = ReplicaLock.onRow(replication.replica(), "holds", 7)) {
+          source.execute("UPDATE holds SET v = 1");
+          awaitWait(page, Status.Cause.APPLY, "pid " + lock.pid());
+          stalled = awaitMetrics(page, "tidemark_waiting_for_channel{");
+        }
+        finish(replication.cluster().command("pause"), 0);
+        String paused = awaitMetrics(page, "tidemark_paused 1");
+        eventually(() -> assertThat(replication.replica().value(STATE)).isEqualTo("paused"));
+        replication.run().kill();
+        check(well, stalled, paused, awaitMetrics(page, "tidemark_gate_up 0"));
+      }
+    }
+  }
+
+  /** What cannot be brought about quickly is a real scrape with one value changed. */
+  private static void check(String well, String stalled, String paused, String down)
+      throws IOException {
+    String lag = "tidemark_lag_seconds";
+    Prometheus prometheus = new Prometheus();
+    prometheus.expectAlerts(well + "up 1\n");
+    prometheus.expectAlerts("up 0\n", "Unreachable");
+    prometheus.expectAlerts(with(down, lag, 99), "Down", "Lagging");
+    prometheus.expectAlerts(with(stalled, lag, 99), "Waiting", "Lagging", "ChannelTroubled");
+    prometheus.expectAlerts(with(paused, lag, 99), "PausedLong");
+    prometheus.expectAlerts(with(well, "tidemark_readable", 0), "Unreadable");
+    prometheus.expectAlerts(with(well, "tidemark_source_retained_bytes", 3e10), "RetainsMuchLog");
+    prometheus.expectAlerts(
+        with(well, "tidemark_source_retained_bytes", 6e10), "RetainsMuchLog", "SlotAtRisk");
+    prometheus.expectAlerts(with(well, "tidemark_queue_bytes", 16e9), "QueuesFilling");
+    prometheus.expectAlerts(with(well, "tidemark_throttled", 1), "Throttled");
+    prometheus.expectAlerts(with(well, "tidemark_node_up", 0), "NodeDown");
+    prometheus.expectAlerts(with(well, "tidemark_node_troubled", 1), "NodeDown");
+    prometheus.expectAlerts(well + "tidemark_copy_following{copy=\"far\"} 0\n", "CopyBehind");
+    prometheus.expectAlerts(with(well, "tidemark_warnings", 1), "Warning");
+    prometheus.expectAnswers(with(stalled, "tidemark_throttled", 1), Prometheus.dashboardQueries());
+    prometheus.run();
+
+    String shipped = Files.readString(Prometheus.RULES) + Prometheus.dashboardQueries();
+    Pattern.compile("\\b(tidemark|jvm|process)_\\w+")
+        .matcher(shipped)
+        .results()
+        .forEach(name -> assertThat(stalled).containsPattern("(?m)^" + name.group() + "[ {]"));
+  }
+
+  @Test
+  void everyAlertAndMetricIsDocumented() throws IOException {
+    assertThat(
+            Files.readString(Path.of("..", "docs", "runbook.md"))
+                .lines()
+                .filter(line -> line.startsWith("## Tidemark")))
+        .containsExactlyElementsOf(Prometheus.alerts().stream().map(name -> "## " + name).toList());
+    String guide = Files.readString(Path.of("..", "docs", "monitoring.md"));
+    assertThat(Gauge.values()).allMatch(gauge -> guide.contains("`" + gauge + "`"));
+  }
+
+  private static URI awaitFollowing(Replication replication) {
+    replication.catchUp();
+    URI page = replication.cluster().page("run");
+    eventually(
+        () -> {
+          assertThat(status(page).waitingFor()).isNull();
+          assertThat(status(page).source().retainedBytes()).isNotNull();
+          assertThat(get(page, "readyz").statusCode()).isEqualTo(200);
+          assertThat(replication.replica().value(STATE)).isEqualTo("following");
+        });
+    return page;
+  }
+
+  private static Status awaitWait(URI page, Status.Cause cause, String words) {
+    Status[] last = new Status[1];
+    eventually(
+        () -> {
+          last[0] = status(page);
+          assertThat(last[0].summary()).contains(words);
+          assertThat(last[0].waitingFor().cause()).isEqualTo(cause);
+        });
+    return last[0];
+  }
+
+  private static String awaitMetrics(URI page, String... parts) {
+    String[] last = new String[1];
+    eventually(
+        () -> {
+          last[0] = get(page, "metrics").body();
+          assertThat(last[0]).contains(parts);
+        });
+    return last[0];
+  }
+
+  /** Starts {@code tidemark status --listen}, which ends with the cluster. */
+  private static URI serve(LocalCluster cluster) {
+    Child server = cluster.command("status", "--listen=127.0.0.1:0");
+    eventually(() -> assertThat(server.log()).contains("Ctrl-C"));
+    return URI.create(server.log().replaceAll("(?s).*(http://\\S+).*", "$1"));
+  }
+
+  private static String finish(Child command, int exitCode) {
+    assertThat(command.awaitExit(Replication.PATIENCE)).as(command::log).isEqualTo(exitCode);
+    return command.log();
+  }
+
+  private static void signal(String signal, String pid) throws Exception {
+    assertThat(new ProcessBuilder("sh", "-c", "kill " + signal + " " + pid).start().waitFor())
+        .isZero();
+  }
+
+  private static Status status(URI page) throws Exception {
+    return Json.read(get(page, "status").body(), Status.class);
+  }
+
+  private static HttpResponse<String> get(URI page, String path) throws Exception {
+    return send(HttpRequest.newBuilder(page.resolve(path)));
+  }
+
+  private static HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
+    return HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+}

@@ -1,0 +1,120 @@
+package tidemark.lab.product.reading;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tidemark.lab.product.fixture.Replication.PATIENCE;
+import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.fixture.Replication.refusal;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Servers;
+import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Site;
+
+/** A server that is not serving refuses with 40001. It does not deny that a table exists. */
+class KnownTablesTest {
+  private static final String SCHEMA =
+      "CREATE TYPE mood AS ENUM ('up'); CREATE TABLE t (k int PRIMARY KEY, m mood)";
+
+  @SideBySide
+  @Test
+  void aSpareHeadKnowsWhatIsPublishedAndOneThatIsFrozenHoldsNothingBack() throws SQLException {
+    try (Site site = Site.start(new Site.Layout(1, 1, 2, false), Site::smallServer);
+        Replication replication = replicate(site)) {
+      replication.catchUp();
+      int serving = refusal(site.heads().get(0).database(), "TABLE t").isEmpty() ? 0 : 1;
+      Database active = site.heads().get(serving).database();
+      Site.Server spare = site.heads().get(1 - serving);
+      eventually(() -> assertThat(refusal(spare.database(), "TABLE t")).isEqualTo("40001"));
+      try (Connection onSpare = spare.database().connect()) {
+        for (int i = 0; i < 4; i++) {
+          replication
+              .source()
+              .execute(
+                  "CREATE TABLE new%1$d (k int PRIMARY KEY); ALTER TABLE t ADD c%1$d int"
+                      .formatted(i));
+          String query = "SELECT c%1$d FROM t, new%1$d".formatted(i);
+          statesUntilAnswered(active, query);
+          assertThat(state(onSpare, query)).isEqualTo("40001");
+        }
+      }
+
+      spare.postgres().halt();
+      spare.wipe();
+      spare.postgres().restart();
+      eventually(() -> assertThat(refusal(spare.database(), "TABLE new0")).isEqualTo("40001"));
+      assertThatThrownBy(() -> spare.database().rows("TABLE new0"))
+          .hasStackTraceContaining("this head is not serving");
+
+      spare.postgres().pause();
+      try {
+        replication.source().execute("CREATE TABLE last (k int PRIMARY KEY)");
+        eventually(() -> assertThat(refusal(active, "TABLE last")).isEmpty());
+      } finally {
+        spare.postgres().resume();
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void anEmptiedServerThatHasLearntOfATableNeverForgetsIt() throws SQLException {
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication = replicate(site);
+        Connection writer = replication.source().connect()) {
+      replication.catchUp();
+      // The copy has to wait for this transaction.
+      state(writer, "BEGIN; INSERT INTO t VALUES (1, 'up')");
+      Site.Server server = site.servers().get(0);
+      server.postgres().halt();
+      server.wipe();
+      server.postgres().restart();
+      eventually(() -> assertThat(refusal(server.database(), "TABLE t")).isEqualTo("40001"));
+
+      state(writer, "COMMIT");
+      // The copy begins by ending the sessions that hold a snapshot.
+      assertThat(statesUntilAnswered(server.database(), "TABLE t"))
+          .allMatch(state -> state.matches("|40001|57P01|08..."));
+      replication.assertSame();
+    }
+  }
+
+  private static Replication replicate(Site site) {
+    Database source = Servers.newDatabase();
+    source.execute(SCHEMA);
+    LocalCluster cluster = Replication.usual(LocalCluster.between(source.uri(), site)).start();
+    return new Replication(source, site.heads().get(0).database(), cluster);
+  }
+
+  /** Asks without a pause, since the moments that matter last a few milliseconds. */
+  private static Set<String> statesUntilAnswered(Database database, String query)
+      throws SQLException {
+    Set<String> states = new HashSet<>();
+    for (long began = System.nanoTime(); !states.contains(""); ) {
+      try (Connection connection = database.connect()) {
+        while (!states.contains("") && !connection.isClosed()) {
+          assertThat(System.nanoTime() - began).as("%s", states).isLessThan(PATIENCE.toNanos());
+          states.add(state(connection, query));
+        }
+      }
+    }
+    return states;
+  }
+
+  private static String state(Connection connection, String sql) {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+      return "";
+    } catch (SQLException refused) {
+      return refused.getSQLState();
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package tidemark.lab.product.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.fixture.Replication.refusal;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Servers;
+import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Site;
+import tidemark.lab.rig.Wire;
+
+/** Losses that are only partial, which the scenarios' whole machines do not show. */
+class LostCopyOrHeadTest {
+  private static final String ITEMS =
+      "CREATE TABLE items (k int PRIMARY KEY, v text); INSERT INTO items SELECT k, '' FROM generate_series(1, 200) k";
+
+  private static final String CHURN = "UPDATE items SET v = repeat(md5(random()::text), 10)";
+
+  /** Gives one database a time of day of its own, which {@code setback} moves. */
+  private static final String OWN_CLOCK =
+      """
+      CREATE SEQUENCE pg_catalog.setback MINVALUE 0;
+      DO $$ DECLARE clock text; BEGIN
+        FOREACH clock IN ARRAY '{now, transaction_timestamp, statement_timestamp, clock_timestamp}'::text[] LOOP
+          EXECUTE format('ALTER FUNCTION pg_catalog.%1$s() RENAME TO true_%1$s;'
+            || ' CREATE FUNCTION pg_catalog.%1$s() RETURNS timestamptz LANGUAGE sql'
+            || ' RETURN true_%1$s() - (SELECT last_value FROM setback) * interval ''1 s''', clock);
+        END LOOP;
+      END $$
+      """;
+
+  /** Its lease is all that stops such a head, since the fence does not reach its copy. */
+  @SideBySide
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aHeadThatIsCutOffWithItsCopyStopsAlthoughItsClockIsSetBack() {
+    try (Site site = Site.start(new Site.Layout(1, 2, 2, true), Site::smallServer)) {
+      site.heads()
+          .forEach(head -> head.database().execute("SET allow_system_table_mods = on", OWN_CLOCK));
+      try (Replication replication = replicate(site, UnaryOperator.identity())) {
+        replication.catchUp();
+        awaitBuilt(replication);
+        Site.Server old = isOpen(site.heads().get(0)) ? site.heads().get(0) : site.heads().get(1);
+        Site.Server copy = copyReadBy(old, site);
+
+        List.of(old, copy).forEach(server -> server.wire().orElseThrow().set(Wire.Cut.NODES));
+        old.database().execute("SELECT setval('setback', 3600)");
+        assertThat(old.database().value("SELECT now() < true_now() - interval '59 min'"))
+            .isEqualTo("t");
+        replication.source().execute(CHURN);
+        String reached = "SELECT tidemark.consistent_lsn() >= '" + replication.sourceLsn() + "'";
+        Database next = site.heads().get(1 - site.heads().indexOf(old)).database();
+        eventually(() -> assertThat(refusal(next, reached)).isEmpty());
+        eventually(() -> assertThat(next.value(reached)).isEqualTo("t"));
+
+        assertThat(refusal(old.database(), "SELECT tidemark.consistent_lsn()")).isEqualTo("40001");
+        assertThat(refusal(old.database(), "SELECT count(*) FROM items")).isEqualTo("40001");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aLostHeadLeavesNoSnapshotOnTheCopies() throws SQLException {
+    try (Site site = Site.start(new Site.Layout(1, 1, 2, false), Site::smallServer);
+        Replication replication = replicate(site, UnaryOperator.identity())) {
+      replication.catchUp();
+      Site.Server old = isOpen(site.heads().get(0)) ? site.heads().get(0) : site.heads().get(1);
+      Database copy = site.copies().get(0).database();
+      try (Connection reader = old.database().connect();
+          Statement statement = reader.createStatement()) {
+        statement.execute("BEGIN; SELECT count(*) FROM items");
+        String open =
+            "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'tidemark reader'"
+                + " AND xact_start < '"
+                + copy.value("SELECT now()")
+                + "'";
+        assertThat(copy.value(open)).isNotEqualTo("0");
+
+        old.postgres().pause();
+        try {
+          eventually(() -> assertThat(copy.value(open)).isEqualTo("0"));
+        } finally {
+          old.postgres().resume();
+        }
+      }
+    }
+  }
+
+  /** Its other channels go on, so only that one's frames are trimmed from under it. */
+  @SideBySide
+  @Test
+  void aCopyWithOneBlockedChannelIsGivenUpAndLaterBuiltAnew() throws SQLException {
+    try (Site site = Site.start(new Site.Layout(1, 2, 1, false), Site::smallServer);
+        Replication replication =
+            replicate(
+                site, each -> each.set("apply.give-up", "2s").set("queue.rollover", "32kB"))) {
+      replication.assertSame();
+      awaitBuilt(replication);
+      Site.Server blocked = site.copies().get(0);
+      String building = "building copy " + blocked.name();
+      try (Connection client = blocked.database().connect();
+          Statement lock = client.createStatement()) {
+        lock.execute("BEGIN; SELECT FROM tidemark_data.channel WHERE channel = 3 FOR UPDATE");
+        eventually(
+            () -> {
+              replication.source().execute(CHURN);
+              assertThat(replication.run().log()).contains(building);
+            });
+      }
+      eventually(() -> assertThat(replication.run().log()).contains(blocked.name() + " is built"));
+
+      site.copies().get(1).postgres().stop();
+      replication.assertSameAfter("UPDATE items SET v = 'last' WHERE k % 7 = 0");
+    }
+  }
+
+  /** It could answer no read, and lacks the views for the tables' newer shapes. */
+  @SideBySide
+  @Test
+  void aHeadIsNotMovedToACopyThatIsBelowWhatWasPublished() throws SQLException {
+    try (Site site = Site.start(new Site.Layout(1, 2, 1, true), Site::smallServer);
+        Replication replication = replicate(site, each -> each)) {
+      replication.assertSame();
+      awaitBuilt(replication);
+      Site.Server behind = site.copies().get(1);
+      try (Connection client = behind.database().connect();
+          Statement lock = client.createStatement()) {
+        lock.execute("BEGIN; LOCK tidemark_data.channel IN SHARE MODE");
+        replication.source().execute("ALTER TABLE items ADD later int");
+        eventually(
+            () -> assertThat(refusal(replication.replica(), "SELECT later FROM items")).isEmpty());
+        site.copies().get(0).postgres().stop();
+        eventually(
+            () ->
+                assertThat(replication.cluster().status().path("copies").findValuesAsText("state"))
+                    .contains("away"));
+        for (int read = 0; read < 20; read++) {
+          assertThat(refusal(replication.replica(), "TABLE items")).matches("40001|08...|57P0.");
+        }
+      }
+      eventually(() -> assertThat(refusal(replication.replica(), "TABLE items")).isEmpty());
+      replication.assertSameAfter("UPDATE items SET later = k");
+    }
+  }
+
+  private static Replication replicate(Site site, UnaryOperator<LocalCluster.Builder> choices) {
+    Database source = Servers.newDatabase();
+    source.execute(ITEMS);
+    LocalCluster.Builder usual = Replication.usual(LocalCluster.between(source.uri(), site));
+    return new Replication(source, site.heads().get(0).database(), choices.apply(usual).start());
+  }
+
+  private static void awaitBuilt(Replication replication) {
+    eventually(
+        () ->
+            assertThat(replication.cluster().status().path("copies").findValuesAsText("state"))
+                .containsOnly("following"));
+  }
+
+  private static boolean isOpen(Site.Server head) {
+    return refusal(head.database(), "SELECT tidemark.consistent_lsn()").isEmpty();
+  }
+
+  private static Site.Server copyReadBy(Site.Server head, Site site) {
+    String options =
+        head.database()
+            .value("SELECT srvoptions FROM pg_foreign_server WHERE srvname = 'tidemark_0'");
+    return site.copies().stream()
+        .filter(copy -> options.contains("port=" + copy.wire().orElseThrow().port()))
+        .findAny()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,410 @@
+package tidemark.lab.product.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Replication.eventually;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Servers;
+import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Disk;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.Site;
+import tidemark.lab.rig.Wait;
+
+/** A first copy that is cut short goes on where it was, though the source has not stood still. */
+class ResumptionTest {
+  private static final int ROWS = 40_000;
+
+  /**
+   * Few rows to a page, so that the first two tables have several pieces. They go in this order.
+   */
+  private static final String TABLES =
+      """
+      CREATE TABLE a_keyless (n int, v int, pad text DEFAULT repeat('x', 200)) WITH (fillfactor = 10);
+      CREATE TABLE b_keyed (k int PRIMARY KEY, u int UNIQUE, v int, pad text DEFAULT repeat('x', 200), large text) WITH (fillfactor = 10);
+      ALTER TABLE b_keyed ALTER large SET STORAGE EXTERNAL;
+      CREATE INDEX ON a_keyless (n);
+      CREATE TABLE z_last (k int PRIMARY KEY);
+      INSERT INTO a_keyless SELECT n / 2, 0 FROM generate_series(1, 40000) n;
+      INSERT INTO b_keyed (k, u, v, large) SELECT k, k, 0, CASE WHEN k % 100 = 0 THEN repeat(k::text, 2000) END FROM generate_series(1, 40000) k;
+      INSERT INTO z_last VALUES (1)
+      """;
+
+  /** Each leaves the number of rows as it is. */
+  private static final List<String> WRITES =
+      List.of(
+          "UPDATE a_keyless SET v = v + 1 WHERE n = %d / 2",
+          "UPDATE b_keyed SET v = v + 1 WHERE u = %d",
+          "UPDATE b_keyed SET k = -k WHERE u = %d / 100 * 100",
+          "WITH gone AS (DELETE FROM b_keyed WHERE u = %d RETURNING *) INSERT INTO b_keyed SELECT * FROM gone",
+          "BEGIN; SAVEPOINT s; UPDATE b_keyed SET v = -1 WHERE u = %d; RELEASE s; COMMIT",
+          "BEGIN; DELETE FROM b_keyed WHERE u = %d; ROLLBACK");
+
+  /** Has every piece and index wait, just before it commits, until {@link #allow} lets it. */
+  private static final String TURNSTILE =
+      """
+      CREATE SCHEMA turnstile;
+      CREATE FUNCTION turnstile.pass() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        WHILE NOT (SELECT (shobj_description(oid, 'pg_database')::int[])[1] > NEW.piece
+                      AND (shobj_description(oid, 'pg_database')::int[])[2] <= NEW.piece
+                   FROM pg_database WHERE datname = current_database()) LOOP
+          PERFORM pg_sleep(0.05);
+        END LOOP;
+        RETURN NEW;
+      END $$;
+      CREATE FUNCTION turnstile.install() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+        IF to_regclass('tidemark_data.piece') IS NOT NULL THEN
+          CREATE OR REPLACE TRIGGER pass BEFORE INSERT ON tidemark_data.piece FOR EACH ROW EXECUTE FUNCTION turnstile.pass();
+        END IF;
+      END $$;
+      CREATE EVENT TRIGGER install ON ddl_command_end WHEN TAG IN ('CREATE TEXT SEARCH CONFIGURATION') EXECUTE FUNCTION turnstile.install()
+      """;
+
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({"1, 1, V15", "2, 2, V18"})
+  void tidemarkTheReplicaAndTheSourceCrashInTurn(int shards, int copies, Postgres.Version version) {
+    try (Postgres server = Postgres.start(version, Map.of());
+        Site site =
+            Site.start(new Site.Layout(shards, copies, shards - 1, false), Site::smallServer)) {
+      Database source = server.createDatabase("source");
+      source.execute(TABLES);
+      Database first = site.copies().get(0).database();
+      first.execute(TURNSTILE);
+      allow(first, 0, 1);
+      try (Replication replication = start(source, site)) {
+        try (Traffic traffic = new Traffic(source)) {
+          awaitStopped(first);
+          assertProgressIsShown(replication);
+          if (shards == 1) { // A head is set up only once its shards are whole.
+            String state = "SELECT state FROM tidemark.status";
+            eventually(() -> assertThat(replication.replica().value(state)).isEqualTo("copying"));
+          }
+          String before = firstRow(first, "b_keyed");
+
+          traffic.awaitWrites();
+          replication.run().kill();
+          source.execute("VACUUM");
+          allow(first, 0, 2);
+          replication.run().restart();
+          awaitNextAttempt(replication, 2, first);
+
+          traffic.awaitWrites();
+          site.copies().get(0).postgres().halt();
+          site.copies().get(0).postgres().restart();
+          awaitNextAttempt(replication, 3, first);
+
+          traffic.awaitWrites();
+          server.halt();
+          server.restart();
+          allow(first, -1, 100);
+          eventually(
+              () ->
+                  assertThat(
+                          first.rows(
+                              "SELECT 1 FROM pg_indexes WHERE tablename ~ '^current_z_last'"))
+                      .hasSize(1));
+
+          traffic.awaitWrites();
+          replication.run().restart();
+          allow(first, -100, 100);
+          replication.catchUp();
+          traffic.awaitWrites();
+          assertThat(firstRow(first, "b_keyed")).as("a row that was copied once").isEqualTo(before);
+        }
+        replication.assertSame();
+        Matcher last =
+            Pattern.compile("copied (\\d+) rows .* kept (\\d+) ").matcher(replication.run().log());
+        assertThat(last.find()).isTrue();
+        assertThat(Integer.parseInt(last.group(1))).as("copied again").isBetween(1, ROWS / 2);
+        assertThat(Integer.parseInt(last.group(2))).as("kept").isGreaterThan(ROWS);
+        assertThat(replication.run().log()).doesNotContain("copied anew", "restored", "\tat ");
+        assertThat(source.rows("SELECT 1 FROM pg_replication_slots")).hasSize(1);
+
+        // The other copies are built from these, in pieces too.
+        if (copies > 1) {
+          eventually(
+              () ->
+                  assertThat(
+                          replication.cluster().status().path("copies").findValuesAsText("state"))
+                      .containsOnly("following"));
+          IntStream.range(0, shards)
+              .forEach(shard -> site.copiesOf(shard).get(0).postgres().stop());
+          replication.assertSameAfter("UPDATE b_keyed SET v = 7 WHERE u % 10 = 0");
+        }
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theFirstShardMayReturnEmptyInTheMiddleOfIt() {
+    try (Site site = Site.start(new Site.Layout(2, 1, 1, false), Site::smallServer)) {
+      Database source = Servers.newDatabase();
+      source.execute(TABLES);
+      Site.Server first = site.copies().get(0);
+      first.database().execute(TURNSTILE);
+      allow(first.database(), 0, 1);
+      try (Replication replication = start(source, site)) {
+        awaitStopped(first.database());
+        first.postgres().halt();
+        first.postgres().wipe(first.database().name());
+        first.postgres().restart();
+
+        replication.assertSame();
+        assertThat(
+                source.rows(
+                    "SELECT 1 FROM pg_replication_slots WHERE database = current_database()"))
+            .hasSize(1);
+      }
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "VACUUM FULL b_keyed",
+        "ALTER TABLE b_keyed DROP v, ADD v int DEFAULT 5; CREATE TABLE later (k int PRIMARY KEY); DROP TABLE z_last",
+        "ALTER TABLE b_keyed RENAME v TO w; ALTER TABLE b_keyed RENAME u TO v; ALTER TABLE b_keyed RENAME w TO u"
+      })
+  void aTableThatIsAlteredMeanwhileStartsAgainAndNoOther(String change) {
+    Database source = Servers.newDatabase();
+    source.execute(TABLES);
+    Database replica = Servers.newDatabase();
+    replica.execute(TURNSTILE);
+    allow(replica, 0, 1);
+    try (Replication replication = Replication.between(source, replica)) {
+      awaitStopped(replica);
+      String before = firstRow(replica, "a_keyless");
+      replication.run().kill();
+      source.execute(change, "DELETE FROM a_keyless WHERE n > 5000", "VACUUM a_keyless");
+      allow(replica, -100, 100);
+      replication.run().restart();
+
+      replication.assertSame();
+      assertThat(firstRow(replica, "a_keyless")).isEqualTo(before);
+      assertThat(replication.run().log()).containsOnlyOnce("copied anew");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aTableThatIsTruncatedAllTheTimeHoldsUpNoOther() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE calm (k int PRIMARY KEY); CREATE TABLE busy (k int PRIMARY KEY); INSERT INTO calm VALUES (1)");
+    try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+      String churn = "TRUNCATE busy; INSERT INTO busy VALUES (1)";
+      assertThat(
+              Wait.until(
+                  Replication.PATIENCE,
+                  () -> {
+                    source.execute(churn);
+                    return Replication.refusal(replication.replica(), "TABLE calm").isEmpty();
+                  }))
+          .as(replication.cluster()::logTails)
+          .isTrue();
+      assertThat(Replication.refusal(replication.replica(), "SELECT 1 / count(*) FROM busy"))
+          .isIn("", "40001");
+      eventually(replication::assertSame);
+    }
+  }
+
+  /** After the restore, the update takes the very id and place that the lost one had. */
+  @SideBySide
+  @Test
+  void aSourceThatIsRestoredMeanwhileIsCopiedAnew() {
+    try (Postgres server = Postgres.start()) {
+      Database source = server.createDatabase("source");
+      source.execute(TABLES);
+      Disk disk = new Disk(server.dataFolder());
+      server.stop();
+      disk.keepImage();
+      server.restart();
+      source.execute("UPDATE b_keyed SET v = 1 WHERE u = 1");
+      Database replica = Servers.newDatabase();
+      replica.execute(TURNSTILE);
+      allow(replica, 0, 1);
+      try (Replication replication = Replication.between(source, replica)) {
+        awaitStopped(replica);
+        replication.run().kill();
+        server.halt();
+        disk.restoreImage();
+        server.restart();
+        source.execute("UPDATE b_keyed SET v = 2 WHERE u = 1", "UPDATE a_keyless SET v = 1");
+        IntStream.range(0, 20).forEach(i -> source.execute("UPDATE z_last SET k = k"));
+        allow(replica, -100, 100);
+        replication.run().restart();
+
+        replication.assertSame();
+      }
+    }
+  }
+
+  /** The image has all of that attempt's footprint but the slot, and not the update. */
+  @SideBySide
+  @Test
+  void anImageFromWhileTheSlotWasBeingMadeIsCopiedAnew() throws SQLException {
+    try (Postgres server = Postgres.start()) {
+      Database source = server.createDatabase("source");
+      source.execute(TABLES);
+      Database replica = Servers.newDatabase();
+      replica.execute(TURNSTILE);
+      allow(replica, 0, 1);
+      Disk disk = new Disk(server.dataFolder());
+      try (Connection open = source.connect();
+          Statement holdsUpTheSlot = open.createStatement()) {
+        holdsUpTheSlot.execute("BEGIN; SELECT pg_current_xact_id()");
+        try (Replication replication = Replication.between(source, replica)) {
+          eventually(() -> assertThat(source.rows("TABLE pg_replication_slots")).hasSize(1));
+          server.pause();
+          disk.keepImage();
+          server.resume();
+          source.execute("UPDATE b_keyed SET v = 1 WHERE u = 1");
+          holdsUpTheSlot.execute("COMMIT");
+          awaitStopped(replica);
+          replication.run().kill();
+          server.halt();
+          disk.restoreImage();
+          server.restart();
+          source.execute("UPDATE b_keyed SET v = 2 WHERE u = 1", "UPDATE a_keyless SET v = 1");
+          IntStream.range(0, 20).forEach(i -> source.execute("UPDATE z_last SET k = k"));
+          allow(replica, -100, 100);
+          replication.run().restart();
+
+          replication.assertSame();
+        }
+      }
+    }
+  }
+
+  private static void assertProgressIsShown(Replication replication) {
+    eventually(
+        () -> {
+          JsonNode status = replication.cluster().status();
+          assertThat(status.at("/copying/rows").asInt()).isBetween(1, 2 * ROWS - 1);
+          assertThat(status.at("/copying/percent").asInt()).isBetween(1, 99);
+          assertThat(status.at("/copying/rows_per_second").asInt()).isPositive();
+          assertThat(status.at("/copying/seconds_left").asInt()).isPositive();
+          assertThat(status.at("/waiting_for/reason").asText()).contains("rows/s", "left");
+          assertThat(replication.run().log()).contains("rows/s");
+        });
+  }
+
+  private static void awaitNextAttempt(Replication replication, int number, Database copy) {
+    eventually(
+        () ->
+            assertThat(replication.run().log().split("copying 3 tables", -1))
+                .hasSizeGreaterThan(number));
+    awaitStopped(copy);
+  }
+
+  /** Some pieces of the keyed table are done, and another is held up. */
+  private static void awaitStopped(Database copy) {
+    eventually(
+        () -> {
+          assertThat(
+                  copy.rows(
+                      "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND datname = current_database()"))
+              .isNotEmpty();
+          assertThat(
+                  copy.value(
+                      "SELECT count(DISTINCT source_table) >= 2 FROM tidemark_data.piece WHERE rows > 1 OR piece = 0"))
+              .isEqualTo("t");
+          assertThat(firstRow(copy, "b_keyed")).isNotEmpty();
+        });
+  }
+
+  /** Where the copy holds some rows that the traffic leaves alone, and who wrote them there. */
+  private static String firstRow(Database copy, String table) {
+    String stored =
+        copy.value(
+            "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^current_"
+                + table
+                + "'");
+    return copy.value(
+        "SELECT string_agg(concat(tableoid, ctid, xmin), ' ' ORDER BY ctid) FROM %s WHERE %s < 20"
+            .formatted(stored, table.equals("b_keyed") ? "u" : "n"));
+  }
+
+  /** Pieces count from 0 up, and a table's indexes from -1 down. */
+  private static void allow(Database copy, int from, int below) {
+    copy.execute("COMMENT ON DATABASE %s IS '{%d, %d}'".formatted(copy.name(), below, from));
+  }
+
+  private static Replication start(Database source, Site site) {
+    LocalCluster.Builder cluster =
+        LocalCluster.between(source.uri(), site)
+            .shape(Shape.RUN)
+            .channels(4)
+            .set("apply.connections", "8")
+            .jvmOption("-XX:TieredStopAtLevel=1");
+    return new Replication(source, site.heads().get(0).database(), cluster.start());
+  }
+
+  /** Writes all over both tables, except their first rows. */
+  private static final class Traffic implements AutoCloseable {
+    private final AtomicLong writes = new AtomicLong();
+    private final AtomicBoolean closed = new AtomicBoolean();
+    private final CompletableFuture<Void> work;
+
+    Traffic(Database source) {
+      work = CompletableFuture.runAsync(() -> write(source), task -> new Thread(task).start());
+    }
+
+    void awaitWrites() {
+      long goal = writes.get() + 200;
+      eventually(
+          () -> {
+            work.getNow(null);
+            assertThat(writes.get()).isGreaterThan(goal);
+          });
+    }
+
+    private void write(Database source) {
+      Random random = new Random(1);
+      while (!closed.get()) {
+        try (Connection connection = source.connect();
+            Statement statement = connection.createStatement()) {
+          while (!closed.get()) {
+            String write = WRITES.get(random.nextInt(WRITES.size()));
+            statement.execute(write.formatted(100 + random.nextInt(ROWS - 100)));
+            writes.incrementAndGet();
+            Wait.sleep(Duration.ofMillis(2));
+          }
+        } catch (SQLException e) {
+          assertThat(e.getSQLState()).as("a write failed: %s", e).matches("08...|57P0.");
+          Wait.sleep(Duration.ofMillis(50));
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      closed.set(true);
+      work.join();
+    }
+  }
+}

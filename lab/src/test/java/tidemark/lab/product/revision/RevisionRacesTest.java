@@ -1,0 +1,123 @@
+package tidemark.lab.product.revision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Replication.eventually;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Servers;
+import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+
+/** Schema changes that overlap with what takes no lock against them. */
+class RevisionRacesTest {
+  /** Each pair overlaps. The second begins and commits while the first is open. */
+  private static final List<List<String>> RACES =
+      List.of(
+          List.of(
+              "CREATE TABLE n1 (k int PRIMARY KEY, m used); INSERT INTO n1 VALUES (1, 'a')",
+              "ALTER TYPE used RENAME VALUE 'a' TO 'c'"),
+          List.of(
+              "CREATE TABLE n2 (m unused[]); INSERT INTO n2 VALUES ('{a}')",
+              "ALTER TYPE unused RENAME VALUE 'a' TO 'x'; ALTER TYPE unused RENAME VALUE 'b' TO 'a'; ALTER TYPE unused RENAME VALUE 'x' TO 'b'"),
+          List.of(
+              "ALTER TYPE used RENAME VALUE 'b' TO 'd'",
+              "CREATE TABLE n3 (k int PRIMARY KEY, m used); INSERT INTO n3 VALUES (1, 'b')"),
+          List.of(
+              "ALTER TABLE plain ADD m used; UPDATE plain SET m = 'c'",
+              "ALTER TYPE used RENAME TO worn"),
+          List.of(
+              "CREATE TABLE one.n4 (k int PRIMARY KEY); INSERT INTO one.n4 VALUES (1); CREATE TYPE one.e AS ENUM ('e'); CREATE TABLE n5 (e one.e); INSERT INTO n5 VALUES ('e')",
+              "ALTER SCHEMA one RENAME TO two; CREATE SCHEMA one; ALTER TABLE t SET SCHEMA one; ALTER TABLE one.t RENAME TO n4"),
+          List.of(
+              "ALTER SCHEMA two RENAME TO \"Three\"",
+              "CREATE TYPE two.f AS ENUM ('f'); CREATE TABLE two.n6 (k int) PARTITION BY LIST (k); CREATE TABLE two.n7 PARTITION OF two.n6 DEFAULT;"
+                  + " INSERT INTO two.n6 VALUES (1); CREATE TABLE n8 (f two.f); INSERT INTO n8 VALUES ('f')"));
+
+  @SideBySide
+  @Test
+  void renamesReachTheTablesOfOverlappingTransactions() throws SQLException {
+    try (Postgres server = Postgres.start(Postgres.Version.V15, Map.of("shared_buffers", "32MB"))) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          "CREATE TYPE used AS ENUM ('a', 'b'); CREATE TYPE unused AS ENUM ('a', 'b'); CREATE SCHEMA one",
+          "CREATE TABLE t (k int PRIMARY KEY, m used); INSERT INTO t VALUES (1, 'a')",
+          "CREATE TABLE plain (k int PRIMARY KEY); INSERT INTO plain VALUES (1)");
+      try (Replication replication = Replication.between(source, Servers.newDatabase());
+          Connection connection = source.connect();
+          Statement open = connection.createStatement()) {
+        replication.catchUp();
+        for (List<String> race : RACES) {
+          open.execute("BEGIN; " + race.get(0));
+          source.execute(race.get(1));
+          open.execute("COMMIT");
+          replication.awaitOpen();
+          SchemaChangeTest.assertAlike(replication, race.toString());
+        }
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aDroppedColumnIsDestroyedWithoutFailingABatch() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE t (k int PRIMARY KEY, v int, c1 int, c2 int, c3 int); INSERT INTO t VALUES (1, 0)");
+    // A failure is logged only when a channel is alone in its batch.
+    try (Replication replication =
+        Replication.between(source, Servers.newDatabase(), cluster -> cluster.channels(1))) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      // Keeps the table locked for long enough that a batch comes to wait for it.
+      replica.execute(
+          "CREATE FUNCTION linger() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN"
+              + " PERFORM pg_sleep(0.2) FROM pg_event_trigger_dropped_objects() WHERE object_identity ~ 'versions_.*_tm_dropped'; END $$",
+          "CREATE EVENT TRIGGER linger ON sql_drop EXECUTE FUNCTION linger()",
+          "ALTER EVENT TRIGGER linger ENABLE ALWAYS");
+      for (String column : List.of("c1", "c2", "c3")) {
+        replication.assertSameAfter("ALTER TABLE t DROP " + column);
+        eventually(
+            () -> {
+              replication.source().execute("UPDATE t SET v = v + 1");
+              assertThat(replica.rows("SELECT FROM pg_attribute WHERE attname ~ '^_tm_dropped'"))
+                  .isEmpty();
+            });
+      }
+      replication.assertSame();
+      assertThat(replication.run().log()).doesNotContain("does not exist");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void autovacuumGivesWayToASchemaChange() {
+    try (Postgres server =
+        Postgres.start(Map.of("shared_buffers", "32MB", "autovacuum_naptime", "1s"))) {
+      Database source = Servers.newDatabase();
+      source.execute("CREATE TABLE t (k int PRIMARY KEY, v char(1000))");
+      Database replica = server.createDatabase("replica");
+      try (Replication replication = Replication.between(source, replica)) {
+        replication.catchUp();
+        String storage =
+            replica.value(
+                "SELECT oid::regclass FROM pg_class WHERE relname ~ '^current_t_' AND relkind = 'r'");
+        // At a tenth of a second for each page, it would take five minutes.
+        replica.execute(
+            "ALTER TABLE %s SET (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1)"
+                .formatted(storage));
+        replication.assertSameAfter("INSERT INTO t SELECT generate_series(1, 20000), ''");
+        String held =
+            "SELECT FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE backend_type = 'autovacuum worker' AND relation = '%s'::regclass";
+        eventually(() -> assertThat(replica.rows(held.formatted(storage))).isNotEmpty());
+        replication.assertSameAfter("ALTER TABLE t ADD c int");
+      }
+    }
+  }
+}

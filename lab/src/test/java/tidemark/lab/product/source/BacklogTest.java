@@ -1,0 +1,88 @@
+package tidemark.lab.product.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Replication.eventually;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.lab.product.fixture.Pairing;
+import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+
+/** A backlog is decoded in stretches, by several sessions, and nothing falls between them. */
+class BacklogTest {
+  private static final String TABLES =
+      "CREATE TABLE t (k serial PRIMARY KEY, v text); CREATE TABLE n (k int PRIMARY KEY, v int);"
+          + " INSERT INTO n VALUES (1, 0)";
+
+  private static final String WRITES =
+      """
+      DO $$ BEGIN FOR i IN 1..200 LOOP
+        SET LOCAL synchronous_commit = off;
+        INSERT INTO t (v) VALUES (i); UPDATE n SET v = v + 1; COMMIT;
+      END LOOP; END $$""";
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
+  void transactionsAndSchemaChangesCrossTheStretches(Pairing pairing) throws SQLException {
+    try (Postgres server = Postgres.start(pairing.from, Map.of());
+        Replication replication = pairing.start(create(server)).replication()) {
+      Database source = replication.source();
+      replication.assertSameAfter(WRITES);
+      replication.run().kill();
+      try (Connection connection = source.connect();
+          Statement open = connection.createStatement()) {
+        open.execute("BEGIN; INSERT INTO t (v) VALUES ('in the first stretch')");
+        writeSegments(source, 3);
+        source.execute("ALTER TABLE n ADD later int DEFAULT 7");
+        writeSegments(source, 5);
+        open.execute("INSERT INTO t (v) VALUES ('in the third'); COMMIT");
+      }
+      writeSegments(source, 1);
+      replication.run().restart();
+
+      replication.assertSameAfter(WRITES);
+      assertThat(replication.run().log()).contains("in 3 sessions").doesNotContain("takes over");
+      eventually(() -> assertThat(source.rows("TABLE pg_replication_slots")).hasSize(1));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aLargeTransactionIsLeftToTheWalsender() {
+    try (Postgres server = Postgres.start();
+        Replication replication = Pairing.NEW_TO_OLD.start(create(server)).replication()) {
+      Database source = replication.source();
+      replication.catchUp();
+      replication.run().kill();
+      writeSegments(source, 3);
+      source.execute("INSERT INTO t (v) SELECT repeat('x', 1000) FROM generate_series(1, 20000)");
+      writeSegments(source, 2);
+      replication.run().restart();
+
+      replication.assertSameAfter(WRITES);
+      assertThat(replication.run().log()).containsOnlyOnce("one walsender takes over");
+    }
+  }
+
+  private static Database create(Postgres server) {
+    Database source = server.createDatabase("source");
+    source.execute(TABLES);
+    return source;
+  }
+
+  /** A backlog is measured in bytes of log, which come cheaply in segments of 16 MB. */
+  private static void writeSegments(Database source, int segments) {
+    for (int i = 0; i < segments; i++) {
+      source.execute(WRITES, "SELECT pg_switch_wal()");
+    }
+  }
+}
