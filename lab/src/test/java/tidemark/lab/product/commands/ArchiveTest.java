@@ -2,7 +2,7 @@ package tidemark.lab.product.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import static tidemark.lab.product.fixture.Replication.PATIENCE;
+import static tidemark.lab.product.fixture.Commands.finish;
 import static tidemark.lab.product.fixture.Replication.eventually;
 
 import java.io.IOException;
@@ -162,10 +162,5 @@ class ArchiveTest {
     List<String> words = new ArrayList<>(List.of("env", "TIDEMARK_OPTS=-XX:TieredStopAtLevel=1"));
     words.addAll(List.of(command));
     return Child.start(scratch, "command" + COMMANDS.incrementAndGet(), words);
-  }
-
-  private static String finish(Child command, int exitCode) {
-    assertThat(command.awaitExit(PATIENCE)).as(command::log).isEqualTo(exitCode);
-    return command.log();
   }
 }

@@ -1,8 +1,9 @@
 package tidemark.lab.product.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tidemark.lab.product.fixture.Replication.PATIENCE;
+import static tidemark.lab.product.fixture.Commands.finish;
 import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.fixture.Replication.refusal;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.lab.product.fixture.Commands;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
@@ -22,7 +24,6 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
-import tidemark.node.cli.Tidemark;
 
 /** Mistakes are explained, all at once, before anything is changed. */
 class CommandLineTest {
@@ -167,8 +168,7 @@ class CommandLineTest {
         eventually(() -> assertThat(first.run().log()).contains("has started"));
         eventually(
             () -> assertThat(first.cluster().status().toString()).contains("open transactions"));
-        assertThat(Replication.refusal(first.replica(), "SELECT tidemark.consistent_lsn()"))
-            .isEqualTo("40001");
+        assertThat(refusal(first.replica(), "SELECT tidemark.consistent_lsn()")).isEqualTo("40001");
         assertThat(refused("run", "--config=" + first.cluster().configFile()))
             .contains("another Tidemark");
         open.execute("COMMIT");
@@ -208,16 +208,15 @@ class CommandLineTest {
    */
   private static String refused(String... arguments) {
     try (Scratch scratch = Scratch.create("command")) {
-      String said =
-          outcome(Child.java(scratch, "tidemark", Tidemark.class.getName(), List.of(arguments)), 2);
+      String said = outcome(Commands.start(scratch, "tidemark", List.of(arguments)), 2);
       assertThat(scratch.folder().resolve("tidemark-data")).doesNotExist();
       return said;
     }
   }
 
   private static String outcome(Child command, int exitCode) {
-    assertThat(command.awaitExit(PATIENCE)).as(command::log).isEqualTo(exitCode);
-    assertThat(command.log()).doesNotContain("\tat ", "Exception", SECRET);
-    return command.log();
+    String said = finish(command, exitCode);
+    assertThat(said).doesNotContain("\tat ", "Exception", SECRET);
+    return said;
   }
 }

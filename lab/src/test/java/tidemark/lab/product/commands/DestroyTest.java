@@ -1,7 +1,7 @@
 package tidemark.lab.product.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tidemark.lab.product.fixture.Replication.PATIENCE;
+import static tidemark.lab.product.fixture.Commands.finish;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -9,16 +9,15 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
+import tidemark.lab.product.fixture.Commands;
 import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
-import tidemark.lab.rig.Child;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Site;
 import tidemark.node.Json;
-import tidemark.node.cli.Tidemark;
 
 /** After {@code destroy} the source's catalogs are as before, whatever else is gone. */
 class DestroyTest {
@@ -57,12 +56,12 @@ class DestroyTest {
           during.stream().filter(object -> !object.matches("(type|relation) .*")).toList();
       added = added.stream().filter(object -> !before.contains(object)).toList();
 
-      assertThat(outcome(replication.cluster().command("destroy"), 1))
+      assertThat(finish(replication.cluster().command("destroy"), 1))
           .contains(added)
           .contains("public.keyless", "nothing was removed");
       assertThat(source.rows(OBJECTS)).isEqualTo(during);
 
-      String said = outcome(replication.cluster().command("destroy", "--yes", "--json"), 0);
+      String said = finish(replication.cluster().command("destroy", "--yes", "--json"), 0);
       JsonNode removed = Json.read(said.substring(said.indexOf('{')), JsonNode.class);
       assertThat(removed.path("from_source")).map(JsonNode::asText).containsAll(added);
       assertThat(source.rows(OBJECTS)).isEqualTo(before);
@@ -107,12 +106,7 @@ class DestroyTest {
     List<String> arguments =
         Stream.concat(Stream.of("destroy", "--yes"), Stream.of(options)).toList();
     try (Scratch scratch = Scratch.create("destroy")) {
-      return outcome(Child.java(scratch, "destroy", Tidemark.class.getName(), arguments), exitCode);
+      return finish(Commands.start(scratch, "destroy", arguments), exitCode);
     }
-  }
-
-  private static String outcome(Child command, int exitCode) {
-    assertThat(command.awaitExit(PATIENCE)).as(command::log).isEqualTo(exitCode);
-    return command.log();
   }
 }

@@ -2,6 +2,7 @@ package tidemark.lab.product.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tidemark.lab.product.fixture.Commands.finish;
 import static tidemark.lab.product.fixture.Replication.PATIENCE;
 import static tidemark.lab.product.fixture.Replication.eventually;
 
@@ -94,8 +95,9 @@ class OtherReleasesTest {
   }
 
   private static void assertRefuses(Child command, int exitCode, String detail) {
-    assertThat(command.awaitExit(PATIENCE)).as(command::log).isEqualTo(exitCode);
-    assertThat(command.log()).contains(NEWER, detail, "upgrading.md").doesNotContain("Exception");
+    assertThat(finish(command, exitCode))
+        .contains(NEWER, detail, "upgrading.md")
+        .doesNotContain("Exception");
   }
 
   private static void sendFromTheFuture(Socket socket) throws IOException {

@@ -2,6 +2,8 @@ package tidemark.lab.product.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static tidemark.lab.product.fixture.Commands.finish;
+import static tidemark.lab.product.fixture.Commands.json;
 import static tidemark.lab.product.fixture.Replication.PATIENCE;
 import static tidemark.lab.product.fixture.Replication.eventually;
 import static tidemark.lab.product.fixture.Replication.refusal;
@@ -22,6 +24,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
+import tidemark.lab.product.fixture.Commands;
 import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
@@ -33,8 +36,6 @@ import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Shape;
-import tidemark.node.Json;
-import tidemark.node.cli.Tidemark;
 
 /** {@code check}, {@code plan}, {@code pause}, {@code resume} and {@code wait}. */
 class VerbsTest {
@@ -292,17 +293,6 @@ class VerbsTest {
     List<String> arguments = new ArrayList<>(Stream.of(words).toList());
     arguments.addAll(options);
     String name = words[0] + arguments.hashCode();
-    return finish(Child.java(scratch, name, Tidemark.class.getName(), arguments), exitCode);
-  }
-
-  private static String finish(Child command, int exitCode) {
-    assertThat(command.awaitExit(PATIENCE)).as(command::log).isEqualTo(exitCode);
-    return command.log();
-  }
-
-  private static JsonNode json(String output) {
-    return Json.read(
-        output.lines().filter(line -> line.startsWith("{")).findFirst().orElse(output),
-        JsonNode.class);
+    return finish(Commands.start(scratch, name, arguments), exitCode);
   }
 }

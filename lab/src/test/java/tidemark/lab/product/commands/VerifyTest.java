@@ -1,15 +1,15 @@
 package tidemark.lab.product.commands;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tidemark.lab.product.fixture.Commands.finish;
+import static tidemark.lab.product.fixture.Copies.awaitFollowing;
+import static tidemark.lab.product.fixture.Copies.currentTable;
 import static tidemark.lab.product.fixture.Replication.PATIENCE;
 import static tidemark.lab.product.fixture.Replication.eventually;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Sets;
-import java.io.IOException;
-import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -68,12 +68,9 @@ class VerifyTest {
   @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
-  void serversThatSpellAndSortDifferentlyAreTheSameUntilRowsAreTamperedWith(Pairing pairing)
-      throws IOException {
+  void serversThatSpellAndSortDifferentlyAreTheSameUntilRowsAreTamperedWith(Pairing pairing) {
     Database source = Servers.newDatabase(pairing.from);
-    try (InputStream script = getClass().getResourceAsStream("/tidemark/lab/product/types.sql")) {
-      source.execute(SCHEMA, new String(script.readAllBytes(), UTF_8));
-    }
+    source.execute(SCHEMA, Schemas.script("types.sql"));
     if (pairing.from == Postgres.Version.V18) {
       source.execute("ALTER TABLE items ADD half int GENERATED ALWAYS AS (v / 2) VIRTUAL");
     }
@@ -124,14 +121,11 @@ class VerifyTest {
       Replication replication = running.replication();
       Site site = running.site().orElseThrow();
       replication.catchUp();
-      eventually(
-          () ->
-              assertThat(replication.cluster().status().path("copies").findValuesAsText("state"))
-                  .containsOnly("following"));
+      awaitFollowing(replication.cluster());
       assertThat(verify(replication, 0).path("copies")).hasSize(4);
 
       Database spare = site.copiesOf(1).get(1).database();
-      String key = spare.value("SELECT min(k) FROM " + storage(spare, "items"));
+      String key = spare.value("SELECT min(k) FROM " + currentTable(spare, "items"));
       tamper(spare, "items", "DELETE FROM %s WHERE k = " + key);
       assertThat(differences(verify(replication, 1)))
           .containsExactly("public.items missing main/1/1 {\"k\":\"%s\"} [] 1".formatted(key));
@@ -270,9 +264,9 @@ class VerifyTest {
   }
 
   private static String outcome(Child command, int exitCode) {
-    assertThat(command.awaitExit(PATIENCE)).as(command::log).isEqualTo(exitCode);
-    assertThat(command.log()).doesNotContain("\tat ");
-    return command.log();
+    String said = finish(command, exitCode);
+    assertThat(said).doesNotContain("\tat ");
+    return said;
   }
 
   private static List<String> differences(JsonNode report) {
@@ -294,13 +288,7 @@ class VerifyTest {
   }
 
   private static void tamper(Database copy, String table, String statement) {
-    copy.execute(statement.formatted(storage(copy, table)));
-  }
-
-  private static String storage(Database copy, String table) {
-    return copy.value(
-        "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^current_%s_\\d+$'"
-            .formatted(table));
+    copy.execute(statement.formatted(currentTable(copy, table)));
   }
 
   /** Commits one transaction after another until it is closed. */

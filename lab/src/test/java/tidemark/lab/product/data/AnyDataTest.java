@@ -1,12 +1,8 @@
 package tidemark.lab.product.data;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.lab.product.fixture.Replication.contents;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -18,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Schemas;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.rig.Database;
@@ -36,13 +33,8 @@ class AnyDataTest {
 
   private record Story(String name, String beginning, List<String> steps) {
     static Story read(String name) {
-      try (InputStream in =
-          Story.class.getResourceAsStream("/tidemark/lab/product/data/" + name + ".sql")) {
-        List<String> parts = List.of(new String(in.readAllBytes(), UTF_8).split("(?=-- then )"));
-        return new Story(name, parts.get(0), parts.subList(1, parts.size()));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      List<String> parts = List.of(Schemas.script("data/" + name + ".sql").split("(?=-- then )"));
+      return new Story(name, parts.get(0), parts.subList(1, parts.size()));
     }
 
     String in(String telling, String statements) {
@@ -60,7 +52,7 @@ class AnyDataTest {
   @EnumSource
   void theReplicaHoldsWhatTheSourceHolds(Pairing pairing) throws SQLException {
     // A server of its own, since a transaction is held open.
-    try (Postgres server = Postgres.start(pairing.from, Map.of("shared_buffers", "32MB"))) {
+    try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute("CREATE TABLE ballast (filler text)");
       for (Story story : STORIES) {

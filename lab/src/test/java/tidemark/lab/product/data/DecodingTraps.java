@@ -1,6 +1,8 @@
 package tidemark.lab.product.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Copies.currentTable;
+import static tidemark.lab.product.fixture.Replication.PATIENCE;
 import static tidemark.lab.product.fixture.Replication.eventually;
 
 import java.io.IOException;
@@ -104,7 +106,7 @@ final class DecodingTraps {
     slow.execute("BEGIN; " + tally("open while idle"));
     source.execute("INSERT INTO left_out VALUES (1)");
     Lsn flushed = Lsn.parse(source.value("SELECT pg_current_wal_flush_lsn()"));
-    replication.cluster().awaitLsn(flushed, Replication.PATIENCE);
+    replication.cluster().awaitLsn(flushed, PATIENCE);
     slow.execute("COMMIT");
     assertSame();
   }
@@ -166,10 +168,7 @@ final class DecodingTraps {
 
   private void onStorageOfTally(String statement) {
     for (Database copy : running.copies()) {
-      copy.execute(
-          statement.formatted(
-              copy.value(
-                  "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^current_tally_'")));
+      copy.execute(statement.formatted(currentTable(copy, "tally")));
     }
   }
 

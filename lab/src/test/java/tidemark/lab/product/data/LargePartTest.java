@@ -1,12 +1,15 @@
 package tidemark.lab.product.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Copies.currentTable;
+import static tidemark.lab.product.fixture.Copies.undoTable;
 import static tidemark.lab.product.fixture.Replication.contents;
 import static tidemark.lab.product.fixture.Replication.eventually;
 
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tidemark.lab.product.fixture.Replication;
@@ -42,11 +45,11 @@ class LargePartTest {
       Map<String, String> before = contents(source, source);
       try (Connection blocker = replica.connect();
           Statement blocking = blocker.createStatement()) {
-        blocking.execute("BEGIN; LOCK " + storage(replica, "current_last") + " IN SHARE MODE");
+        blocking.execute("BEGIN; LOCK " + currentTable(replica, "last") + " IN SHARE MODE");
         source.execute(
             "DELETE FROM odd WHERE k % 3 = 0; UPDATE odd SET f = 0, p = NULL; DELETE FROM keyless; INSERT INTO last VALUES (1)");
-        for (String undo : new String[] {"undo_odd", "undo_keyless"}) {
-          String count = "SELECT count(*) FROM " + storage(replica, undo);
+        for (String table : List.of("odd", "keyless")) {
+          String count = "SELECT count(*) FROM " + undoTable(replica, table);
           eventually(
               () ->
                   assertThat(replica.value(count))
@@ -57,10 +60,5 @@ class LargePartTest {
       }
       replication.assertSame();
     }
-  }
-
-  private static String storage(Database replica, String prefix) {
-    return replica.value(
-        "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^" + prefix + "_'");
   }
 }

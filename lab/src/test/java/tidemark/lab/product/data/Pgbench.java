@@ -1,6 +1,7 @@
 package tidemark.lab.product.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Replication.PATIENCE;
 
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -12,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.rig.Database;
 
 /**
@@ -94,7 +94,7 @@ final class Pgbench implements AutoCloseable {
   /** Reads until it has seen many different states. One read with unequal sums fails it. */
   void audit(Database replica) {
     int enough = statesSeen + STATES_PER_AUDIT;
-    long deadline = System.nanoTime() + Replication.PATIENCE.toNanos();
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (statesSeen < enough) {
       clients.forEach(client -> client.getNow(null));
       assertThat(deadline - System.nanoTime()).as("the replica moves on").isPositive();

@@ -2,6 +2,7 @@ package tidemark.lab.product.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.fixture.Replication.refusal;
 
 import java.io.File;
 import java.util.Map;
@@ -87,7 +88,7 @@ class ScaleTest {
             Servers.newDatabase(),
             cluster -> cluster.set("exclude", "[\"public.keyless\"]"))) {
       replication.catchUp();
-      assertThat(Replication.refusal(replication.replica(), "TABLE keyless")).isEqualTo("42P01");
+      assertThat(refusal(replication.replica(), "TABLE keyless")).isEqualTo("42P01");
       replication.assertSameAfter(
           "UPDATE keyless SET v = 2",
           "ALTER TABLE keyless ALTER v TYPE text",

@@ -1,7 +1,7 @@
 package tidemark.lab.product.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tidemark.lab.product.fixture.Replication.PATIENCE;
+import static tidemark.lab.product.fixture.Commands.finish;
 import static tidemark.lab.product.fixture.Replication.eventually;
 import static tidemark.lab.product.fixture.Replication.refusal;
 
@@ -64,8 +64,7 @@ class TablesTest {
           replication
               .cluster()
               .command("run", "--config=" + replication.cluster().configFile(), "--include=shop.*");
-      assertThat(other.awaitExit(PATIENCE)).isEqualTo(2);
-      assertThat(other.log()).contains("the selection of tables cannot change", "public.a?");
+      assertThat(finish(other, 2)).contains("the selection of tables cannot change", "public.a?");
     }
   }
 
@@ -187,14 +186,12 @@ class TablesTest {
   void aReplicaThatCouldNotHoldTheSourcesTextIsRefused() {
     try (Replication replication =
         Replication.between(Servers.newDatabase(), Servers.newDatabase("LATIN1"))) {
-      assertThat(replication.run().awaitExit(PATIENCE)).isEqualTo(2);
-      assertThat(replication.run().log()).contains("LATIN1 and UTF8", "ENCODING 'UTF8'");
+      assertThat(finish(replication.run(), 2)).contains("LATIN1 and UTF8", "ENCODING 'UTF8'");
     }
   }
 
   private static void destroy(Replication replication) {
     replication.run().stop();
-    Child destroy = replication.cluster().command("destroy", "--yes");
-    assertThat(destroy.awaitExit(PATIENCE)).as(destroy::log).isZero();
+    finish(replication.cluster().command("destroy", "--yes"), 0);
   }
 }

@@ -1,12 +1,9 @@
 package tidemark.lab.product.data;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.lab.product.fixture.Schemas.KEYED;
 import static tidemark.lab.product.fixture.Schemas.setDefaults;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -15,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Schemas;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.rig.Database;
@@ -36,12 +34,10 @@ class ValuesTest {
   @ParameterizedTest
   @CsvSource({"V15, V18", "V18, V15"})
   void everyTypeSurvivesServersThatSpellValuesDifferently(
-      Postgres.Version from, Postgres.Version to) throws IOException {
+      Postgres.Version from, Postgres.Version to) {
     Database source = Servers.newDatabase(from);
     Database replica = Servers.newDatabase(to);
-    try (InputStream script = getClass().getResourceAsStream("/tidemark/lab/product/types.sql")) {
-      source.execute(new String(script.readAllBytes(), UTF_8));
-    }
+    source.execute(Schemas.script("types.sql"));
     assertThat(source.rows(UNTRIED_TYPES)).isEmpty();
     source.execute("CREATE TABLE keyless AS TABLE everything UNION ALL TABLE everything");
     setDefaults(

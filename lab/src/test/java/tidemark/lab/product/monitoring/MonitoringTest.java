@@ -1,6 +1,9 @@
 package tidemark.lab.product.monitoring;
 
+import static tidemark.lab.product.fixture.Replication.PATIENCE;
+
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Commands.finish;
 import static tidemark.lab.product.fixture.Replication.eventually;
 import static tidemark.lab.product.monitoring.Prometheus.with;
 
@@ -52,7 +55,7 @@ class MonitoringTest {
                 server.createDatabase("replica"),
                 it -> it.set("apply.evict-after", "1h"))) {
       Database replica = replication.replica();
-      URI page = awaitFollowing(replication);
+      URI page = awaitAllWell(replication);
       assertThat(replication.run().log()).contains(page.toString()).doesNotContain("WARN", "ERROR");
       assertThat(get(page, "readyz?lag=soon").statusCode()).isEqualTo(400);
       assertThat(send(HttpRequest.newBuilder(page).DELETE()).statusCode()).isEqualTo(405);
@@ -64,7 +67,7 @@ class MonitoringTest {
         assertThat(get(page, "readyz?lag=1h").statusCode()).isEqualTo(200);
         assertThat(get(page, "healthz").statusCode()).isEqualTo(200);
       }
-      awaitFollowing(replication);
+      awaitAllWell(replication);
       try (ReplicaLock reader = new ReplicaLock(replica, "SELECT count(*) FROM holds")) {
         source.execute("ALTER TABLE holds ADD note text");
         awaitWait(
@@ -73,7 +76,7 @@ class MonitoringTest {
             "a schema change (ALTER TABLE public.holds) is blocked by a lock held by pid "
                 + reader.pid());
       }
-      awaitFollowing(replication);
+      awaitAllWell(replication);
       assertThat(replication.run().log().lines().filter(line -> line.contains("WARN")))
           .as("the same trouble is logged once a minute")
           .hasSizeBetween(2, 8);
@@ -110,7 +113,7 @@ class MonitoringTest {
       Database source = server.createDatabase("source");
       source.execute(TABLE);
       try (Replication replication = Replication.between(source, Servers.newDatabase())) {
-        URI page = awaitFollowing(replication);
+        URI page = awaitAllWell(replication);
         String walsender = source.value("SELECT active_pid FROM pg_replication_slots");
         signal("-STOP", walsender);
         try {
@@ -120,12 +123,12 @@ class MonitoringTest {
         } finally {
           signal("-CONT", walsender);
         }
-        awaitFollowing(replication);
+        awaitAllWell(replication);
         server.pause();
         assertThat(awaitWait(page, Status.Cause.SOURCE, "has not answered").lagMs()).isPositive();
         eventually(() -> assertThat(get(page, "readyz?lag=1s").statusCode()).isEqualTo(503));
         server.resume();
-        awaitFollowing(replication);
+        awaitAllWell(replication);
 
         replication.run().pause();
         assertDown(replication, "hangs");
@@ -140,7 +143,7 @@ class MonitoringTest {
   @Test
   void aNewGateThatCannotKnowTheLagIsNotReady() throws Exception {
     try (Replication replication = Replication.of(TABLE)) {
-      replication.cluster().awaitReadable(Replication.PATIENCE);
+      replication.cluster().awaitReadable(PATIENCE);
       finish(replication.cluster().command("pause"), 0);
       replication.source().execute("UPDATE holds SET v = 1");
       replication.run().kill();
@@ -152,7 +155,7 @@ class MonitoringTest {
       assertThat(get(page, "readyz").statusCode()).isEqualTo(503);
       assertThat(status(page).lagMs()).isNull();
       finish(replication.cluster().command("resume"), 0);
-      awaitFollowing(replication);
+      awaitAllWell(replication);
     }
   }
 
@@ -234,7 +237,7 @@ class MonitoringTest {
       source.execute(TABLE);
       try (Replication replication =
           Replication.between(source, server.createDatabase("replica"))) {
-        awaitFollowing(replication);
+        awaitAllWell(replication);
         URI page = serve(replication.cluster());
         String well =
             awaitMetrics(page, "tidemark_source_retained_bytes ", "state=\"following\"} 1");
@@ -294,7 +297,7 @@ class MonitoringTest {
     assertThat(Gauge.values()).allMatch(gauge -> guide.contains("`" + gauge + "`"));
   }
 
-  private static URI awaitFollowing(Replication replication) {
+  private static URI awaitAllWell(Replication replication) {
     replication.catchUp();
     URI page = replication.cluster().page("run");
     eventually(
@@ -333,11 +336,6 @@ class MonitoringTest {
     Child server = cluster.command("status", "--listen=127.0.0.1:0");
     eventually(() -> assertThat(server.log()).contains("Ctrl-C"));
     return URI.create(server.log().replaceAll("(?s).*(http://\\S+).*", "$1"));
-  }
-
-  private static String finish(Child command, int exitCode) {
-    assertThat(command.awaitExit(Replication.PATIENCE)).as(command::log).isEqualTo(exitCode);
-    return command.log();
   }
 
   private static void signal(String signal, String pid) throws Exception {

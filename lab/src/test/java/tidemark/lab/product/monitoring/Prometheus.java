@@ -1,6 +1,7 @@
 package tidemark.lab.product.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Commands.finish;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -10,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Tools;
 import tidemark.lab.rig.Child;
 import tidemark.lab.rig.Scratch;
@@ -95,7 +95,7 @@ final class Prometheus {
           file, Json.write(Map.of("rule_files", List.of(RULES.toString()), "tests", cases)));
       Child tool =
           Child.start(scratch, "promtool", List.of(promtool, "test", "rules", file.toString()));
-      assertThat(tool.awaitExit(Replication.PATIENCE)).as(tool::log).isZero();
+      finish(tool, 0);
     }
   }
 }

@@ -2,6 +2,9 @@ package tidemark.lab.product.promotion;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tidemark.lab.product.fixture.Commands.finish;
+import static tidemark.lab.product.fixture.Copies.awaitFollowing;
+import static tidemark.lab.product.fixture.Copies.currentTable;
 import static tidemark.lab.product.fixture.Replication.PATIENCE;
 import static tidemark.lab.product.fixture.Replication.contents;
 import static tidemark.lab.product.fixture.Replication.eventually;
@@ -24,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.log.Lsn;
 import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Schemas;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.rig.Child;
@@ -43,7 +47,7 @@ import tidemark.node.task.Scope;
 
 /** A promoted replica is the source as of the final LSN, and can take its place. */
 class PromotionTest {
-  private static final String SCHEMA = script("schema-of.sql");
+  private static final String SCHEMA = Schemas.script("schema-of.sql");
   private static final String SEQUENCES =
       "SELECT sequencename, last_value FROM pg_sequences WHERE schemaname = 'public' ORDER BY 1";
   private static final String BIG =
@@ -81,15 +85,14 @@ class PromotionTest {
       replica.execute("DROP VIEW dashboard");
       assertSameSchema(replica, source);
       assertThat(refusal(source, "CALL buy(10)")).isEqualTo("25006");
-      assertThat(replication.run().awaitExit(PATIENCE)).isEqualTo(2);
+      finish(replication.run(), 2);
       assertWritable(replica);
       assertThat(refusal(replica, "INSERT INTO orders (customer, amount) VALUES (1, 1)"))
           .isEqualTo("23503");
 
       assertThat(promote(replication.cluster()).finalLsn()).isEqualTo(report.finalLsn());
       replication.run().restart();
-      assertThat(replication.run().awaitExit(PATIENCE)).isEqualTo(2);
-      assertThat(replication.run().log()).contains("has been promoted");
+      assertThat(finish(replication.run(), 2)).contains("has been promoted");
     }
   }
 
@@ -114,7 +117,8 @@ class PromotionTest {
       trading.stopWriting();
       oldSnapshot.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
       String big =
-          replica.value("SELECT " + Sql.literal(storage(replica, "big_all")) + "::regclass::oid");
+          replica.value(
+              "SELECT " + Sql.literal(currentTable(replica, "big_all")) + "::regclass::oid");
       String footprint =
           "SELECT pg_relation_filenode(%1$s), pg_stat_get_tuples_returned(%1$s)".formatted(big);
       replica.execute(
@@ -126,8 +130,7 @@ class PromotionTest {
       assertThat(replica.value(footprint)).isEqualTo(before);
       replication.run().resume();
 
-      assertThat(replication.run().awaitExit(PATIENCE)).isEqualTo(2);
-      assertThat(replication.run().log()).contains("has been promoted");
+      assertThat(finish(replication.run(), 2)).contains("has been promoted");
       assertThat(blocker.isValid(0) || reader.isValid(0)).isFalse();
       assertThat(trading.assertStateAt(Lsn.parse(report.finalLsn()), replica))
           .isLessThan(trading.acknowledged());
@@ -172,8 +175,7 @@ class PromotionTest {
           cluster.nodes().forEach(Child::kill);
         }
         Child planned = cluster.command("promote", "--yes");
-        assertThat(planned.awaitExit(PATIENCE)).isEqualTo(1);
-        assertThat(planned.log()).contains("add --source-lost");
+        assertThat(finish(planned, 1)).contains("add --source-lost");
 
         Report report = promote(cluster, "--source-lost");
 
@@ -232,10 +234,7 @@ class PromotionTest {
     Database source = Trading.shop(Servers.newDatabase());
     source.execute(
         "CREATE TABLE doubled (a int, k int GENERATED ALWAYS AS (a * 2) STORED PRIMARY KEY)");
-    try (Site site =
-            Site.start(
-                Site.Layout.of(2, 2),
-                () -> Postgres.start(Postgres.Version.V15, Map.of("shared_buffers", "32MB")));
+    try (Site site = Site.start(Site.Layout.of(2, 2), () -> Servers.small(Postgres.Version.V15));
         LocalCluster cluster =
             LocalCluster.between(source.uri(), site)
                 .shape(Shape.RUN)
@@ -243,10 +242,7 @@ class PromotionTest {
                 .set("apply.connections", "4")
                 .start()) {
       cluster.awaitReadable(PATIENCE);
-      eventually(
-          () ->
-              assertThat(cluster.status().path("copies").findValuesAsText("state"))
-                  .containsOnly("following"));
+      awaitFollowing(cluster);
       List<Database> heads = site.heads().stream().map(Site.Server::database).toList();
       try (Trading trading = new Trading(source, heads)) {
         trading.awaitSeen();
@@ -286,7 +282,7 @@ class PromotionTest {
   @ParameterizedTest
   @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
   void theSchemaIsThatOfTheFinalLsn(Pairing pairing) throws SQLException {
-    List<String> story = List.of(script("taken-back.sql").split("(?=-- then )"));
+    List<String> story = List.of(Schemas.script("taken-back.sql").split("(?=-- then )"));
     Database source = Servers.newDatabase(pairing.from);
     Database expected = Servers.newDatabase(pairing.from);
     source.execute(story.get(0));
@@ -335,7 +331,7 @@ class PromotionTest {
   @SideBySide
   @Test
   void aTableThatIsBeingCopiedAgainIsWaitedForOrLeftOutAndOtherSitesGoOn() throws SQLException {
-    try (Postgres server = Postgres.start(Map.of("shared_buffers", "32MB"))) {
+    try (Postgres server = Site.smallServer()) {
       Database source = server.createDatabase("source");
       source.execute(
           "CREATE TABLE a (id int PRIMARY KEY, v int); CREATE TABLE b (id int PRIMARY KEY)",
@@ -355,7 +351,7 @@ class PromotionTest {
         statement.execute("BEGIN; INSERT INTO b VALUES (1)");
         source.execute("ALTER TABLE a ALTER v TYPE int USING v + 1");
         eventually(() -> assertThat(refusal(spare, "TABLE a")).isEqualTo("40001"));
-        assertThat(cluster.command("promote", "--yes").awaitExit(PATIENCE)).isEqualTo(2);
+        finish(cluster.command("promote", "--yes"), 2);
 
         Report report = promote(cluster, "--source-lost", "--site=spare");
 
@@ -365,7 +361,7 @@ class PromotionTest {
         Child planned = cluster.command("promote", "--yes", "--site=replica");
         eventually(() -> assertThat(planned.log()).contains("waiting for [public.a]"));
         statement.execute("COMMIT");
-        assertThat(planned.awaitExit(PATIENCE)).as(planned::log).isZero();
+        finish(planned, 0);
         assertThat(replication.replica().rows("SELECT v, b.id FROM a, b")).containsExactly("2|1");
         assertThat(spare.rows("TABLE b")).containsExactly("2");
       }
@@ -386,10 +382,6 @@ class PromotionTest {
           .hasMessageContaining("the copies that answer reach only");
     }
     stale.postgres().kill();
-  }
-
-  private static String script(String name) {
-    return Sql.template(PromotionTest.class, "/tidemark/lab/product/" + name, Map.of());
   }
 
   private static List<String> storedTables(Database copy) {
@@ -421,7 +413,7 @@ class PromotionTest {
   private static Connection holdCounter(Database copy) throws SQLException {
     Connection connection = copy.connect();
     try (Statement statement = connection.createStatement()) {
-      statement.execute("BEGIN; LOCK " + storage(copy, "counter") + " IN SHARE MODE");
+      statement.execute("BEGIN; LOCK " + currentTable(copy, "counter") + " IN SHARE MODE");
     }
     return connection;
   }
@@ -433,13 +425,8 @@ class PromotionTest {
   }
 
   private static void awaitStored(Database copy, String table, String condition) {
-    String query = "SELECT 1 FROM " + storage(copy, table) + " WHERE " + condition;
+    String query = "SELECT 1 FROM " + currentTable(copy, table) + " WHERE " + condition;
     eventually(() -> assertThat(copy.rows(query)).isNotEmpty());
-  }
-
-  private static String storage(Database copy, String table) {
-    return copy.value(
-        "SELECT oid::regclass FROM pg_class WHERE relname ~ '^current_" + table + "_\\d+$'");
   }
 
   private static int sessions(Database database, String name) {
@@ -453,7 +440,7 @@ class PromotionTest {
     List<String> arguments = new ArrayList<>(List.of("promote", "--yes", "--json"));
     arguments.addAll(List.of(options));
     Child command = cluster.command(arguments.toArray(String[]::new));
-    assertThat(command.awaitExit(PATIENCE)).as(command::log).isZero();
+    finish(command, 0);
     return Json.read(
         command.log().lines().filter(line -> line.startsWith("{")).findFirst().orElseThrow(),
         Report.class);

@@ -1,13 +1,9 @@
 package tidemark.lab.product.promotion;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.lab.product.fixture.Replication.contents;
 import static tidemark.lab.product.fixture.Replication.eventually;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -19,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import tidemark.core.log.Lsn;
+import tidemark.lab.product.fixture.Schemas;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
@@ -59,13 +56,9 @@ final class Trading implements AutoCloseable {
   }
 
   static Database shop(Database empty) {
-    try (InputStream script = Trading.class.getResourceAsStream("/tidemark/lab/product/shop.sql")) {
-      // The driver cannot find the end of a BEGIN ATOMIC body within a script.
-      empty.execute(new String(script.readAllBytes(), UTF_8).split("(?<=; END;)\n", -1));
-      return empty;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    // The driver cannot find the end of a BEGIN ATOMIC body within a script.
+    empty.execute(Schemas.script("shop.sql").split("(?<=; END;)\n", -1));
+    return empty;
   }
 
   int acknowledged() {

@@ -11,12 +11,12 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.rig.Database;
-import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Site;
 
 /** A server that is not serving refuses with 40001. It does not deny that a table exists. */
@@ -90,8 +90,7 @@ class KnownTablesTest {
   private static Replication replicate(Site site) {
     Database source = Servers.newDatabase();
     source.execute(SCHEMA);
-    LocalCluster cluster = Replication.usual(LocalCluster.between(source.uri(), site)).start();
-    return new Replication(source, site.heads().get(0).database(), cluster);
+    return Replication.between(source, site, UnaryOperator.identity());
   }
 
   /** Asks without a pause, since the moments that matter last a few milliseconds. */

@@ -2,24 +2,22 @@ package tidemark.lab.product.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import static tidemark.lab.product.fixture.Replication.PATIENCE;
+import static tidemark.lab.product.fixture.Commands.finish;
+import static tidemark.lab.product.fixture.Copies.undoTable;
 import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.fixture.Replication.refusal;
 
-import java.io.File;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.product.fixture.Tools;
 import tidemark.lab.rig.Child;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
@@ -28,6 +26,17 @@ import tidemark.lab.rig.Site;
 
 /** The replica as its readers meet it. */
 class ReaderTest {
+  private static final String SCHEMA =
+      """
+      CREATE SCHEMA own;
+      CREATE FUNCTION own.twice(int) RETURNS int IMMUTABLE RETURN $1 * 2;
+      CREATE TABLE t (k int PRIMARY KEY, v int, name text, tags jsonb);
+      INSERT INTO t SELECT k, k, 'N' || k, to_jsonb(k) FROM generate_series(1, 20000) k;
+      CREATE UNIQUE INDEX ON t (v) NULLS NOT DISTINCT;
+      CREATE INDEX ON t (lower(name)) WHERE v > 0;
+      CREATE INDEX ON t USING gin (tags);
+      """;
+
   @SideBySide
   @Test
   void aFanOutUnderASnapshotFromBeforeASchemaChangeIsToldToTryAgain() throws SQLException {
@@ -47,17 +56,6 @@ class ReaderTest {
     }
   }
 
-  private static final String SCHEMA =
-      """
-      CREATE SCHEMA own;
-      CREATE FUNCTION own.twice(int) RETURNS int IMMUTABLE RETURN $1 * 2;
-      CREATE TABLE t (k int PRIMARY KEY, v int, name text, tags jsonb);
-      INSERT INTO t SELECT k, k, 'N' || k, to_jsonb(k) FROM generate_series(1, 20000) k;
-      CREATE UNIQUE INDEX ON t (v) NULLS NOT DISTINCT;
-      CREATE INDEX ON t (lower(name)) WHERE v > 0;
-      CREATE INDEX ON t USING gin (tags);
-      """;
-
   @SideBySide
   @Test
   void viewsUseTheIndexesRefuseWritesAndServePlainRoles() {
@@ -74,17 +72,17 @@ class ReaderTest {
       for (String write :
           List.of(
               "INSERT INTO t VALUES (0)", "UPDATE t SET v = 0", "DELETE FROM t", "TRUNCATE t")) {
-        assertThat(Replication.refusal(replica, write)).isIn("55000", "42809");
+        assertThat(refusal(replica, write)).isIn("55000", "42809");
       }
       replica.execute("CREATE ROLE analyst; GRANT SELECT ON t TO analyst");
       String asAnalyst = "SET ROLE analyst; ";
       assertThat(
-              Replication.refusal(
+              refusal(
                   replica,
                   asAnalyst
                       + "SELECT tidemark.consistent_lsn(), * FROM t, tidemark.progress LIMIT 1"))
           .isEmpty();
-      assertThat(Replication.refusal(replica, asAnalyst + "UPDATE tidemark.consistent SET lsn = 0"))
+      assertThat(refusal(replica, asAnalyst + "UPDATE tidemark.consistent SET lsn = 0"))
           .isEqualTo("42501");
     }
   }
@@ -107,11 +105,7 @@ class ReaderTest {
       replication.catchUp();
       reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM t LIMIT 1");
       replication.assertSameAfter("DELETE FROM t");
-      String undo =
-          replication
-              .replica()
-              .value(
-                  "SELECT oid::regclass FROM pg_class WHERE relname ~ '^undo_t_' AND relkind = 'r'");
+      String undo = undoTable(replication.replica(), "t");
       eventually(
           () ->
               assertThat(replication.replica().value("SELECT count(*) FROM " + undo))
@@ -220,12 +214,7 @@ class ReaderTest {
   @SideBySide
   @Test
   void psqlReadsIt() {
-    Optional<Path> psql =
-        Stream.of(System.getenv("PATH").split(File.pathSeparator))
-            .map(folder -> Path.of(folder, "psql"))
-            .filter(Files::isExecutable)
-            .findFirst();
-    assumeTrue(psql.isPresent(), "psql is not installed");
+    Path psql = Tools.require("psql");
     try (Replication replication = Replication.of(SCHEMA);
         Scratch scratch = Scratch.create("psql")) {
       replication.catchUp();
@@ -234,8 +223,8 @@ class ReaderTest {
           Child.start(
               scratch,
               "psql",
-              List.of(psql.orElseThrow().toString(), "-XAtc", query, replication.replica().uri()));
-      assertThat(client.awaitExit(PATIENCE)).isZero();
+              List.of(psql.toString(), "-XAtc", query, replication.replica().uri()));
+      finish(client, 0);
       assertThat(client.log()).contains("20000|t");
     }
   }

@@ -1,12 +1,13 @@
 package tidemark.lab.product.reading;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Copies.awaitFollowing;
+import static tidemark.lab.product.fixture.Copies.currentTable;
+import static tidemark.lab.product.fixture.Copies.undoTable;
+import static tidemark.lab.product.fixture.Replication.contents;
 import static tidemark.lab.product.fixture.Replication.eventually;
 import static tidemark.lab.product.fixture.Replication.refusal;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -27,7 +28,6 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 
 /** What a reader of a head gets: the source's answer, or an error to retry on. */
@@ -81,14 +81,8 @@ class ShardsTest {
     }
 
     static Sharded of(Database source, Site site, UnaryOperator<LocalCluster.Builder> choices) {
-      LocalCluster.Builder usual =
-          LocalCluster.between(source.uri(), site)
-              .shape(Shape.RUN)
-              .channels(12)
-              .set("apply.connections", "4")
-              .jvmOption("-XX:TieredStopAtLevel=1");
-      Database head = site.heads().get(0).database();
-      return new Sharded(site, new Replication(source, head, choices.apply(usual).start()));
+      return new Sharded(
+          site, Replication.between(source, site, cluster -> choices.apply(cluster.channels(12))));
     }
 
     Database head() {
@@ -102,7 +96,7 @@ class ShardsTest {
     /** The keys of a table's current rows, as the shard itself stores them. */
     List<String> keysOn(int shard, String table) {
       Database database = shard(shard).database();
-      return database.rows("SELECT k FROM " + storage(database, "current", table) + " ORDER BY k");
+      return database.rows("SELECT k FROM " + currentTable(database, table) + " ORDER BY k");
     }
 
     @Override
@@ -259,7 +253,7 @@ class ShardsTest {
       List<String> keys = sharded.keysOn(1, "items");
       sharded.replication().assertSameAfter("UPDATE items SET v = 1");
       Database shard = sharded.shard(1).database();
-      String undo = storage(shard, "undo", "items");
+      String undo = undoTable(shard, "items");
       eventually(() -> assertThat(shard.value("SELECT count(*) FROM " + undo)).isEqualTo("0"));
 
       for (String query : queriesThatReach(keys)) {
@@ -309,7 +303,7 @@ class ShardsTest {
           .containsAnyElementsOf(sharded.keysOn(1, "docs"));
 
       // This copy takes its rows over long after the other shard has let them go.
-      awaitBuilt(replication);
+      awaitFollowing(replication.cluster());
       first.copiesOf(1).get(1).postgres().stop();
       replication.assertSameAfter(
           "UPDATE docs SET k = k + 100; UPDATE docs SET n = 5; UPDATE docs SET k = k - 300");
@@ -322,8 +316,7 @@ class ShardsTest {
       Database remote = second.heads().get(0).database();
       String reached = "SELECT tidemark.consistent_lsn() >= '" + end + "'";
       eventually(() -> assertThat(remote.value(reached)).isEqualTo("t"));
-      assertThat(Replication.contents(remote, source))
-          .isEqualTo(Replication.contents(source, source));
+      assertThat(contents(remote, source)).isEqualTo(contents(source, source));
     }
   }
 
@@ -331,11 +324,9 @@ class ShardsTest {
   @ParameterizedTest
   @CsvSource({"V15, V18", "V18, V15"})
   void everyTypeAndKeySurvivesTheCopyTheRebuildAndTheHead(
-      Postgres.Version from, Postgres.Version to) throws IOException {
+      Postgres.Version from, Postgres.Version to) {
     Database source = Servers.newDatabase(from);
-    try (InputStream script = getClass().getResourceAsStream("/tidemark/lab/product/types.sql")) {
-      source.execute(new String(script.readAllBytes(), UTF_8));
-    }
+    source.execute(Schemas.script("types.sql"));
     source.execute(Schemas.KEYED.replace("CREATE EXTENSION citext;", ""));
     List<String> keyed =
         source.rows("SELECT relname FROM pg_stat_user_tables WHERE relname <> 'everything'");
@@ -349,7 +340,7 @@ class ShardsTest {
     try (Sharded sharded = Sharded.of(source, site, cluster -> cluster.channels(60))) {
       Replication replication = sharded.replication();
       replication.assertSame();
-      awaitBuilt(replication);
+      awaitFollowing(replication.cluster());
       IntStream.range(0, 2).forEach(shard -> sharded.shard(shard).postgres().stop());
       replication.assertSameAfter("UPDATE everything SET id = id + 100");
       for (String table : keyed) {
@@ -363,13 +354,6 @@ class ShardsTest {
         }
       }
     }
-  }
-
-  private static void awaitBuilt(Replication replication) {
-    eventually(
-        () ->
-            assertThat(replication.cluster().status().path("copies").findValuesAsText("state"))
-                .containsOnly("following"));
   }
 
   private static void assertSameJoins(Replication replication) {
@@ -413,11 +397,5 @@ class ShardsTest {
       transaction.execute("ROLLBACK TO before");
       return refused.getSQLState();
     }
-  }
-
-  private static String storage(Database shard, String kind, String table) {
-    return shard.value(
-        "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^%s_%s_[0-9]+$'"
-            .formatted(kind, table));
   }
 }

@@ -1,6 +1,7 @@
 package tidemark.lab.product.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Copies.awaitFollowing;
 import static tidemark.lab.product.fixture.Replication.eventually;
 import static tidemark.lab.product.fixture.Replication.refusal;
 
@@ -12,6 +13,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import tidemark.lab.product.fixture.Copies;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
@@ -50,7 +52,7 @@ class LostCopyOrHeadTest {
           .forEach(head -> head.database().execute("SET allow_system_table_mods = on", OWN_CLOCK));
       try (Replication replication = replicate(site, UnaryOperator.identity())) {
         replication.catchUp();
-        awaitBuilt(replication);
+        awaitFollowing(replication.cluster());
         Site.Server old = isOpen(site.heads().get(0)) ? site.heads().get(0) : site.heads().get(1);
         Site.Server copy = copyReadBy(old, site);
 
@@ -107,7 +109,7 @@ class LostCopyOrHeadTest {
             replicate(
                 site, each -> each.set("apply.give-up", "2s").set("queue.rollover", "32kB"))) {
       replication.assertSame();
-      awaitBuilt(replication);
+      awaitFollowing(replication.cluster());
       Site.Server blocked = site.copies().get(0);
       String building = "building copy " + blocked.name();
       try (Connection client = blocked.database().connect();
@@ -133,7 +135,7 @@ class LostCopyOrHeadTest {
     try (Site site = Site.start(new Site.Layout(1, 2, 1, true), Site::smallServer);
         Replication replication = replicate(site, each -> each)) {
       replication.assertSame();
-      awaitBuilt(replication);
+      awaitFollowing(replication.cluster());
       Site.Server behind = site.copies().get(1);
       try (Connection client = behind.database().connect();
           Statement lock = client.createStatement()) {
@@ -142,10 +144,7 @@ class LostCopyOrHeadTest {
         eventually(
             () -> assertThat(refusal(replication.replica(), "SELECT later FROM items")).isEmpty());
         site.copies().get(0).postgres().stop();
-        eventually(
-            () ->
-                assertThat(replication.cluster().status().path("copies").findValuesAsText("state"))
-                    .contains("away"));
+        eventually(() -> assertThat(Copies.states(replication.cluster())).contains("away"));
         for (int read = 0; read < 20; read++) {
           assertThat(refusal(replication.replica(), "TABLE items")).matches("40001|08...|57P0.");
         }
@@ -158,15 +157,7 @@ class LostCopyOrHeadTest {
   private static Replication replicate(Site site, UnaryOperator<LocalCluster.Builder> choices) {
     Database source = Servers.newDatabase();
     source.execute(ITEMS);
-    LocalCluster.Builder usual = Replication.usual(LocalCluster.between(source.uri(), site));
-    return new Replication(source, site.heads().get(0).database(), choices.apply(usual).start());
-  }
-
-  private static void awaitBuilt(Replication replication) {
-    eventually(
-        () ->
-            assertThat(replication.cluster().status().path("copies").findValuesAsText("state"))
-                .containsOnly("following"));
+    return Replication.between(source, site, choices);
   }
 
   private static boolean isOpen(Site.Server head) {

@@ -1,8 +1,11 @@
 package tidemark.lab.product.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Copies.awaitFollowing;
 import static tidemark.lab.product.fixture.Replication.PATIENCE;
+import static tidemark.lab.product.fixture.Replication.contents;
 import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.fixture.Replication.refusal;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -17,6 +20,7 @@ import tidemark.core.log.Lsn;
 import tidemark.lab.checker.CheckReport;
 import tidemark.lab.checker.Checker;
 import tidemark.lab.generator.GeneratorSource;
+import tidemark.lab.product.fixture.Copies;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
@@ -105,7 +109,7 @@ class RebuildTest {
           String waiting =
               "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'transactionid' AND backend_type = 'walsender'";
           eventually(() -> assertThat(source.rows(waiting)).isNotEmpty());
-          assertThat(Replication.refusal(server.database(), "TABLE total")).isEqualTo("40001");
+          assertThat(refusal(server.database(), "TABLE total")).isEqualTo("40001");
           open.execute("INSERT INTO big VALUES (0); COMMIT");
           load.awaitProgress();
         }
@@ -132,8 +136,7 @@ class RebuildTest {
       eventually(
           () -> assertThat(cluster.node("queue1").log()).contains("is built, as of " + beyond));
       awaitFollowing(cluster);
-      assertThat(Replication.refusal(site.heads().get(0).database(), "TABLE accounts"))
-          .isEqualTo("40001");
+      assertThat(refusal(site.heads().get(0).database(), "TABLE accounts")).isEqualTo("40001");
       assertThat(
               site.heads()
                   .get(0)
@@ -194,14 +197,13 @@ class RebuildTest {
         source.execute("UPDATE t SET v = repeat('%d', 50000)".formatted(i));
       }
       replication.assertSame();
-      assertThat(states(replication.cluster())).contains("given up");
+      assertThat(Copies.states(replication.cluster())).contains("given up");
 
       remote.postgres().restart();
       String reached =
           "SELECT 1 / (tidemark.consistent_lsn() >= '%s')::int".formatted(replication.sourceLsn());
-      eventually(() -> assertThat(Replication.refusal(remote.database(), reached)).isEmpty());
-      assertThat(Replication.contents(remote.database(), source))
-          .isEqualTo(Replication.contents(source, source));
+      eventually(() -> assertThat(refusal(remote.database(), reached)).isEmpty());
+      assertThat(contents(remote.database(), source)).isEqualTo(contents(source, source));
       assertThat(replication.run().log()).contains("building [second] from the source");
     }
   }
@@ -261,24 +263,13 @@ class RebuildTest {
     }
   }
 
-  private static void awaitFollowing(LocalCluster cluster) {
-    eventually(() -> assertThat(states(cluster)).as(cluster::logTails).containsOnly("following"));
-  }
-
-  private static List<String> states(LocalCluster cluster) {
-    return cluster.status().path("copies").findValuesAsText("state");
-  }
-
   private static Replication replicate(Database source, Site site, LocalCluster.Builder cluster) {
     return new Replication(source, site.heads().get(0).database(), cluster.start());
   }
 
   private static LocalCluster.Builder cluster(String source, Site site) {
-    return LocalCluster.between(source, site)
-        .shape(Shape.RUN)
+    return Replication.usual(LocalCluster.between(source, site))
         .channels(4)
-        .set("apply.connections", "4")
-        .set("queue.rollover", "1MB")
-        .jvmOption("-XX:TieredStopAtLevel=1");
+        .set("queue.rollover", "1MB");
   }
 }

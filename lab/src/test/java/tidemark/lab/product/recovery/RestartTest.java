@@ -1,8 +1,10 @@
 package tidemark.lab.product.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Commands.finish;
 import static tidemark.lab.product.fixture.Replication.PATIENCE;
 import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.fixture.Replication.refusal;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +17,7 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.lab.product.fixture.Commands;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
@@ -24,7 +27,6 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Wait;
-import tidemark.node.cli.Tidemark;
 
 /** Whatever is stopped, and whenever, replication resumes with nothing lost or doubled. */
 class RestartTest {
@@ -124,9 +126,8 @@ class RestartTest {
       server.stop();
       copy(backup, server.dataFolder(), backup.folder().resolve("data"));
       server.restart();
-      assertThat(Replication.refusal(replica, "SELECT FROM t WHERE k = 404")).isEqualTo("40001");
-      assertThat(Replication.refusal(replica, "SELECT tidemark.consistent_lsn()"))
-          .isEqualTo("40001");
+      assertThat(refusal(replica, "SELECT FROM t WHERE k = 404")).isEqualTo("40001");
+      assertThat(refusal(replica, "SELECT tidemark.consistent_lsn()")).isEqualTo("40001");
       replication.run().restart();
       replication.assertSameAfter("INSERT INTO t VALUES (1)");
 
@@ -152,9 +153,8 @@ class RestartTest {
               + " $$ BEGIN IF to_regclass('public.t') IS NOT NULL THEN RAISE 'no index'; END IF; END $$",
           "CREATE EVENT TRIGGER fail ON ddl_command_start WHEN TAG IN ('CREATE INDEX') EXECUTE FUNCTION fail()");
       try (Replication replication = Replication.between(source, replica)) {
-        eventually(() -> assertThat(Replication.refusal(replica, "TABLE t")).isEqualTo("40001"));
-        assertThat(Replication.refusal(replica, "SELECT tidemark.consistent_lsn()"))
-            .isEqualTo("40001");
+        eventually(() -> assertThat(refusal(replica, "TABLE t")).isEqualTo("40001"));
+        assertThat(refusal(replica, "SELECT tidemark.consistent_lsn()")).isEqualTo("40001");
         source.execute("ALTER TYPE mood ADD VALUE 'bad'", "INSERT INTO t VALUES ('bad')");
         String attempt = replica.value("SELECT attempt FROM tidemark_data.setup");
         eventually(
@@ -195,20 +195,19 @@ class RestartTest {
       Path folder = replication.cluster().dataFolder("run");
       Files.createSymbolicLink(scratch.folder().resolve("tidemark-data"), folder);
       List<String> arguments = List.of("run", "--config=" + replication.cluster().configFile());
-      Child run = Child.java(scratch, "run", Tidemark.class.getName(), arguments);
+      Child run = Commands.start(scratch, "run", arguments);
       replication.source().execute("INSERT INTO t VALUES (1)");
       eventually(() -> assertThat(replication.replica().rows("TABLE t")).hasSize(1));
       run.kill();
       Files.delete(scratch.folder().resolve("tidemark-data"));
       Files.move(folder, scratch.folder().resolve("tidemark-data"));
       run.restart();
-      assertThat(run.awaitExit(PATIENCE)).isEqualTo(2);
-      assertThat(run.log()).contains("has been moved");
+      assertThat(finish(run, 2)).contains("has been moved");
     }
   }
 
   private static void copy(Scratch scratch, Path from, Path to) {
     Child copy = Child.start(scratch, "cp", List.of("cp", "-a", from.toString(), to.toString()));
-    assertThat(copy.awaitExit(PATIENCE)).isZero();
+    finish(copy, 0);
   }
 }

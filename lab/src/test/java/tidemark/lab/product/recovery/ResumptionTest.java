@@ -1,7 +1,11 @@
 package tidemark.lab.product.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Copies.awaitFollowing;
+import static tidemark.lab.product.fixture.Copies.currentTable;
+import static tidemark.lab.product.fixture.Replication.PATIENCE;
 import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.fixture.Replication.refusal;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.sql.Connection;
@@ -10,10 +14,6 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -24,11 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.product.fixture.SteadyWriter;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
-import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
 
@@ -94,7 +93,7 @@ class ResumptionTest {
       first.execute(TURNSTILE);
       allow(first, 0, 1);
       try (Replication replication = start(source, site)) {
-        try (Traffic traffic = new Traffic(source)) {
+        try (SteadyWriter traffic = traffic(source)) {
           awaitStopped(first);
           assertProgressIsShown(replication);
           if (shards == 1) { // A head is set up only once its shards are whole.
@@ -103,19 +102,19 @@ class ResumptionTest {
           }
           String before = firstRow(first, "b_keyed");
 
-          traffic.awaitWrites();
+          traffic.awaitWrites(200);
           replication.run().kill();
           source.execute("VACUUM");
           allow(first, 0, 2);
           replication.run().restart();
           awaitNextAttempt(replication, 2, first);
 
-          traffic.awaitWrites();
+          traffic.awaitWrites(200);
           site.copies().get(0).postgres().halt();
           site.copies().get(0).postgres().restart();
           awaitNextAttempt(replication, 3, first);
 
-          traffic.awaitWrites();
+          traffic.awaitWrites(200);
           server.halt();
           server.restart();
           allow(first, -1, 100);
@@ -126,11 +125,11 @@ class ResumptionTest {
                               "SELECT 1 FROM pg_indexes WHERE tablename ~ '^current_z_last'"))
                       .hasSize(1));
 
-          traffic.awaitWrites();
+          traffic.awaitWrites(200);
           replication.run().restart();
           allow(first, -100, 100);
           replication.catchUp();
-          traffic.awaitWrites();
+          traffic.awaitWrites(200);
           assertThat(firstRow(first, "b_keyed")).as("a row that was copied once").isEqualTo(before);
         }
         replication.assertSame();
@@ -144,11 +143,7 @@ class ResumptionTest {
 
         // The other copies are built from these, in pieces too.
         if (copies > 1) {
-          eventually(
-              () ->
-                  assertThat(
-                          replication.cluster().status().path("copies").findValuesAsText("state"))
-                      .containsOnly("following"));
+          awaitFollowing(replication.cluster());
           IntStream.range(0, shards)
               .forEach(shard -> site.copiesOf(shard).get(0).postgres().stop());
           replication.assertSameAfter("UPDATE b_keyed SET v = 7 WHERE u % 10 = 0");
@@ -219,15 +214,14 @@ class ResumptionTest {
       String churn = "TRUNCATE busy; INSERT INTO busy VALUES (1)";
       assertThat(
               Wait.until(
-                  Replication.PATIENCE,
+                  PATIENCE,
                   () -> {
                     source.execute(churn);
-                    return Replication.refusal(replication.replica(), "TABLE calm").isEmpty();
+                    return refusal(replication.replica(), "TABLE calm").isEmpty();
                   }))
           .as(replication.cluster()::logTails)
           .isTrue();
-      assertThat(Replication.refusal(replication.replica(), "SELECT 1 / count(*) FROM busy"))
-          .isIn("", "40001");
+      assertThat(refusal(replication.replica(), "SELECT 1 / count(*) FROM busy")).isIn("", "40001");
       eventually(replication::assertSame);
     }
   }
@@ -248,17 +242,7 @@ class ResumptionTest {
       replica.execute(TURNSTILE);
       allow(replica, 0, 1);
       try (Replication replication = Replication.between(source, replica)) {
-        awaitStopped(replica);
-        replication.run().kill();
-        server.halt();
-        disk.restoreImage();
-        server.restart();
-        source.execute("UPDATE b_keyed SET v = 2 WHERE u = 1", "UPDATE a_keyless SET v = 1");
-        IntStream.range(0, 20).forEach(i -> source.execute("UPDATE z_last SET k = k"));
-        allow(replica, -100, 100);
-        replication.run().restart();
-
-        replication.assertSame();
+        assertSameAfterARestore(replication, server, disk);
       }
     }
   }
@@ -284,20 +268,26 @@ class ResumptionTest {
           server.resume();
           source.execute("UPDATE b_keyed SET v = 1 WHERE u = 1");
           holdsUpTheSlot.execute("COMMIT");
-          awaitStopped(replica);
-          replication.run().kill();
-          server.halt();
-          disk.restoreImage();
-          server.restart();
-          source.execute("UPDATE b_keyed SET v = 2 WHERE u = 1", "UPDATE a_keyless SET v = 1");
-          IntStream.range(0, 20).forEach(i -> source.execute("UPDATE z_last SET k = k"));
-          allow(replica, -100, 100);
-          replication.run().restart();
-
-          replication.assertSame();
+          assertSameAfterARestore(replication, server, disk);
         }
       }
     }
+  }
+
+  /** Sets the source back while the copy is half done, and has it take another course. */
+  private static void assertSameAfterARestore(Replication replication, Postgres server, Disk disk) {
+    Database source = replication.source();
+    Database replica = replication.replica();
+    awaitStopped(replica);
+    replication.run().kill();
+    server.halt();
+    disk.restoreImage();
+    server.restart();
+    source.execute("UPDATE b_keyed SET v = 2 WHERE u = 1", "UPDATE a_keyless SET v = 1");
+    IntStream.range(0, 20).forEach(i -> source.execute("UPDATE z_last SET k = k"));
+    allow(replica, -100, 100);
+    replication.run().restart();
+    replication.assertSame();
   }
 
   private static void assertProgressIsShown(Replication replication) {
@@ -339,11 +329,7 @@ class ResumptionTest {
 
   /** Where the copy holds some rows that the traffic leaves alone, and who wrote them there. */
   private static String firstRow(Database copy, String table) {
-    String stored =
-        copy.value(
-            "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^current_"
-                + table
-                + "'");
+    String stored = currentTable(copy, table);
     return copy.value(
         "SELECT string_agg(concat(tableoid, ctid, xmin), ' ' ORDER BY ctid) FROM %s WHERE %s < 20"
             .formatted(stored, table.equals("b_keyed") ? "u" : "n"));
@@ -355,56 +341,16 @@ class ResumptionTest {
   }
 
   private static Replication start(Database source, Site site) {
-    LocalCluster.Builder cluster =
-        LocalCluster.between(source.uri(), site)
-            .shape(Shape.RUN)
-            .channels(4)
-            .set("apply.connections", "8")
-            .jvmOption("-XX:TieredStopAtLevel=1");
-    return new Replication(source, site.heads().get(0).database(), cluster.start());
+    return Replication.between(
+        source, site, cluster -> cluster.channels(4).set("apply.connections", "8"));
   }
 
   /** Writes all over both tables, except their first rows. */
-  private static final class Traffic implements AutoCloseable {
-    private final AtomicLong writes = new AtomicLong();
-    private final AtomicBoolean closed = new AtomicBoolean();
-    private final CompletableFuture<Void> work;
-
-    Traffic(Database source) {
-      work = CompletableFuture.runAsync(() -> write(source), task -> new Thread(task).start());
-    }
-
-    void awaitWrites() {
-      long goal = writes.get() + 200;
-      eventually(
-          () -> {
-            work.getNow(null);
-            assertThat(writes.get()).isGreaterThan(goal);
-          });
-    }
-
-    private void write(Database source) {
-      Random random = new Random(1);
-      while (!closed.get()) {
-        try (Connection connection = source.connect();
-            Statement statement = connection.createStatement()) {
-          while (!closed.get()) {
-            String write = WRITES.get(random.nextInt(WRITES.size()));
-            statement.execute(write.formatted(100 + random.nextInt(ROWS - 100)));
-            writes.incrementAndGet();
-            Wait.sleep(Duration.ofMillis(2));
-          }
-        } catch (SQLException e) {
-          assertThat(e.getSQLState()).as("a write failed: %s", e).matches("08...|57P0.");
-          Wait.sleep(Duration.ofMillis(50));
-        }
-      }
-    }
-
-    @Override
-    public void close() {
-      closed.set(true);
-      work.join();
-    }
+  private static SteadyWriter traffic(Database source) {
+    return new SteadyWriter(
+        source,
+        Duration.ofMillis(2),
+        random ->
+            WRITES.get(random.nextInt(WRITES.size())).formatted(100 + random.nextInt(ROWS - 100)));
   }
 }

@@ -1,6 +1,7 @@
 package tidemark.lab.product.revision;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Copies.currentTable;
 import static tidemark.lab.product.fixture.Replication.eventually;
 
 import java.sql.Connection;
@@ -43,7 +44,7 @@ class RevisionRacesTest {
   @SideBySide
   @Test
   void renamesReachTheTablesOfOverlappingTransactions() throws SQLException {
-    try (Postgres server = Postgres.start(Postgres.Version.V15, Map.of("shared_buffers", "32MB"))) {
+    try (Postgres server = Servers.small(Postgres.Version.V15)) {
       Database source = server.createDatabase("source");
       source.execute(
           "CREATE TYPE used AS ENUM ('a', 'b'); CREATE TYPE unused AS ENUM ('a', 'b'); CREATE SCHEMA one",
@@ -105,9 +106,7 @@ class RevisionRacesTest {
       Database replica = server.createDatabase("replica");
       try (Replication replication = Replication.between(source, replica)) {
         replication.catchUp();
-        String storage =
-            replica.value(
-                "SELECT oid::regclass FROM pg_class WHERE relname ~ '^current_t_' AND relkind = 'r'");
+        String storage = currentTable(replica, "t");
         // At a tenth of a second for each page, it would take five minutes.
         replica.execute(
             "ALTER TABLE %s SET (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1)"

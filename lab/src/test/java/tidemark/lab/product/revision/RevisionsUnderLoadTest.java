@@ -1,7 +1,9 @@
 package tidemark.lab.product.revision;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tidemark.lab.product.fixture.Replication.PATIENCE;
+import static tidemark.lab.product.fixture.Commands.finish;
+import static tidemark.lab.product.fixture.Copies.awaitFollowing;
+import static tidemark.lab.product.fixture.Copies.currentTable;
 import static tidemark.lab.product.fixture.Replication.eventually;
 import static tidemark.lab.product.fixture.Replication.refusal;
 
@@ -31,7 +33,6 @@ import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.rig.Child;
 import tidemark.lab.rig.Database;
-import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
@@ -102,7 +103,7 @@ class RevisionsUnderLoadTest {
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
   void noReaderSeesARevisionApartFromItsTransaction(Pairing pairing) {
     Random random = new Random(Long.getLong("revisions.seed", 1));
-    try (Postgres server = Postgres.start(pairing.from, Map.of("shared_buffers", "32MB"))) {
+    try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
       try (Pairing.Running running = pairing.start(source)) {
@@ -140,7 +141,7 @@ class RevisionsUnderLoadTest {
     "NEW_TO_OLD_SHARDS, false"
   })
   void aBacklogOfHandoversSurvivesKills(Pairing pairing, boolean revised) {
-    try (Postgres server = Postgres.start(pairing.from, Map.of("shared_buffers", "32MB"))) {
+    try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
       try (Pairing.Running running = pairing.start(source)) {
@@ -174,7 +175,7 @@ class RevisionsUnderLoadTest {
   @ParameterizedTest
   @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
   void resyncMendsATableWhileTheOthersGoOn(Pairing pairing) throws SQLException {
-    try (Postgres server = Postgres.start(pairing.from, Map.of("shared_buffers", "32MB"))) {
+    try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
       try (Pairing.Running running = pairing.start(source);
@@ -183,12 +184,8 @@ class RevisionsUnderLoadTest {
         replication.catchUp();
         Database copy = running.copies().get(0);
         copy.execute(
-            "UPDATE %s SET paper = paper || 'damaged'"
-                .formatted(
-                    copy.value(
-                        "SELECT oid::regclass FROM pg_class WHERE relname ~ '^current_accounts_' AND relkind = 'r'")));
-        assertThat(replication.cluster().command("resync", "nothing").awaitExit(PATIENCE))
-            .isEqualTo(2);
+            "UPDATE %s SET paper = paper || 'damaged'".formatted(currentTable(copy, "accounts")));
+        finish(replication.cluster().command("resync", "nothing"), 2);
 
         try (Books books = new Books(replication);
             Statement statement = open.createStatement()) {
@@ -206,7 +203,7 @@ class RevisionsUnderLoadTest {
                       .contains("open transactions"));
           assertThat(resync.isAlive()).isTrue();
           statement.execute("COMMIT");
-          assertThat(resync.awaitExit(PATIENCE)).as(resync::log).isZero();
+          finish(resync, 0);
           AUDITS.forEach(books::awaitProgress);
         }
         replication.assertSame();
@@ -217,8 +214,7 @@ class RevisionsUnderLoadTest {
   @SideBySide
   @Test
   void aResyncThatIsHeldUpDoesNotHoldUpTheSource() throws SQLException {
-    try (Postgres server =
-        Postgres.start(Postgres.Version.NEWEST, Map.of("shared_buffers", "32MB"))) {
+    try (Postgres server = Site.smallServer()) {
       Database source = server.createDatabase("source");
       source.execute(
           "CREATE TABLE t AS SELECT k, repeat('x', 500) AS v FROM generate_series(1, 50000) k");
@@ -231,20 +227,14 @@ class RevisionsUnderLoadTest {
           Statement replicaWaits = locking.createStatement()) {
         replication.catchUp();
         snapshotWaits.execute("BEGIN; SELECT pg_current_xact_id()");
-        assertThat(replication.cluster().command("resync", "t", "--no-wait").awaitExit(PATIENCE))
-            .isZero();
+        finish(replication.cluster().command("resync", "t", "--no-wait"), 0);
         eventually(
             () ->
                 assertThat(replication.cluster().status().path("warnings").toString())
                     .contains("open transactions"));
         replication.catchUp();
         replicaWaits.execute(
-            "BEGIN; LOCK %s IN SHARE MODE"
-                .formatted(
-                    replication
-                        .replica()
-                        .value(
-                            "SELECT oid::regclass FROM pg_class WHERE relname ~ '^current_t_' AND relkind = 'r'")));
+            "BEGIN; LOCK %s IN SHARE MODE".formatted(currentTable(replication.replica(), "t")));
         snapshotWaits.execute("COMMIT");
         eventually(() -> assertThat(replication.run().log()).contains("capture is throttled"));
         assertThat(source.rows("SELECT mode FROM pg_locks WHERE relation = 't'::regclass"))
@@ -271,14 +261,13 @@ class RevisionsUnderLoadTest {
       source.execute(SCHEMA);
       List<Database> fronts =
           (heads == 0 ? site.copies() : site.heads()).stream().map(Site.Server::database).toList();
-      LocalCluster.Builder cluster = Replication.usual(LocalCluster.between(source.uri(), site));
       try (Replication replication =
-          new Replication(
-              source, fronts.get(0), cluster.set("apply.skew", '"' + skew + '"').start())) {
+          Replication.between(
+              source, site, cluster -> cluster.set("apply.skew", '"' + skew + '"'))) {
         replication.catchUp();
         try (Books books = new Books(replication, fronts, RETRYABLE + "|08...|57P0[23]")) {
           for (String revision : REVISIONS) {
-            awaitFollowing(replication);
+            awaitFollowing(replication.cluster());
             Postgres victim = site.servers().get(random.nextInt(site.servers().size())).postgres();
             source.execute("BEGIN; " + revision + "; COMMIT");
             Wait.sleep(Duration.ofMillis(random.nextInt(200)));
@@ -290,7 +279,7 @@ class RevisionsUnderLoadTest {
             AUDITS.forEach(books::awaitProgress);
           }
         }
-        awaitFollowing(replication);
+        awaitFollowing(replication.cluster());
         replication.catchUp();
         // Whichever copies were read last, the others must hold the same.
         for (int shard = 0; copies > 1 && shard < shards; shard++) {
@@ -303,14 +292,6 @@ class RevisionsUnderLoadTest {
         }
       }
     }
-  }
-
-  private static void awaitFollowing(Replication replication) {
-    eventually(
-        () ->
-            assertThat(replication.cluster().status().path("copies").findValuesAsText("state"))
-                .as(replication.cluster()::logTails)
-                .containsOnly("following"));
   }
 
   /** Makes transfers on the source, and runs each audit on the replica, until it is closed. */

@@ -1,12 +1,14 @@
 package tidemark.lab.product.revision;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tidemark.lab.product.fixture.Copies.awaitFollowing;
+import static tidemark.lab.product.fixture.Copies.currentTable;
+import static tidemark.lab.product.fixture.Replication.contents;
 import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.fixture.Replication.refusal;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -27,10 +29,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Schemas;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
 
 /**
  * Schema changes take effect at their own LSN. What cannot be followed holds the replica, and says
@@ -87,7 +91,7 @@ class SchemaChangeTest {
   @SideBySide
   @ParameterizedTest
   @EnumSource
-  void everyKindOfChangeIsFollowed(Pairing pairing) throws IOException {
+  void everyKindOfChangeIsFollowed(Pairing pairing) {
     List<String> story = story("revisions.sql");
     Map<String, String> settings = new HashMap<>(Map.of("shared_buffers", "32MB"));
     if (pairing == Pairing.NEW_TO_OLD_SHARDS) {
@@ -108,9 +112,9 @@ class SchemaChangeTest {
   @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
-  void soAreThoseOfTheRarerTablesAndTypes(Pairing pairing) throws IOException {
+  void soAreThoseOfTheRarerTablesAndTypes(Pairing pairing) {
     List<String> story = story("rare-revisions.sql");
-    try (Postgres server = Postgres.start(pairing.from, Map.of("shared_buffers", "32MB"))) {
+    try (Postgres server = Servers.small(pairing.from)) {
       Database source = server.createDatabase("source");
       source.execute(story.get(0));
       try (Pairing.Running running = pairing.start(source)) {
@@ -129,8 +133,7 @@ class SchemaChangeTest {
           .execute(step.startsWith("-- follow alone") ? step : "BEGIN; " + step + "; COMMIT");
       replication.catchUp();
       if (step.contains("CONCURRENTLY")) {
-        eventually(
-            () -> assertThat(Replication.refusal(replication.replica(), "TABLE weeks")).isEmpty());
+        eventually(() -> assertThat(refusal(replication.replica(), "TABLE weeks")).isEmpty());
       }
       if (step.startsWith("-- follow")) {
         assertAlike(replication, step);
@@ -152,8 +155,7 @@ class SchemaChangeTest {
   @Test
   void changesMadeWhileTidemarkIsDownAreFollowed() throws IOException {
     List<String> story = story("revisions.sql");
-    try (Postgres server =
-        Postgres.start(Postgres.Version.NEWEST, Map.of("shared_buffers", "32MB"))) {
+    try (Postgres server = Site.smallServer()) {
       Database source = server.createDatabase("source");
       source.execute(story.get(0));
       try (Replication replication = Replication.between(source, Servers.newDatabase())) {
@@ -231,7 +233,7 @@ class SchemaChangeTest {
                     .formatted(random.nextInt(3), random.nextInt(3), random.nextInt(1000)))
             .append("; INSERT INTO t%d DEFAULT VALUES;".formatted(random.nextInt(3)));
       }
-      committed += Replication.refusal(source, script + "COMMIT").isEmpty() ? 1 : 0;
+      committed += refusal(source, script + "COMMIT").isEmpty() ? 1 : 0;
     }
     return committed;
   }
@@ -269,7 +271,7 @@ class SchemaChangeTest {
   @SideBySide
   @Test
   void aPartitionLeavesWhenItsDetachingBeginsAndAnOldSnapshotCannotHideDdl() throws SQLException {
-    try (Postgres server = Postgres.start(Postgres.Version.V15, Map.of("shared_buffers", "32MB"))) {
+    try (Postgres server = Servers.small(Postgres.Version.V15)) {
       Database source = server.createDatabase("source");
       source.execute(
           SCHEMA,
@@ -282,9 +284,7 @@ class SchemaChangeTest {
           replication.catchUp();
           // It waits for the old snapshot, and is interrupted between its two transactions.
           source.execute("ALTER DATABASE source SET lock_timeout = '500ms'");
-          assertThat(
-                  Replication.refusal(
-                      source, "ALTER TABLE whole DETACH PARTITION one CONCURRENTLY"))
+          assertThat(refusal(source, "ALTER TABLE whole DETACH PARTITION one CONCURRENTLY"))
               .isEqualTo("55P03");
           source.execute("ALTER DATABASE source RESET lock_timeout");
           replication.awaitOpen();
@@ -313,10 +313,7 @@ class SchemaChangeTest {
     try (Pairing.Running running = Pairing.OLD_TO_NEW_SHARDS.start(source, 2, cluster -> cluster)) {
       Replication replication = running.replication();
       replication.catchUp();
-      eventually(
-          () ->
-              assertThat(replication.cluster().status().path("copies").findValuesAsText("state"))
-                  .containsOnly("following"));
+      awaitFollowing(replication.cluster());
       try (Connection reader = snapshot(replication);
           Connection blocker = copyOf(reader, running).connect();
           Statement blocking = blocker.createStatement()) {
@@ -421,8 +418,7 @@ class SchemaChangeTest {
               "INSERT INTO witness VALUES (1)");
       replication.catchUp();
       assertThat(replication.replica().rows("TABLE witness")).hasSize(1);
-      assertThat(Replication.refusal(replication.replica(), "SELECT FROM t WHERE k = 0"))
-          .isEqualTo("40001");
+      assertThat(refusal(replication.replica(), "SELECT FROM t WHERE k = 0")).isEqualTo("40001");
       eventually(
           () ->
               assertThat(replication.cluster().status().path("warnings").toString())
@@ -444,7 +440,7 @@ class SchemaChangeTest {
       for (String probe :
           List.of(
               "TABLE pg_user_mapping", "SELECT %s.secret()", "SELECT %s.announce('Close', '{}')")) {
-        assertThat(Replication.refusal(source, "SET ROLE developer; " + probe.formatted(footprint)))
+        assertThat(refusal(source, "SET ROLE developer; " + probe.formatted(footprint)))
             .isEqualTo("42501");
       }
       assertThat(
@@ -483,7 +479,7 @@ class SchemaChangeTest {
         assertThat(database.rows(RELATIONS_THAT_SHOW.formatted(secret))).isEmpty();
       }
       for (String probe : List.of("SELECT %s.secret()", "UPDATE pg_proc SET proacl = NULL")) {
-        assertThat(Replication.refusal(source, "SET ROLE backup; " + probe.formatted(footprint)))
+        assertThat(refusal(source, "SET ROLE backup; " + probe.formatted(footprint)))
             .isEqualTo("42501");
       }
 
@@ -512,11 +508,7 @@ class SchemaChangeTest {
   void aRowRemovedFromTheReplicaStopsItLoudly() {
     try (Replication replication = Replication.of(SCHEMA)) {
       replication.catchUp();
-      String storage =
-          replication
-              .replica()
-              .value(
-                  "SELECT oid::regclass FROM pg_class WHERE relname ~ '^current_t_' AND relkind = 'r'");
+      String storage = currentTable(replication.replica(), "t");
       replication.replica().execute("DELETE FROM " + storage + " WHERE k = 2");
       replication.source().execute("UPDATE t SET v = 0; INSERT INTO witness VALUES (1)");
       replication.assertStoppedBecause("missing from table public.t");
@@ -532,7 +524,7 @@ class SchemaChangeTest {
       replication.run().kill();
       String drop =
           "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = current_database()";
-      eventually(() -> assertThat(Replication.refusal(replication.source(), drop)).isEmpty());
+      eventually(() -> assertThat(refusal(replication.source(), drop)).isEmpty());
       replication.source().execute("INSERT INTO witness VALUES (1)");
       replication.run().restart();
       replication.assertStoppedBecause("is gone from the source", "tidemark destroy");
@@ -540,23 +532,19 @@ class SchemaChangeTest {
     }
   }
 
-  private static List<String> story(String resource) throws IOException {
-    try (InputStream in =
-        SchemaChangeTest.class.getResourceAsStream("/tidemark/lab/product/" + resource)) {
-      String[] steps =
-          new String(in.readAllBytes(), UTF_8)
-              .split("(?m)^(?=-- (follow|follow alone|copy|either): )");
-      assertThat(steps).hasSizeGreaterThan(30);
-      return List.of(steps);
-    }
+  private static List<String> story(String resource) {
+    String[] steps =
+        Schemas.script(resource).split("(?m)^(?=-- (follow|follow alone|copy|either): )");
+    assertThat(steps).hasSizeGreaterThan(30);
+    return List.of(steps);
   }
 
   static void assertAlike(Replication replication, String step) {
     Database source = replication.source();
     assertThat(replication.replica().rows(COLUMNS)).as(step).isEqualTo(source.rows(COLUMNS));
-    assertThat(Replication.contents(replication.replica(), source))
+    assertThat(contents(replication.replica(), source))
         .as(step)
-        .isEqualTo(Replication.contents(source, source));
+        .isEqualTo(contents(source, source));
   }
 
   private static long copies(Replication replication) {

@@ -1,11 +1,11 @@
 package tidemark.lab.product.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Replication.eventually;
 
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.lab.product.fixture.Replication;
@@ -23,7 +23,7 @@ class SilentRollbackTest {
   @ParameterizedTest
   @CsvSource({"V15, false", "V18, false", "V15, true", "V18, true"})
   void itsRowsNeverReachTheReplica(Postgres.Version version, boolean goesOn) throws SQLException {
-    try (Postgres server = Postgres.start(version, Map.of("shared_buffers", "32MB"))) {
+    try (Postgres server = Servers.small(version)) {
       Database source = server.createDatabase("source");
       source.execute(
           "CREATE TABLE t (k int PRIMARY KEY, v text, pad text); INSERT INTO t SELECT generate_series(1, 60000); CREATE TABLE other (k serial PRIMARY KEY)");
@@ -61,7 +61,7 @@ class SilentRollbackTest {
     String released =
         "SELECT confirmed_flush_lsn >= '%s' FROM pg_replication_slots"
             .formatted(replication.sourceLsn());
-    Replication.eventually(() -> assertThat(source.value(released)).startsWith("t"));
+    eventually(() -> assertThat(source.value(released)).startsWith("t"));
     replication.catchUp();
   }
 }

@@ -1,7 +1,9 @@
 package tidemark.lab.product.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Replication.PATIENCE;
 import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.fixture.Replication.refusal;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -151,14 +153,7 @@ class SourceFaultsTest {
     try (Pair pair = new Pair(Version.NEWEST, TABLE, "");
         Pairing.Running running = Pairing.NEW_TO_OLD_SHARDS.start(pair.address())) {
       Replication replication = running.replication();
-      replication.catchUp();
-      pair.awaitSlotOnStandby();
-      pair.standby.stop();
-      replication.assertSameAfter("INSERT INTO t VALUES (2)");
-      pair.primary.kill();
-      pair.standby.restart();
-      pair.promote();
-      overtake(replication.source());
+      failOverWithoutRowTwo(pair, replication);
       assertStoppedAt(replication, "forked below the replica's position", "1", "2");
 
       withoutDataDirectory(replication, "HINT:");
@@ -173,14 +168,7 @@ class SourceFaultsTest {
         Postgres replica = Postgres.start(Version.V15, Map.of());
         Replication replication =
             Replication.between(pair.address(), replica.createDatabase("replica"))) {
-      replication.catchUp();
-      pair.awaitSlotOnStandby();
-      pair.standby.stop();
-      replication.assertSameAfter("INSERT INTO t VALUES (2)");
-      pair.primary.kill();
-      pair.standby.restart();
-      pair.promote();
-      overtake(replication.source());
+      failOverWithoutRowTwo(pair, replication);
       replica.stop();
       replica.wipe("replica");
       replica.restart();
@@ -190,6 +178,18 @@ class SourceFaultsTest {
       pair.port.set(pair.primary.port());
       replication.assertSameAfter("INSERT INTO t VALUES (3)");
     }
+  }
+
+  /** The replica has a row that the new primary never got. */
+  private static void failOverWithoutRowTwo(Pair pair, Replication replication) {
+    replication.catchUp();
+    pair.awaitSlotOnStandby();
+    pair.standby.stop();
+    replication.assertSameAfter("INSERT INTO t VALUES (2)");
+    pair.primary.kill();
+    pair.standby.restart();
+    pair.promote();
+    overtake(replication.source());
   }
 
   @SideBySide
@@ -214,9 +214,7 @@ class SourceFaultsTest {
     try (Postgres server = Postgres.start(pairing.from, Map.of());
         Replication replication = pairing.start(create(server, TABLE)).replication()) {
       replication.catchUp();
-      server.stop();
-      new Disk(server.dataFolder()).keepImage();
-      server.restart();
+      keepImage(server);
       replication.assertSameAfter("SELECT pg_switch_wal()", "INSERT INTO t VALUES (2)");
       server.stop();
       new Disk(server.dataFolder()).restoreImage();
@@ -242,12 +240,10 @@ class SourceFaultsTest {
         Replication replication = Pairing.NEW_TO_OLD.start(create(server, TABLE)).replication()) {
       Database source = replication.source();
       replication.catchUp();
-      server.stop();
-      new Disk(server.dataFolder()).keepImage();
-      server.restart();
+      keepImage(server);
       source.execute("SELECT pg_switch_wal()");
       Lsn idle = Lsn.parse(source.value("SELECT pg_logical_emit_message(false, '', '', true)"));
-      replication.cluster().awaitLsn(idle, Replication.PATIENCE);
+      replication.cluster().awaitLsn(idle, PATIENCE);
       replication.run().kill();
       server.stop();
       new Disk(server.dataFolder()).restoreImage();
@@ -296,7 +292,7 @@ class SourceFaultsTest {
       eventually(
           () -> assertThat(replication.source().rows("SELECT active" + OURS)).containsExactly("t"));
       replication.source().execute("INSERT INTO t VALUES (2)");
-      Wait.until(Replication.PATIENCE, () -> replication.replica().rows("TABLE t").size() == 2);
+      Wait.until(PATIENCE, () -> replication.replica().rows("TABLE t").size() == 2);
       replication.run().kill();
       replica.stop();
       restoreImage(server);
@@ -328,7 +324,7 @@ class SourceFaultsTest {
       replication.run().kill();
       source.execute("INSERT INTO t VALUES (3)");
       String advance = "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn())" + OURS;
-      eventually(() -> assertThat(Replication.refusal(source, advance)).isEmpty());
+      eventually(() -> assertThat(refusal(source, advance)).isEmpty());
       source.execute("INSERT INTO t VALUES (4)");
       replication.run().restart();
       assertStoppedAt(replication, "advanced or recreated the slot", "1", "2");
