@@ -59,6 +59,11 @@ class ConnectionsTest {
     server = Postgres.start();
     server.database("postgres").execute("CREATE ROLE ann LOGIN PASSWORD 'a:b c'");
     Stream.of("either", "tls", "plain", "certified").forEach(server::createDatabase);
+    turnOnTls();
+    makeHomes();
+  }
+
+  private static void turnOnTls() throws IOException {
     Path key = server.dataFolder().resolve("server.pem");
     Files.copy(certs.operator(), key, StandardCopyOption.COPY_ATTRIBUTES);
     Files.setOwner(key, Files.getOwner(server.dataFolder()));
@@ -91,7 +96,6 @@ class ConnectionsTest {
             "/tmp"));
     server.stop();
     server.restart();
-    makeHomes();
   }
 
   private static void makeHomes() throws IOException {

@@ -94,11 +94,7 @@ class DatabaseAccessTest {
     String replica = uri("tidemark_replica", "replica", verified);
     try (Bank bank = Bank.open(ledger, BankLoad.of(5, 200, BankLoad.Keys.SKEWED, 200));
         Scope scope = new Scope()) {
-      Child early =
-          tidemark.start(
-              "run", "--source", source, "--replica", replica + "&password=" + SECRET + "x");
-      assertThat(finish(early, 2)).contains("tidemark grants", "right password");
-      ledger.execute(finish(tidemark.start("grants", "--source", source), 0));
+      grantWhatARefusalAsksFor(tidemark, ledger, source, replica);
 
       bank.startLoad();
       Child run = tidemark.start("run", "--source", source, "--replica=" + replica, "--channels=4");
@@ -112,40 +108,60 @@ class DatabaseAccessTest {
       // A restart has to end the connections of its predecessor, and this one poses as one.
       reader.execute("SET application_name = 'tidemark apply 0'");
       run.restart();
-      try (Checker checker =
-          Checker.start(
-              uri("reader", "replica", verified), bank.truth(), Workload.load("bank").readers())) {
-        bank.stopLoad();
-        CheckReport report = checker.finish(bank.buildBacklog(100), PATIENCE);
-        assertThat(report.details()).as(run::log).isEmpty();
-        assertThat(report.readsChecked()).isPositive();
-      }
+      checkEveryRead(bank, run);
       checkReader(reader);
       assertThat(finish(tidemark.start("verify"), 0)).contains("No difference");
       checkSourceRole(open(scope, source));
 
-      ledger.execute(
-          "ALTER TABLE accounts ADD note text DEFAULT 'new'",
-          "CREATE TABLE later AS SELECT 1 AS v");
-      await()
-          .atMost(PATIENCE)
-          .ignoreExceptions()
-          .until(
-              () ->
-                  server
-                      .database("replica")
-                      .rows("SELECT note, v FROM accounts, later")
-                      .contains("new|1"));
-      assertThat(finish(tidemark.start("verify"), 0))
-          .contains("comparing public.later", "No difference");
-      finish(tidemark.start("status", "--json"), 0);
+      checkSchemaChanges(tidemark, ledger);
       run.stop();
-      finish(tidemark.start("destroy", "--yes"), 0);
-      assertThat(ledger.rows("TABLE pg_event_trigger")).isEmpty();
-      assertThat(ledger.rows("SELECT FROM pg_namespace WHERE nspname ~ '^tidemark'")).isEmpty();
-      assertThat(ledger.rows("SELECT FROM pg_class WHERE relreplident = 'f'")).isEmpty();
+      checkDestroy(tidemark, ledger);
       assertThat(tidemark.output()).doesNotContain(SECRET, "command line");
     }
+  }
+
+  private static void grantWhatARefusalAsksFor(
+      Launcher tidemark, Database ledger, String source, String replica) {
+    Child early =
+        tidemark.start(
+            "run", "--source", source, "--replica", replica + "&password=" + SECRET + "x");
+    assertThat(finish(early, 2)).contains("tidemark grants", "right password");
+    ledger.execute(finish(tidemark.start("grants", "--source", source), 0));
+  }
+
+  private static void checkDestroy(Launcher tidemark, Database ledger) {
+    finish(tidemark.start("destroy", "--yes"), 0);
+    assertThat(ledger.rows("TABLE pg_event_trigger")).isEmpty();
+    assertThat(ledger.rows("SELECT FROM pg_namespace WHERE nspname ~ '^tidemark'")).isEmpty();
+    assertThat(ledger.rows("SELECT FROM pg_class WHERE relreplident = 'f'")).isEmpty();
+  }
+
+  private static void checkEveryRead(Bank bank, Child run) {
+    try (Checker checker =
+        Checker.start(
+            uri("reader", "replica", verified), bank.truth(), Workload.load("bank").readers())) {
+      bank.stopLoad();
+      CheckReport report = checker.finish(bank.buildBacklog(100), PATIENCE);
+      assertThat(report.details()).as(run::log).isEmpty();
+      assertThat(report.readsChecked()).isPositive();
+    }
+  }
+
+  private static void checkSchemaChanges(Launcher tidemark, Database ledger) {
+    ledger.execute(
+        "ALTER TABLE accounts ADD note text DEFAULT 'new'", "CREATE TABLE later AS SELECT 1 AS v");
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .until(
+            () ->
+                server
+                    .database("replica")
+                    .rows("SELECT note, v FROM accounts, later")
+                    .contains("new|1"));
+    assertThat(finish(tidemark.start("verify"), 0))
+        .contains("comparing public.later", "No difference");
+    finish(tidemark.start("status", "--json"), 0);
   }
 
   private static void awaitReadable(Child run) {

@@ -64,15 +64,7 @@ class ArchiveTest {
     Database source = Servers.newDatabase();
     Database replica = Servers.newDatabase();
     source.execute("CREATE TABLE t AS SELECT 1 AS k");
-    String example = Files.readString(release.resolve("deploy/tidemark.toml"));
-    Path file = scratch.folder().resolve("tidemark.toml");
-    Files.writeString(
-        file,
-        example
-            .replaceFirst("postgresql://tidemark_source[^\"]*", source.uri())
-            .replaceFirst("postgresql://tidemark_replica[^\"]*", replica.uri())
-            .replace("/var/lib/tidemark", "state")
-            .replace(":8080", ":" + scratch.reservePorts()));
+    Path file = writeExampleFile(source, replica);
     String unit = Files.readString(release.resolve("deploy/tidemark.service"));
     Child run =
         start(
@@ -105,6 +97,20 @@ class ArchiveTest {
     assertThat(replica.rows("TABLE t")).containsExactlyInAnyOrder("1", "2");
     assertThat(run.stop()).isZero();
     shell(tidemark + "destroy --yes", 0);
+  }
+
+  /** The shipped configuration, with this test's databases, folder and port. */
+  private static Path writeExampleFile(Database source, Database replica) throws IOException {
+    String example = Files.readString(release.resolve("deploy/tidemark.toml"));
+    Path file = scratch.folder().resolve("tidemark.toml");
+    Files.writeString(
+        file,
+        example
+            .replaceFirst("postgresql://tidemark_source[^\"]*", source.uri())
+            .replaceFirst("postgresql://tidemark_replica[^\"]*", replica.uri())
+            .replace("/var/lib/tidemark", "state")
+            .replace(":8080", ":" + scratch.reservePorts()));
+    return file;
   }
 
   private static void assertBarOnlyOnATerminal(String verify) {

@@ -47,26 +47,7 @@ class OtherReleasesTest {
     try (Replication replication = Replication.of("CREATE TABLE t (k int PRIMARY KEY)")) {
       replication.catchUp();
       Path folder = replication.cluster().dataFolder("run");
-      int port =
-          Json.read(Files.readString(folder.resolve("run.json")), JsonNode.class)
-              .get("port")
-              .asInt();
-      try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-        sendFromTheFuture(socket);
-        assertThat(receive(socket)[0]).isEqualTo((byte) Format.MESSAGE.written());
-      }
-      eventually(() -> assertThat(replication.run().log()).contains(NEWER, "message format is 99"));
-      replication.run().stop();
-
-      try (ServerSocket gate = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        gate.setSoTimeout((int) PATIENCE.toMillis());
-        Child status = replication.cluster().command("status");
-        try (Socket socket = gate.accept()) {
-          receive(socket);
-          sendFromTheFuture(socket);
-          assertRefuses(status, 1, "message format is 99");
-        }
-      }
+      assertRefusedOnTheWireBothWays(replication, folder);
 
       String format = Files.readString(folder.resolve("format"));
       Files.writeString(folder.resolve("format"), "99\n");
@@ -86,6 +67,29 @@ class OtherReleasesTest {
 
       replication.run().restart();
       replication.assertSameAfter("INSERT INTO t VALUES (1)");
+    }
+  }
+
+  /** Leaves Tidemark stopped. */
+  private static void assertRefusedOnTheWireBothWays(Replication replication, Path folder)
+      throws IOException {
+    int port =
+        Json.read(Files.readString(folder.resolve("run.json")), JsonNode.class).get("port").asInt();
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      sendFromTheFuture(socket);
+      assertThat(receive(socket)[0]).isEqualTo((byte) Format.MESSAGE.written());
+    }
+    eventually(() -> assertThat(replication.run().log()).contains(NEWER, "message format is 99"));
+    replication.run().stop();
+
+    try (ServerSocket gate = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      gate.setSoTimeout((int) PATIENCE.toMillis());
+      Child status = replication.cluster().command("status");
+      try (Socket socket = gate.accept()) {
+        receive(socket);
+        sendFromTheFuture(socket);
+        assertRefuses(status, 1, "message format is 99");
+      }
     }
   }
 

@@ -65,6 +65,18 @@ class VerifyTest {
       "SELECT FROM pg_stat_activity WHERE application_name = 'tidemark verify'"
           + " AND datname = current_database() AND query ~ '^SELECT collected'";
 
+  /** What happens to each table while it is being compared. */
+  private static final Map<String, String> CHANGES =
+      Map.of(
+          "added", "ALTER TABLE added ADD w int DEFAULT 7",
+          "dropped", "DROP TABLE dropped",
+          "narrowed", "ALTER TABLE narrowed DROP v",
+          "relabelled", "ALTER TYPE mood RENAME VALUE 'good' TO 'fine'",
+          "renamed", "ALTER TABLE renamed RENAME v TO w; ALTER TABLE renamed RENAME TO moved",
+          "rewritten", "ALTER TABLE rewritten ALTER v TYPE int USING -v",
+          "truncated", "TRUNCATE truncated; INSERT INTO truncated VALUES (1, 1)",
+          "vacuumed", "VACUUM FULL vacuumed");
+
   @SideBySide
   @ParameterizedTest
   @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
@@ -74,12 +86,7 @@ class VerifyTest {
     if (pairing.from == Postgres.Version.V18) {
       source.execute("ALTER TABLE items ADD half int GENERATED ALWAYS AS (v / 2) VIRTUAL");
     }
-    Database replica = new Database(Servers.newDatabase(pairing.to).port(), "sorted_otherwise");
-    new Database(replica.port(), "postgres")
-        .execute(
-            "CREATE DATABASE sorted_otherwise TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'sv'");
-    Schemas.setDefaults(
-        replica, "DateStyle = German", "TimeZone = 'Asia/Kathmandu'", "extra_float_digits = -5");
+    Database replica = newDatabaseThatDiffers(pairing);
     try (Replication replication = Replication.between(source, replica);
         Traffic traffic = new Traffic(source)) {
       replication.catchUp();
@@ -107,6 +114,17 @@ class VerifyTest {
           .contains("public.late differs", "missing from replica: (day, name)=(150, ")
           .doesNotContain("items");
     }
+  }
+
+  /** It sorts and spells otherwise than the source. */
+  private static Database newDatabaseThatDiffers(Pairing pairing) {
+    Database replica = new Database(Servers.newDatabase(pairing.to).port(), "sorted_otherwise");
+    new Database(replica.port(), "postgres")
+        .execute(
+            "CREATE DATABASE sorted_otherwise TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'sv'");
+    Schemas.setDefaults(
+        replica, "DateStyle = German", "TimeZone = 'Asia/Kathmandu'", "extra_float_digits = -5");
+    return replica;
   }
 
   @SideBySide
@@ -170,23 +188,13 @@ class VerifyTest {
   @ParameterizedTest
   @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
   void aTableThatChangesUnderItIsComparedAgainAtALaterLsn(Pairing pairing) throws SQLException {
-    Map<String, String> changes =
-        Map.of(
-            "added", "ALTER TABLE added ADD w int DEFAULT 7",
-            "dropped", "DROP TABLE dropped",
-            "narrowed", "ALTER TABLE narrowed DROP v",
-            "relabelled", "ALTER TYPE mood RENAME VALUE 'good' TO 'fine'",
-            "renamed", "ALTER TABLE renamed RENAME v TO w; ALTER TABLE renamed RENAME TO moved",
-            "rewritten", "ALTER TABLE rewritten ALTER v TYPE int USING -v",
-            "truncated", "TRUNCATE truncated; INSERT INTO truncated VALUES (1, 1)",
-            "vacuumed", "VACUUM FULL vacuumed");
     // Not the shared server: open transactions hold up every new slot.
     try (Postgres server = Postgres.start(pairing.from, Map.of());
         Pairing.Running running = pairing.start(server.createDatabase("source"))) {
       Replication replication = running.replication();
       Database source = replication.source();
       replication.catchUp();
-      for (String table : Sets.union(changes.keySet(), Set.of("a", "resynced", "untouched"))) {
+      for (String table : Sets.union(CHANGES.keySet(), Set.of("a", "resynced", "untouched"))) {
         source.execute(
             "CREATE TABLE %1$s (k int PRIMARY KEY, v int); INSERT INTO %1$s SELECT n, n FROM generate_series(1, 99) n"
                 .formatted(table));
@@ -198,22 +206,7 @@ class VerifyTest {
       replication.catchUp();
       verify(replication, 0);
 
-      Child verify;
-      try (Connection locker = source.connect();
-          Statement statement = locker.createStatement()) {
-        // Its copies have their snapshots by the time that it reads the first table.
-        Child run = replication.run();
-        run.pause();
-        verify = replication.cluster().command("verify", "--json");
-        eventually(() -> assertThat(copy.rows(WAITING_FOR_THE_LSN)).isNotEmpty());
-        statement.execute("BEGIN; LOCK a");
-        run.resume();
-        eventually(
-            () -> assertThat(source.rows("SELECT FROM pg_locks WHERE NOT granted")).isNotEmpty());
-        source.execute(changes.values().toArray(String[]::new));
-        outcome(replication.cluster().command("resync", "--no-wait", "public.resynced"), 0);
-        replication.catchUp();
-      }
+      Child verify = verifyAcrossTheChanges(replication, copy);
       JsonNode report = Json.read(outcome(verify, 0), JsonNode.class);
       Map<String, String> lsns = new HashMap<>();
       report
@@ -230,6 +223,28 @@ class VerifyTest {
           .isNotEmpty()
           .allMatch(row -> row.contains("[\"w\"]"));
     }
+  }
+
+  private static Child verifyAcrossTheChanges(Replication replication, Database copy)
+      throws SQLException {
+    Database source = replication.source();
+    Child verify;
+    try (Connection locker = source.connect();
+        Statement statement = locker.createStatement()) {
+      // Its copies have their snapshots by the time that it reads the first table.
+      Child run = replication.run();
+      run.pause();
+      verify = replication.cluster().command("verify", "--json");
+      eventually(() -> assertThat(copy.rows(WAITING_FOR_THE_LSN)).isNotEmpty());
+      statement.execute("BEGIN; LOCK a");
+      run.resume();
+      eventually(
+          () -> assertThat(source.rows("SELECT FROM pg_locks WHERE NOT granted")).isNotEmpty());
+      source.execute(CHANGES.values().toArray(String[]::new));
+      outcome(replication.cluster().command("resync", "--no-wait", "public.resynced"), 0);
+      replication.catchUp();
+    }
+    return verify;
   }
 
   @SideBySide

@@ -59,13 +59,17 @@ class TablesTest {
       assertThat(replica.rows("TABLE shop.sales")).containsExactly("1");
       assertThat(source.rows(IDENTITIES)).containsExactly("a1|f", "a12|d");
 
-      replication.run().stop();
-      Child other =
-          replication
-              .cluster()
-              .command("run", "--config=" + replication.cluster().configFile(), "--include=shop.*");
-      assertThat(finish(other, 2)).contains("the selection of tables cannot change", "public.a?");
+      assertTheSelectionCannotChange(replication);
     }
+  }
+
+  private static void assertTheSelectionCannotChange(Replication replication) {
+    replication.run().stop();
+    Child other =
+        replication
+            .cluster()
+            .command("run", "--config=" + replication.cluster().configFile(), "--include=shop.*");
+    assertThat(finish(other, 2)).contains("the selection of tables cannot change", "public.a?");
   }
 
   @SideBySide

@@ -40,27 +40,7 @@ class ValuesTest {
     source.execute(Schemas.script("types.sql"));
     assertThat(source.rows(UNTRIED_TYPES)).isEmpty();
     source.execute("CREATE TABLE keyless AS TABLE everything UNION ALL TABLE everything");
-    setDefaults(
-        source,
-        "DateStyle = 'SQL, DMY'",
-        "TimeZone = 'Asia/Kathmandu'",
-        "IntervalStyle = sql_standard",
-        "extra_float_digits = -5",
-        "bytea_output = escape",
-        "search_path = 'Own Types'",
-        "quote_all_identifiers = on",
-        "standard_conforming_strings = off",
-        "default_transaction_isolation = serializable");
-    setDefaults(
-        replica,
-        "DateStyle = 'German, YMD'",
-        "TimeZone = 'America/St_Johns'",
-        "IntervalStyle = iso_8601",
-        "array_nulls = off",
-        "xmloption = document",
-        "search_path = nowhere",
-        "standard_conforming_strings = off",
-        "default_transaction_read_only = on");
+    giveOddSettings(source, replica);
     String columns =
         source.value(
             "SELECT string_agg(attname, ', ' ORDER BY attnum) FROM pg_attribute"
@@ -83,6 +63,30 @@ class ValuesTest {
           "UPDATE public.keyless SET id = -id",
           "DELETE FROM public.keyless WHERE ctid IN (SELECT max(ctid) FROM public.keyless GROUP BY id)");
     }
+  }
+
+  private static void giveOddSettings(Database source, Database replica) {
+    setDefaults(
+        source,
+        "DateStyle = 'SQL, DMY'",
+        "TimeZone = 'Asia/Kathmandu'",
+        "IntervalStyle = sql_standard",
+        "extra_float_digits = -5",
+        "bytea_output = escape",
+        "search_path = 'Own Types'",
+        "quote_all_identifiers = on",
+        "standard_conforming_strings = off",
+        "default_transaction_isolation = serializable");
+    setDefaults(
+        replica,
+        "DateStyle = 'German, YMD'",
+        "TimeZone = 'America/St_Johns'",
+        "IntervalStyle = iso_8601",
+        "array_nulls = off",
+        "xmloption = document",
+        "search_path = nowhere",
+        "standard_conforming_strings = off",
+        "default_transaction_read_only = on");
   }
 
   @SideBySide

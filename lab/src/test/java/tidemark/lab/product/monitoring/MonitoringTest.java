@@ -196,26 +196,7 @@ class MonitoringTest {
           () -> assertThat(head.rows("SELECT name FROM tidemark.nodes WHERE up")).hasSize(3));
 
       cluster.node("apply2").kill();
-      try (ReplicaLock lock = ReplicaLock.onRow(remote, "holds", 7)) {
-        source.execute("UPDATE holds SET v = 1");
-        eventually(
-            () -> {
-              assertThat(remote.value("SELECT summary FROM tidemark.status"))
-                  .contains("pid " + lock.pid());
-              assertThat(head.value(STATE)).isEqualTo("following");
-              assertThat(head.rows("SELECT state FROM tidemark.sites"))
-                  .containsExactly("following", "waiting");
-              assertThat(head.rows("SELECT name FROM tidemark.nodes WHERE NOT up"))
-                  .containsExactly("apply2");
-              assertThat(head.rows("SELECT name FROM tidemark.copies WHERE trouble IS NOT NULL"))
-                  .containsExactly("remote");
-              assertThat(get(page, "readyz?site=remote&lag=1s").statusCode()).isEqualTo(503);
-            });
-        assertThat(finish(cluster.command("status"), 0))
-            .contains("Nodes that are down or in trouble: apply2.")
-            .containsPattern("Site remote: .* pid " + lock.pid())
-            .containsPattern("trouble\napply2 .* DOWN|channels\napply2 .* DOWN");
-      }
+      assertOnlyTheRemoteSiteWaits(source, cluster, page, head, remote);
       main.heads().get(1).postgres().kill();
       eventually(
           () -> assertThat(status(page).warnings()).anyMatch(text -> text.contains("spare head")));
@@ -225,6 +206,30 @@ class MonitoringTest {
       eventually(() -> assertThat(watch.log()).contains("no gate is running"));
       assertThat(get(page, "readyz").statusCode()).isEqualTo(503);
       assertThat(head.value(STATE)).isEqualTo("down");
+    }
+  }
+
+  private static void assertOnlyTheRemoteSiteWaits(
+      Database source, LocalCluster cluster, URI page, Database head, Database remote) {
+    try (ReplicaLock lock = ReplicaLock.onRow(remote, "holds", 7)) {
+      source.execute("UPDATE holds SET v = 1");
+      eventually(
+          () -> {
+            assertThat(remote.value("SELECT summary FROM tidemark.status"))
+                .contains("pid " + lock.pid());
+            assertThat(head.value(STATE)).isEqualTo("following");
+            assertThat(head.rows("SELECT state FROM tidemark.sites"))
+                .containsExactly("following", "waiting");
+            assertThat(head.rows("SELECT name FROM tidemark.nodes WHERE NOT up"))
+                .containsExactly("apply2");
+            assertThat(head.rows("SELECT name FROM tidemark.copies WHERE trouble IS NOT NULL"))
+                .containsExactly("remote");
+            assertThat(get(page, "readyz?site=remote&lag=1s").statusCode()).isEqualTo(503);
+          });
+      assertThat(finish(cluster.command("status"), 0))
+          .contains("Nodes that are down or in trouble: apply2.")
+          .containsPattern("Site remote: .* pid " + lock.pid())
+          .containsPattern("trouble\napply2 .* DOWN|channels\napply2 .* DOWN");
     }
   }
 

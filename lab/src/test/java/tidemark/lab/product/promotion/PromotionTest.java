@@ -116,11 +116,7 @@ class PromotionTest {
       replication.run().pause();
       trading.stopWriting();
       oldSnapshot.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
-      String big =
-          replica.value(
-              "SELECT " + Sql.literal(currentTable(replica, "big_all")) + "::regclass::oid");
-      String footprint =
-          "SELECT pg_relation_filenode(%1$s), pg_stat_get_tuples_returned(%1$s)".formatted(big);
+      String footprint = footprintOfBig(replica);
       replica.execute(
           "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'tidemark collect'");
       String before = replica.value(footprint);
@@ -144,6 +140,14 @@ class PromotionTest {
     }
   }
 
+  /** A query whose answer changes if the table is rewritten or scanned. */
+  private static String footprintOfBig(Database replica) {
+    String big =
+        replica.value(
+            "SELECT " + Sql.literal(currentTable(replica, "big_all")) + "::regclass::oid");
+    return "SELECT pg_relation_filenode(%1$s), pg_stat_get_tuples_returned(%1$s)".formatted(big);
+  }
+
   @SideBySide
   @ParameterizedTest
   @ValueSource(strings = {"run", "full"})
@@ -162,18 +166,7 @@ class PromotionTest {
                           .set("exclude", "[\"public.secret\"]"));
           Trading trading = trade(replication)) {
         LocalCluster cluster = replication.cluster();
-        int queued;
-        try (Connection blocker = holdCounter(replication.replica())) {
-          trading.awaitCommitted(50);
-          queued = trading.acknowledged();
-          Lsn end = replication.sourceLsn();
-          eventually(
-              () ->
-                  assertThat(Lsn.parse(cluster.status().path("gate_lsn").asText()))
-                      .isGreaterThan(end));
-          server.kill();
-          cluster.nodes().forEach(Child::kill);
-        }
+        int queued = killAllWithDaysInTheQueues(server, replication, trading);
         Child planned = cluster.command("promote", "--yes");
         assertThat(finish(planned, 1)).contains("add --source-lost");
 
@@ -187,6 +180,24 @@ class PromotionTest {
         assertWritable(replication.replica());
       }
     }
+  }
+
+  /** Returns how many days are certain to be in the queues. */
+  private static int killAllWithDaysInTheQueues(
+      Postgres server, Replication replication, Trading trading) throws SQLException {
+    LocalCluster cluster = replication.cluster();
+    int queued;
+    try (Connection blocker = holdCounter(replication.replica())) {
+      trading.awaitCommitted(50);
+      queued = trading.acknowledged();
+      Lsn end = replication.sourceLsn();
+      eventually(
+          () ->
+              assertThat(Lsn.parse(cluster.status().path("gate_lsn").asText())).isGreaterThan(end));
+      server.kill();
+      cluster.nodes().forEach(Child::kill);
+    }
+    return queued;
   }
 
   @SideBySide
@@ -260,22 +271,30 @@ class PromotionTest {
                 .orElseThrow();
         assertThat(trading.assertStateAt(Lsn.parse(report.finalLsn()), head))
             .isGreaterThanOrEqualTo(trading.acknowledged());
-        assertThat(report.shards()).hasSize(2).contains(site.copiesOf(1).get(1).database().uri());
-        assertThat(report.retired()).hasSize(2);
-        // A head has no primary keys, and the view "spending" groups by one.
-        assertThat(report.leftOut().stream().map(Report.LeftOut::what))
-            .allMatch(what -> what.matches("constraint .*_fkey.*|.* public.(spending|top)"));
+        assertReportsTheShards(report, site);
         assertThat(refusal(heads.get(1 - heads.indexOf(head)), "TABLE counter")).isEqualTo("40001");
         assertWritable(head);
-        assertThat(head.rows("INSERT INTO doubled VALUES (1, 2) RETURNING k")).containsExactly("2");
-        assertThat(refusal(head, "UPDATE orders SET id = id + 1000000")).isEqualTo("23514");
-        assertThat(
-                refusal(
-                    head,
-                    "SET ROLE pg_monitor; DO $$ BEGIN ASSERT (SELECT max(amount) FROM orders) = 9; END $$"))
-            .isEmpty();
+        assertKeysAndRightsHoldThroughTheHead(head);
       }
     }
+  }
+
+  private static void assertReportsTheShards(Report report, Site site) {
+    assertThat(report.shards()).hasSize(2).contains(site.copiesOf(1).get(1).database().uri());
+    assertThat(report.retired()).hasSize(2);
+    // A head has no primary keys, and the view "spending" groups by one.
+    assertThat(report.leftOut().stream().map(Report.LeftOut::what))
+        .allMatch(what -> what.matches("constraint .*_fkey.*|.* public.(spending|top)"));
+  }
+
+  private static void assertKeysAndRightsHoldThroughTheHead(Database head) {
+    assertThat(head.rows("INSERT INTO doubled VALUES (1, 2) RETURNING k")).containsExactly("2");
+    assertThat(refusal(head, "UPDATE orders SET id = id + 1000000")).isEqualTo("23514");
+    assertThat(
+            refusal(
+                head,
+                "SET ROLE pg_monitor; DO $$ BEGIN ASSERT (SELECT max(amount) FROM orders) = 9; END $$"))
+        .isEmpty();
   }
 
   @SideBySide
@@ -314,18 +333,22 @@ class PromotionTest {
         assertThat(report.leftOut()).isEmpty();
         assertThat(report.notes()).anyMatch(note -> note.contains("widened_low.v keeps the type"));
       }
-      assertThat(contents(front, expected)).isEqualTo(contents(expected, expected));
-      assertThat(front.rows("TABLE late")).isEqualTo(expected.rows("TABLE late"));
-      assertThat(refusal(front, "TABLE newcomer")).isEqualTo("42P01");
-      front.execute(
-          "INSERT INTO plain (id, v) VALUES (-1, NULL); INSERT INTO widened VALUES (-1, 1)");
-      assertThat(refusal(front, "INSERT INTO plain (id, v) VALUES (-2, 'forbidden')"))
-          .isEqualTo("23514");
+      assertTakenBack(front, expected);
       if (running.site().isEmpty()) {
         expected.execute("ALTER TABLE widened ALTER v TYPE int8");
         assertSameSchema(front, expected);
       }
     }
+  }
+
+  private static void assertTakenBack(Database front, Database expected) {
+    assertThat(contents(front, expected)).isEqualTo(contents(expected, expected));
+    assertThat(front.rows("TABLE late")).isEqualTo(expected.rows("TABLE late"));
+    assertThat(refusal(front, "TABLE newcomer")).isEqualTo("42P01");
+    front.execute(
+        "INSERT INTO plain (id, v) VALUES (-1, NULL); INSERT INTO widened VALUES (-1, 1)");
+    assertThat(refusal(front, "INSERT INTO plain (id, v) VALUES (-2, 'forbidden')"))
+        .isEqualTo("23514");
   }
 
   @SideBySide

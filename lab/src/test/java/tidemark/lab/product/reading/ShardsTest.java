@@ -180,20 +180,24 @@ class ShardsTest {
       }
       assertThat(refusalWithin(old, sums.formatted("sales"))).isEqualTo("40001");
 
-      head.execute("CREATE ROLE reader; GRANT SELECT ON items TO reader");
-      String portion =
-          head.value(
-              "SELECT oid::regclass FROM pg_class WHERE relkind = 'v' AND relname ~ '_early_' LIMIT 1");
-      assertThat(refusal(head, "SET ROLE reader; " + sums.formatted("items"))).isEmpty();
-      for (String trespass :
-          List.of(
-              sums.formatted("sales"),
-              "EXPLAIN TABLE " + portion,
-              "PREPARE p AS TABLE %s; RESET ROLE; EXECUTE p; SET ROLE reader; EXECUTE p"
-                  .formatted(portion),
-              "SELECT * FROM tidemark.fan_out('items', 'SELECT 1) a) UNION (SELECT * FROM (SELECT 1 FROM pg_authid') AS (i int)")) {
-        assertThat(refusal(head, "SET ROLE reader; " + trespass)).as(trespass).isEqualTo("42501");
-      }
+      assertAFanOutNeedsTheReadersRights(head, sums);
+    }
+  }
+
+  private static void assertAFanOutNeedsTheReadersRights(Database head, String sums) {
+    head.execute("CREATE ROLE reader; GRANT SELECT ON items TO reader");
+    String portion =
+        head.value(
+            "SELECT oid::regclass FROM pg_class WHERE relkind = 'v' AND relname ~ '_early_' LIMIT 1");
+    assertThat(refusal(head, "SET ROLE reader; " + sums.formatted("items"))).isEmpty();
+    for (String trespass :
+        List.of(
+            sums.formatted("sales"),
+            "EXPLAIN TABLE " + portion,
+            "PREPARE p AS TABLE %s; RESET ROLE; EXECUTE p; SET ROLE reader; EXECUTE p"
+                .formatted(portion),
+            "SELECT * FROM tidemark.fan_out('items', 'SELECT 1) a) UNION (SELECT * FROM (SELECT 1 FROM pg_authid') AS (i int)")) {
+      assertThat(refusal(head, "SET ROLE reader; " + trespass)).as(trespass).isEqualTo("42501");
     }
   }
 

@@ -102,43 +102,11 @@ class ResumptionTest {
           }
           String before = firstRow(first, "b_keyed");
 
-          traffic.awaitWrites(200);
-          replication.run().kill();
-          source.execute("VACUUM");
-          allow(first, 0, 2);
-          replication.run().restart();
-          awaitNextAttempt(replication, 2, first);
-
-          traffic.awaitWrites(200);
-          site.copies().get(0).postgres().halt();
-          site.copies().get(0).postgres().restart();
-          awaitNextAttempt(replication, 3, first);
-
-          traffic.awaitWrites(200);
-          server.halt();
-          server.restart();
-          allow(first, -1, 100);
-          eventually(
-              () ->
-                  assertThat(
-                          first.rows(
-                              "SELECT 1 FROM pg_indexes WHERE tablename ~ '^current_z_last'"))
-                      .hasSize(1));
-
-          traffic.awaitWrites(200);
-          replication.run().restart();
-          allow(first, -100, 100);
-          replication.catchUp();
-          traffic.awaitWrites(200);
+          crashEachInTurn(replication, server, site, traffic);
           assertThat(firstRow(first, "b_keyed")).as("a row that was copied once").isEqualTo(before);
         }
         replication.assertSame();
-        Matcher last =
-            Pattern.compile("copied (\\d+) rows .* kept (\\d+) ").matcher(replication.run().log());
-        assertThat(last.find()).isTrue();
-        assertThat(Integer.parseInt(last.group(1))).as("copied again").isBetween(1, ROWS / 2);
-        assertThat(Integer.parseInt(last.group(2))).as("kept").isGreaterThan(ROWS);
-        assertThat(replication.run().log()).doesNotContain("copied anew", "restored", "\tat ");
+        assertMostRowsWereKept(replication);
         assertThat(source.rows("SELECT 1 FROM pg_replication_slots")).hasSize(1);
 
         // The other copies are built from these, in pieces too.
@@ -150,6 +118,48 @@ class ResumptionTest {
         }
       }
     }
+  }
+
+  private static void assertMostRowsWereKept(Replication replication) {
+    Matcher last =
+        Pattern.compile("copied (\\d+) rows .* kept (\\d+) ").matcher(replication.run().log());
+    assertThat(last.find()).isTrue();
+    assertThat(Integer.parseInt(last.group(1))).as("copied again").isBetween(1, ROWS / 2);
+    assertThat(Integer.parseInt(last.group(2))).as("kept").isGreaterThan(ROWS);
+    assertThat(replication.run().log()).doesNotContain("copied anew", "restored", "\tat ");
+  }
+
+  /** Tidemark, the first copy, the source, and Tidemark again while the indexes are built. */
+  private static void crashEachInTurn(
+      Replication replication, Postgres server, Site site, SteadyWriter traffic) {
+    Database source = replication.source();
+    Database first = site.copies().get(0).database();
+    traffic.awaitWrites(200);
+    replication.run().kill();
+    source.execute("VACUUM");
+    allow(first, 0, 2);
+    replication.run().restart();
+    awaitNextAttempt(replication, 2, first);
+
+    traffic.awaitWrites(200);
+    site.copies().get(0).postgres().halt();
+    site.copies().get(0).postgres().restart();
+    awaitNextAttempt(replication, 3, first);
+
+    traffic.awaitWrites(200);
+    server.halt();
+    server.restart();
+    allow(first, -1, 100);
+    eventually(
+        () ->
+            assertThat(first.rows("SELECT 1 FROM pg_indexes WHERE tablename ~ '^current_z_last'"))
+                .hasSize(1));
+
+    traffic.awaitWrites(200);
+    replication.run().restart();
+    allow(first, -100, 100);
+    replication.catchUp();
+    traffic.awaitWrites(200);
   }
 
   @SideBySide
