@@ -1,28 +1,26 @@
 package tidemark.lab.product.monitoring;
 
-import static tidemark.lab.product.fixture.Replication.PATIENCE;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.lab.product.fixture.Commands.finish;
+import static tidemark.lab.product.fixture.Replication.PATIENCE;
 import static tidemark.lab.product.fixture.Replication.eventually;
-import static tidemark.lab.product.monitoring.Prometheus.with;
+import static tidemark.lab.product.monitoring.StatusPage.STATE;
+import static tidemark.lab.product.monitoring.StatusPage.TABLE;
+import static tidemark.lab.product.monitoring.StatusPage.awaitAllWell;
+import static tidemark.lab.product.monitoring.StatusPage.awaitWait;
+import static tidemark.lab.product.monitoring.StatusPage.get;
+import static tidemark.lab.product.monitoring.StatusPage.send;
+import static tidemark.lab.product.monitoring.StatusPage.serve;
+import static tidemark.lab.product.monitoring.StatusPage.status;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
-import tidemark.lab.product.fixture.Tools;
 import tidemark.lab.rig.Child;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
@@ -30,18 +28,10 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
-import tidemark.node.Json;
-import tidemark.node.monitor.Gauge;
 import tidemark.node.monitor.Status;
 
 /** What an operator is told, by every way of asking, when all is well and when it is not. */
 class MonitoringTest {
-  private static final HttpClient HTTP = HttpClient.newHttpClient();
-  private static final String[] TABLE = {
-    "CREATE TABLE holds (id int PRIMARY KEY, v int)",
-    "INSERT INTO holds SELECT generate_series(1, 100), 0"
-  };
-  private static final String STATE = "SELECT state FROM tidemark.status";
 
   @SideBySide
   @Test
@@ -233,130 +223,8 @@ class MonitoringTest {
     }
   }
 
-  @SideBySide
-  @Test
-  void theAlertsAndTheDashboardFitWhatIsServed() throws Exception {
-    Tools.require("promtool");
-    try (Postgres server = Postgres.start(Map.of("max_slot_wal_keep_size", "100GB"))) {
-      Database source = server.createDatabase("source");
-      source.execute(TABLE);
-      try (Replication replication =
-          Replication.between(source, server.createDatabase("replica"))) {
-        awaitAllWell(replication);
-        URI page = serve(replication.cluster());
-        String well =
-            awaitMetrics(page, "tidemark_source_retained_bytes ", "state=\"following\"} 1");
-        String stalled;
-        try (ReplicaLock lock = ReplicaLock.onRow(replication.replica(), "holds", 7)) {
-          source.execute("UPDATE holds SET v = 1");
-          awaitWait(page, Status.Cause.APPLY, "pid " + lock.pid());
-          stalled = awaitMetrics(page, "tidemark_waiting_for_channel{");
-        }
-        finish(replication.cluster().command("pause"), 0);
-        String paused = awaitMetrics(page, "tidemark_paused 1");
-        eventually(() -> assertThat(replication.replica().value(STATE)).isEqualTo("paused"));
-        replication.run().kill();
-        check(well, stalled, paused, awaitMetrics(page, "tidemark_gate_up 0"));
-      }
-    }
-  }
-
-  /** What cannot be brought about quickly is a real scrape with one value changed. */
-  private static void check(String well, String stalled, String paused, String down)
-      throws IOException {
-    String lag = "tidemark_lag_seconds";
-    Prometheus prometheus = new Prometheus();
-    prometheus.expectAlerts(well + "up 1\n");
-    prometheus.expectAlerts("up 0\n", "Unreachable");
-    prometheus.expectAlerts(with(down, lag, 99), "Down", "Lagging");
-    prometheus.expectAlerts(with(stalled, lag, 99), "Waiting", "Lagging", "ChannelTroubled");
-    prometheus.expectAlerts(with(paused, lag, 99), "PausedLong");
-    prometheus.expectAlerts(with(well, "tidemark_readable", 0), "Unreadable");
-    prometheus.expectAlerts(with(well, "tidemark_source_retained_bytes", 3e10), "RetainsMuchLog");
-    prometheus.expectAlerts(
-        with(well, "tidemark_source_retained_bytes", 6e10), "RetainsMuchLog", "SlotAtRisk");
-    prometheus.expectAlerts(with(well, "tidemark_queue_bytes", 16e9), "QueuesFilling");
-    prometheus.expectAlerts(with(well, "tidemark_throttled", 1), "Throttled");
-    prometheus.expectAlerts(with(well, "tidemark_node_up", 0), "NodeDown");
-    prometheus.expectAlerts(with(well, "tidemark_node_troubled", 1), "NodeDown");
-    prometheus.expectAlerts(well + "tidemark_copy_following{copy=\"far\"} 0\n", "CopyBehind");
-    prometheus.expectAlerts(with(well, "tidemark_warnings", 1), "Warning");
-    prometheus.expectAnswers(with(stalled, "tidemark_throttled", 1), Prometheus.dashboardQueries());
-    prometheus.run();
-
-    String shipped = Files.readString(Prometheus.RULES) + Prometheus.dashboardQueries();
-    Pattern.compile("\\b(tidemark|jvm|process)_\\w+")
-        .matcher(shipped)
-        .results()
-        .forEach(name -> assertThat(stalled).containsPattern("(?m)^" + name.group() + "[ {]"));
-  }
-
-  @Test
-  void everyAlertAndMetricIsDocumented() throws IOException {
-    assertThat(
-            Files.readString(Path.of("..", "docs", "runbook.md"))
-                .lines()
-                .filter(line -> line.startsWith("## Tidemark")))
-        .containsExactlyElementsOf(Prometheus.alerts().stream().map(name -> "## " + name).toList());
-    String guide = Files.readString(Path.of("..", "docs", "monitoring.md"));
-    assertThat(Gauge.values()).allMatch(gauge -> guide.contains("`" + gauge + "`"));
-  }
-
-  private static URI awaitAllWell(Replication replication) {
-    replication.catchUp();
-    URI page = replication.cluster().page("run");
-    eventually(
-        () -> {
-          assertThat(status(page).waitingFor()).isNull();
-          assertThat(status(page).source().retainedBytes()).isNotNull();
-          assertThat(get(page, "readyz").statusCode()).isEqualTo(200);
-          assertThat(replication.replica().value(STATE)).isEqualTo("following");
-        });
-    return page;
-  }
-
-  private static Status awaitWait(URI page, Status.Cause cause, String words) {
-    Status[] last = new Status[1];
-    eventually(
-        () -> {
-          last[0] = status(page);
-          assertThat(last[0].summary()).contains(words);
-          assertThat(last[0].waitingFor().cause()).isEqualTo(cause);
-        });
-    return last[0];
-  }
-
-  private static String awaitMetrics(URI page, String... parts) {
-    String[] last = new String[1];
-    eventually(
-        () -> {
-          last[0] = get(page, "metrics").body();
-          assertThat(last[0]).contains(parts);
-        });
-    return last[0];
-  }
-
-  /** Starts {@code tidemark status --listen}, which ends with the cluster. */
-  private static URI serve(LocalCluster cluster) {
-    Child server = cluster.command("status", "--listen=127.0.0.1:0");
-    eventually(() -> assertThat(server.log()).contains("Ctrl-C"));
-    return URI.create(server.log().replaceAll("(?s).*(http://\\S+).*", "$1"));
-  }
-
   private static void signal(String signal, String pid) throws Exception {
     assertThat(new ProcessBuilder("sh", "-c", "kill " + signal + " " + pid).start().waitFor())
         .isZero();
-  }
-
-  private static Status status(URI page) throws Exception {
-    return Json.read(get(page, "status").body(), Status.class);
-  }
-
-  private static HttpResponse<String> get(URI page, String path) throws Exception {
-    return send(HttpRequest.newBuilder(page.resolve(path)));
-  }
-
-  private static HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
-    return HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }
 }

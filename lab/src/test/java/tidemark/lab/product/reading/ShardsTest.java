@@ -2,11 +2,12 @@ package tidemark.lab.product.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.lab.product.fixture.Copies.awaitFollowing;
-import static tidemark.lab.product.fixture.Copies.currentTable;
-import static tidemark.lab.product.fixture.Copies.undoTable;
 import static tidemark.lab.product.fixture.Replication.contents;
 import static tidemark.lab.product.fixture.Replication.eventually;
 import static tidemark.lab.product.fixture.Replication.refusal;
+import static tidemark.lab.product.reading.Sharded.ITEMS;
+import static tidemark.lab.product.reading.Sharded.refusalWithin;
+import static tidemark.lab.product.reading.Sharded.snapshotOf;
 
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -14,7 +15,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,15 +25,11 @@ import tidemark.lab.product.fixture.Schemas;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.rig.Database;
-import tidemark.lab.rig.Disk;
-import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 
 /** What a reader of a head gets: the source's answer, or an error to retry on. */
 class ShardsTest {
-  private static final String ITEMS =
-      "CREATE TABLE items (k int PRIMARY KEY, v int); INSERT INTO items SELECT k, 0 FROM generate_series(1, 300) k";
 
   private static final String PARTITIONED =
       """
@@ -68,44 +64,6 @@ class ShardsTest {
           "SELECT c.id, top.* FROM customers c, LATERAL (SELECT amount FROM orders WHERE customer = c.id ORDER BY 1 DESC LIMIT 1) top WHERE c.id < 40",
           "SELECT id, line FROM orders ORDER BY amount DESC, id, line LIMIT 7 OFFSET 3",
           "SELECT count(*), max(id) FROM regions");
-
-  /** A site, and the replication whose replica is its first head. */
-  private record Sharded(Site site, Replication replication) implements AutoCloseable {
-    static Sharded of(String schema, String... settings) {
-      Database source = Servers.newDatabase();
-      source.execute(schema);
-      return of(
-          source,
-          Site.start(new Site.Layout(3, 1, 1, false), Site::smallServer),
-          cluster -> settings.length == 0 ? cluster : cluster.set(settings[0], settings[1]));
-    }
-
-    static Sharded of(Database source, Site site, UnaryOperator<LocalCluster.Builder> choices) {
-      return new Sharded(
-          site, Replication.between(source, site, cluster -> choices.apply(cluster.channels(12))));
-    }
-
-    Database head() {
-      return replication.replica();
-    }
-
-    Site.Server shard(int number) {
-      return site.copiesOf(number).get(0);
-    }
-
-    /** The keys of a table's current rows, as the shard itself stores them. */
-    List<String> keysOn(int shard, String table) {
-      Database database = shard(shard).database();
-      return database.rows("SELECT k FROM " + currentTable(database, table) + " ORDER BY k");
-    }
-
-    @Override
-    public void close() {
-      try (site) {
-        replication.close();
-      }
-    }
-  }
 
   @SideBySide
   @Test
@@ -203,92 +161,6 @@ class ShardsTest {
 
   @SideBySide
   @Test
-  void aShardThatIsBehindRefusesEvenIfNoRowMatches() {
-    try (Sharded sharded = Sharded.of(ITEMS)) {
-      sharded.replication().assertSame();
-      Postgres shard = sharded.shard(1).postgres();
-      Disk disk = new Disk(shard.dataFolder());
-      shard.pause();
-      disk.keepImage();
-      shard.resume();
-      sharded.replication().assertSameAfter("INSERT INTO items SELECT k + 300, 1 FROM items");
-      List<String> keys = sharded.keysOn(1, "items");
-      String healthy = sharded.keysOn(2, "items").get(0);
-
-      // With Tidemark gone, only the head and the shard are left to notice.
-      sharded.replication().run().kill();
-      shard.halt();
-      disk.restoreImage();
-      shard.restart();
-
-      for (String query : queriesThatReach(keys)) {
-        assertThat(refusal(sharded.head(), query)).as(query).isEqualTo("40001");
-      }
-      assertThat(sharded.head().rows("SELECT k FROM items WHERE k = " + healthy)).hasSize(1);
-    }
-  }
-
-  @SideBySide
-  @Test
-  void aShardThatIsEmptyRefusesWithAnErrorToRetryOn() {
-    try (Sharded sharded = Sharded.of(ITEMS)) {
-      sharded.replication().assertSame();
-      List<String> keys = sharded.keysOn(1, "items");
-
-      sharded.shard(1).postgres().halt();
-      sharded.shard(1).wipe();
-      sharded.shard(1).postgres().restart();
-
-      // Once Tidemark has found it. It is the only copy, so there is no other to move to.
-      eventually(
-          () ->
-              assertThat(queriesThatReach(keys))
-                  .extracting(query -> refusal(sharded.head(), query))
-                  .allMatch(List.of("40001", "")::contains));
-    }
-  }
-
-  @SideBySide
-  @Test
-  void aShardThatHasCollectedPastASnapshotRefusesEvenIfNoRowMatches() throws SQLException {
-    try (Sharded sharded = Sharded.of(ITEMS, "apply.retention", "1s");
-        Connection reader = snapshotOf(sharded);
-        Statement old = reader.createStatement()) {
-      List<String> keys = sharded.keysOn(1, "items");
-      sharded.replication().assertSameAfter("UPDATE items SET v = 1");
-      Database shard = sharded.shard(1).database();
-      String undo = undoTable(shard, "items");
-      eventually(() -> assertThat(shard.value("SELECT count(*) FROM " + undo)).isEqualTo("0"));
-
-      for (String query : queriesThatReach(keys)) {
-        assertThat(refusalWithin(old, query)).as(query).isEqualTo("40001");
-      }
-    }
-  }
-
-  @SideBySide
-  @Test
-  void aSnapshotWithinTheRetentionSeesItsStateOnShardsThatItMeetsLater() throws SQLException {
-    try (Sharded sharded = Sharded.of(ITEMS, "apply.retention", "1000s");
-        Connection reader = snapshotOf(sharded);
-        Statement old = reader.createStatement()) {
-      sharded
-          .replication()
-          .assertSameAfter(
-              "UPDATE items SET v = 1",
-              "DELETE FROM items WHERE k > 200",
-              "UPDATE items SET k = -k");
-
-      try (ResultSet seen =
-          old.executeQuery("SELECT (count(*), sum(v), min(k))::text FROM items")) {
-        seen.next();
-        assertThat(seen.getString(1)).isEqualTo("(300,0,1)");
-      }
-    }
-  }
-
-  @SideBySide
-  @Test
   void aKeyUpdateTakesItsLargeValuesToAnotherShardInEveryCopyAndSite() {
     Database source = Servers.newDatabase();
     source.execute(
@@ -366,40 +238,6 @@ class ShardsTest {
           .as(join)
           .isNotEmpty()
           .containsExactlyInAnyOrderElementsOf(replication.source().rows(join));
-    }
-  }
-
-  /** Each needs the shard that has these keys, though most would find nothing there. */
-  private static List<String> queriesThatReach(List<String> keys) {
-    return List.of(
-        "SELECT * FROM items WHERE k = " + keys.get(0),
-        "SELECT * FROM items WHERE k = " + keys.get(keys.size() - 1),
-        "SELECT * FROM items WHERE k = " + keys.get(0) + " AND v = -1",
-        "SELECT * FROM items WHERE k > 100000",
-        "SELECT * FROM items WHERE v IS NULL",
-        "SELECT count(*) FROM items",
-        "SELECT * FROM tidemark.fan_out('items', 'SELECT count(*) FROM shard WHERE v < 0') AS (n int8)",
-        "SELECT * FROM (VALUES (-1)) one (v) LEFT JOIN items USING (v)");
-  }
-
-  /** A transaction that has its LSN, and has touched no table yet. */
-  private static Connection snapshotOf(Sharded sharded) throws SQLException {
-    sharded.replication().assertSame();
-    Connection reader = sharded.head().connect();
-    try (Statement statement = reader.createStatement()) {
-      statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT tidemark.consistent_lsn()");
-    }
-    return reader;
-  }
-
-  private static String refusalWithin(Statement transaction, String query) throws SQLException {
-    transaction.execute("SAVEPOINT before");
-    try {
-      transaction.execute(query);
-      return "";
-    } catch (SQLException refused) {
-      transaction.execute("ROLLBACK TO before");
-      return refused.getSQLState();
     }
   }
 }

@@ -2,15 +2,16 @@ package tidemark.lab.product.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.lab.product.fixture.Copies.awaitFollowing;
-import static tidemark.lab.product.fixture.Copies.currentTable;
 import static tidemark.lab.product.fixture.Replication.PATIENCE;
 import static tidemark.lab.product.fixture.Replication.eventually;
 import static tidemark.lab.product.fixture.Replication.refusal;
+import static tidemark.lab.product.recovery.Turnstile.TABLES;
+import static tidemark.lab.product.recovery.Turnstile.TURNSTILE;
+import static tidemark.lab.product.recovery.Turnstile.allow;
+import static tidemark.lab.product.recovery.Turnstile.awaitStopped;
+import static tidemark.lab.product.recovery.Turnstile.firstRow;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,6 @@ import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.product.fixture.SteadyWriter;
 import tidemark.lab.rig.Database;
-import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
@@ -34,21 +34,6 @@ import tidemark.lab.rig.Wait;
 /** A first copy that is cut short goes on where it was, though the source has not stood still. */
 class ResumptionTest {
   private static final int ROWS = 40_000;
-
-  /**
-   * Few rows to a page, so that the first two tables have several pieces. They go in this order.
-   */
-  private static final String TABLES =
-      """
-      CREATE TABLE a_keyless (n int, v int, pad text DEFAULT repeat('x', 200)) WITH (fillfactor = 10);
-      CREATE TABLE b_keyed (k int PRIMARY KEY, u int UNIQUE, v int, pad text DEFAULT repeat('x', 200), large text) WITH (fillfactor = 10);
-      ALTER TABLE b_keyed ALTER large SET STORAGE EXTERNAL;
-      CREATE INDEX ON a_keyless (n);
-      CREATE TABLE z_last (k int PRIMARY KEY);
-      INSERT INTO a_keyless SELECT n / 2, 0 FROM generate_series(1, 40000) n;
-      INSERT INTO b_keyed (k, u, v, large) SELECT k, k, 0, CASE WHEN k % 100 = 0 THEN repeat(k::text, 2000) END FROM generate_series(1, 40000) k;
-      INSERT INTO z_last VALUES (1)
-      """;
 
   /** Each leaves the number of rows as it is. */
   private static final List<String> WRITES =
@@ -59,26 +44,6 @@ class ResumptionTest {
           "WITH gone AS (DELETE FROM b_keyed WHERE u = %d RETURNING *) INSERT INTO b_keyed SELECT * FROM gone",
           "BEGIN; SAVEPOINT s; UPDATE b_keyed SET v = -1 WHERE u = %d; RELEASE s; COMMIT",
           "BEGIN; DELETE FROM b_keyed WHERE u = %d; ROLLBACK");
-
-  /** Has every piece and index wait, just before it commits, until {@link #allow} lets it. */
-  private static final String TURNSTILE =
-      """
-      CREATE SCHEMA turnstile;
-      CREATE FUNCTION turnstile.pass() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-        WHILE NOT (SELECT (shobj_description(oid, 'pg_database')::int[])[1] > NEW.piece
-                      AND (shobj_description(oid, 'pg_database')::int[])[2] <= NEW.piece
-                   FROM pg_database WHERE datname = current_database()) LOOP
-          PERFORM pg_sleep(0.05);
-        END LOOP;
-        RETURN NEW;
-      END $$;
-      CREATE FUNCTION turnstile.install() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
-        IF to_regclass('tidemark_data.piece') IS NOT NULL THEN
-          CREATE OR REPLACE TRIGGER pass BEFORE INSERT ON tidemark_data.piece FOR EACH ROW EXECUTE FUNCTION turnstile.pass();
-        END IF;
-      END $$;
-      CREATE EVENT TRIGGER install ON ddl_command_end WHEN TAG IN ('CREATE TEXT SEARCH CONFIGURATION') EXECUTE FUNCTION turnstile.install()
-      """;
 
   @SideBySide
   @ParameterizedTest
@@ -236,70 +201,6 @@ class ResumptionTest {
     }
   }
 
-  /** After the restore, the update takes the very id and place that the lost one had. */
-  @SideBySide
-  @Test
-  void aSourceThatIsRestoredMeanwhileIsCopiedAnew() {
-    try (Postgres server = Postgres.start()) {
-      Database source = server.createDatabase("source");
-      source.execute(TABLES);
-      Disk disk = new Disk(server.dataFolder());
-      server.stop();
-      disk.keepImage();
-      server.restart();
-      source.execute("UPDATE b_keyed SET v = 1 WHERE u = 1");
-      Database replica = Servers.newDatabase();
-      replica.execute(TURNSTILE);
-      allow(replica, 0, 1);
-      try (Replication replication = Replication.between(source, replica)) {
-        assertSameAfterARestore(replication, server, disk);
-      }
-    }
-  }
-
-  /** The image has all of that attempt's footprint but the slot, and not the update. */
-  @SideBySide
-  @Test
-  void anImageFromWhileTheSlotWasBeingMadeIsCopiedAnew() throws SQLException {
-    try (Postgres server = Postgres.start()) {
-      Database source = server.createDatabase("source");
-      source.execute(TABLES);
-      Database replica = Servers.newDatabase();
-      replica.execute(TURNSTILE);
-      allow(replica, 0, 1);
-      Disk disk = new Disk(server.dataFolder());
-      try (Connection open = source.connect();
-          Statement holdsUpTheSlot = open.createStatement()) {
-        holdsUpTheSlot.execute("BEGIN; SELECT pg_current_xact_id()");
-        try (Replication replication = Replication.between(source, replica)) {
-          eventually(() -> assertThat(source.rows("TABLE pg_replication_slots")).hasSize(1));
-          server.pause();
-          disk.keepImage();
-          server.resume();
-          source.execute("UPDATE b_keyed SET v = 1 WHERE u = 1");
-          holdsUpTheSlot.execute("COMMIT");
-          assertSameAfterARestore(replication, server, disk);
-        }
-      }
-    }
-  }
-
-  /** Sets the source back while the copy is half done, and has it take another course. */
-  private static void assertSameAfterARestore(Replication replication, Postgres server, Disk disk) {
-    Database source = replication.source();
-    Database replica = replication.replica();
-    awaitStopped(replica);
-    replication.run().kill();
-    server.halt();
-    disk.restoreImage();
-    server.restart();
-    source.execute("UPDATE b_keyed SET v = 2 WHERE u = 1", "UPDATE a_keyless SET v = 1");
-    IntStream.range(0, 20).forEach(i -> source.execute("UPDATE z_last SET k = k"));
-    allow(replica, -100, 100);
-    replication.run().restart();
-    replication.assertSame();
-  }
-
   private static void assertProgressIsShown(Replication replication) {
     eventually(
         () -> {
@@ -319,35 +220,6 @@ class ResumptionTest {
             assertThat(replication.run().log().split("copying 3 tables", -1))
                 .hasSizeGreaterThan(number));
     awaitStopped(copy);
-  }
-
-  /** Some pieces of the keyed table are done, and another is held up. */
-  private static void awaitStopped(Database copy) {
-    eventually(
-        () -> {
-          assertThat(
-                  copy.rows(
-                      "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND datname = current_database()"))
-              .isNotEmpty();
-          assertThat(
-                  copy.value(
-                      "SELECT count(DISTINCT source_table) >= 2 FROM tidemark_data.piece WHERE rows > 1 OR piece = 0"))
-              .isEqualTo("t");
-          assertThat(firstRow(copy, "b_keyed")).isNotEmpty();
-        });
-  }
-
-  /** Where the copy holds some rows that the traffic leaves alone, and who wrote them there. */
-  private static String firstRow(Database copy, String table) {
-    String stored = currentTable(copy, table);
-    return copy.value(
-        "SELECT string_agg(concat(tableoid, ctid, xmin), ' ' ORDER BY ctid) FROM %s WHERE %s < 20"
-            .formatted(stored, table.equals("b_keyed") ? "u" : "n"));
-  }
-
-  /** Pieces count from 0 up, and a table's indexes from -1 down. */
-  private static void allow(Database copy, int from, int below) {
-    copy.execute("COMMENT ON DATABASE %s IS '{%d, %d}'".formatted(copy.name(), below, from));
   }
 
   private static Replication start(Database source, Site site) {

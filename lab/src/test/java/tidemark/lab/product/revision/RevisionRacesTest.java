@@ -59,7 +59,7 @@ class RevisionRacesTest {
           source.execute(race.get(1));
           open.execute("COMMIT");
           replication.awaitOpen();
-          SchemaChangeTest.assertAlike(replication, race.toString());
+          Revisions.assertAlike(replication, race.toString());
         }
       }
     }

@@ -1,0 +1,104 @@
+package tidemark.lab.product.revision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Copies.currentTable;
+import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.fixture.Replication.refusal;
+import static tidemark.lab.product.revision.Revisions.SCHEMA;
+
+import org.junit.jupiter.api.Test;
+import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+
+/** What cannot be followed holds the replica or closes the table, and says so. */
+class ObstaclesTest {
+
+  @SideBySide
+  @Test
+  void whatTheReplicaCannotFollowHoldsItUntilThatIsMended() {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      replica.execute("CREATE VIEW mine AS SELECT k FROM t", "GRANT SELECT ON t TO PUBLIC");
+      replication.assertSameAfter("ALTER TABLE t ADD c int", "ALTER TABLE t RENAME k TO id");
+      assertThat(replica.rows("TABLE mine")).hasSize(2);
+
+      replication
+          .source()
+          .execute(
+              "INSERT INTO witness VALUES (1)",
+              "INSERT INTO witness VALUES (2); ALTER TABLE t DROP c",
+              "INSERT INTO witness VALUES (3)");
+      replication.assertStoppedBecause("cannot follow ALTER TABLE", "Drop your own views");
+      assertThat(replica.rows("TABLE witness")).containsExactly("1");
+      assertThat(replica.rows("SELECT c FROM t")).hasSize(2);
+      replica.execute("DROP VIEW mine");
+      replication.assertSame();
+      assertThat(replica.value("SELECT has_table_privilege('public', 't', 'SELECT')"))
+          .isEqualTo("t");
+
+      replication
+          .source()
+          .execute(
+              "INSERT INTO witness VALUES (4)",
+              "DO $$ BEGIN EXECUTE format('ALTER PUBLICATION %I DROP TABLE t', (SELECT pubname FROM pg_publication)); END $$",
+              "INSERT INTO witness VALUES (5)");
+      replication.assertStoppedBecause("own publication", "HINT:");
+      eventually(() -> assertThat(replica.rows("TABLE witness")).hasSize(4));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aTableThatCannotBeReplicatedIsClosedUntilItCanBe() {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      replication.catchUp();
+      replication
+          .source()
+          .execute(
+              "ALTER TABLE t ADD _tm_from int",
+              "UPDATE t SET v = 5",
+              "INSERT INTO witness VALUES (1)");
+      replication.catchUp();
+      assertThat(replication.replica().rows("TABLE witness")).hasSize(1);
+      assertThat(refusal(replication.replica(), "SELECT FROM t WHERE k = 0")).isEqualTo("40001");
+      eventually(
+          () ->
+              assertThat(replication.cluster().status().path("warnings").toString())
+                  .contains("public.t stays closed", "Rename the column"));
+      replication.source().execute("ALTER TABLE t RENAME _tm_from TO since");
+      replication.awaitOpen();
+      replication.assertSame();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aRowRemovedFromTheReplicaStopsItLoudly() {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      replication.catchUp();
+      String storage = currentTable(replication.replica(), "t");
+      replication.replica().execute("DELETE FROM " + storage + " WHERE k = 2");
+      replication.source().execute("UPDATE t SET v = 0; INSERT INTO witness VALUES (1)");
+      replication.assertStoppedBecause("missing from table public.t");
+      assertThat(replication.replica().rows("TABLE witness")).isEmpty();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aLostSlotStopsItLoudly() {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      replication.catchUp();
+      replication.run().kill();
+      String drop =
+          "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = current_database()";
+      eventually(() -> assertThat(refusal(replication.source(), drop)).isEmpty());
+      replication.source().execute("INSERT INTO witness VALUES (1)");
+      replication.run().restart();
+      replication.assertStoppedBecause("is gone from the source", "tidemark destroy");
+      assertThat(replication.replica().rows("TABLE witness")).isEmpty();
+    }
+  }
+}
