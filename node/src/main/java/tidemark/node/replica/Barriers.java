@@ -70,7 +70,7 @@ public final class Barriers {
       Catalog catalog = newer.get().catalog();
       Map<Integer, String> functions = new HashMap<>();
       for (Table table : catalog.tables()) {
-        functions.put(table.id(), new Layout(table).apply());
+        functions.put(table.id(), new Layout(table).routines().apply());
       }
       current = new Current(newer.get().number(), catalog, catalog.tablesById(), functions);
     }

@@ -21,7 +21,8 @@ public final class Blueprint {
     catalog.types().stream().map(Type::statement).forEach(script::add);
     for (Table table : catalog.tables()) {
       Layout layout = new Layout(table);
-      script.add(layout.create() + (behindHead ? layout.shardView(catalog, Lsn.ZERO) : ""));
+      script.add(
+          layout.create() + (behindHead ? new ShardView(table).create(catalog, Lsn.ZERO) : ""));
     }
     if (!behindHead) {
       script.addAll(new Views(from(catalog)).create(Lsn.ZERO, ""));
@@ -29,8 +30,8 @@ public final class Blueprint {
     script.add(HeadLayout.OPEN_DOOR);
     for (Table table : catalog.tables()) {
       Layout layout = new Layout(table);
-      script.add(layout.indexKey());
-      table.indexes().forEach(definition -> script.add(layout.indexBoth(definition)));
+      script.add(layout.indexes().key());
+      table.indexes().forEach(definition -> script.add(layout.indexes().onBoth(definition)));
     }
     return join(script);
   }

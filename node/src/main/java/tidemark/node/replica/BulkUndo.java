@@ -36,7 +36,8 @@ record BulkUndo(String statement, byte[] rows) {
   static void write(Session session, Writes writes, String arguments, List<RowArray> lists)
       throws SQLException {
     String query =
-        "SELECT * FROM %s(%s, ?)".formatted(new Layout(writes.table()).applyInBulk(), arguments);
+        "SELECT * FROM %s(%s, ?)"
+            .formatted(new Layout(writes.table()).routines().applyInBulk(), arguments);
     Object[] parameters =
         Stream.concat(lists.stream(), Stream.of(MOST_BYTES / count(writes))).toArray();
     session

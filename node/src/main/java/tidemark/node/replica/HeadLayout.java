@@ -29,8 +29,6 @@ import tidemark.node.postgres.Sql;
  */
 public record HeadLayout(
     Site site, Plan plan, String replicator, long queues, Duration evictAfter) {
-  static final String GUARD_COLUMNS =
-      "_tm_from int8, _tm_to int8, _tm_lowest int8, _tm_highest int8, _tm_fence int8, _tm_refuse bool";
   private static final List<String> SERVER_KEYWORDS =
       List.of("host", "port", "dbname", "sslmode", "sslrootcert", "sslcert", "sslkey");
   private static final List<String> LOGIN_KEYWORDS = List.of("user", "password");
@@ -92,12 +90,12 @@ public record HeadLayout(
                 "servers",
                 servers,
                 "readable",
-                Views.functions(true),
+                ReaderSchema.functions(true),
                 "status",
-                Noticeboard.views(true),
+                ReaderSchema.statusViews(true),
                 "catalog",
                 Sql.literal(Json.write(Catalog.EMPTY)))));
-    script.add(Sql.template(HeadLayout.class, "wait.sql", Map.of()));
+    script.add(ReaderSchema.waiting());
     return String.join(";\n", script);
   }
 
@@ -124,7 +122,7 @@ public record HeadLayout(
     Set<Integer> changed = difference.tables();
     for (Table table : difference.before().tables()) {
       if (changed.contains(table.id())) {
-        remotes(table).forEach(remote -> steps.add(new Layout(table).dropPortion(remote), ""));
+        remotes(table).forEach(remote -> steps.add(new TableView(table).dropPortion(remote), ""));
         // Views that are changed in place rest on them until then.
         retirement.retire("TABLE", table.id(), objects(new Layout(table)), steps);
       }
@@ -135,7 +133,8 @@ public record HeadLayout(
         Layout layout = new Layout(table);
         steps.add(table(layout), "");
         String guards = views.readable(table.id(), since, guard()) + guard();
-        remotes(table).forEach(remote -> steps.add(layout.portion(remote, guards), ""));
+        remotes(table)
+            .forEach(remote -> steps.add(new TableView(table).portion(remote, guards), ""));
       }
     }
     views.create(since, guard()).forEach(view -> steps.add(view, ""));
@@ -213,7 +212,7 @@ public record HeadLayout(
   private String table(Layout layout) {
     Table table = layout.table();
     List<Integer> slices = plan.slicesOf(table);
-    String columns = "(" + layout.definitions() + ", " + GUARD_COLUMNS + ")";
+    String columns = "(" + layout.definitions() + ", " + ShardView.GUARD_COLUMNS + ")";
     List<String> script = new ArrayList<>();
     if (!isSliced(table)) {
       script.add(
@@ -250,6 +249,6 @@ public record HeadLayout(
 
   private String remote(Layout layout, int channel) {
     return " SERVER %s OPTIONS (schema_name 'tidemark_data', table_name '%s')"
-        .formatted(server(channel % site.shards()), layout.shardViewName());
+        .formatted(server(channel % site.shards()), new ShardView(layout.table()).name());
   }
 }

@@ -86,7 +86,7 @@ final class Indexes {
 
   private Outcome create(String how, String storage, String definition) throws SQLException {
     try {
-      session.execute(layout.index(how, storage, definition));
+      session.execute(layout.indexes().on(how, storage, definition));
       return Outcome.BUILT;
     } catch (SQLException e) {
       if (storage.equals(layout.undo())

@@ -285,7 +285,7 @@ public final class Installation {
   }
 
   static String script() {
-    return sql("install.sql") + sql("wait.sql");
+    return sql("install.sql") + ReaderSchema.waiting();
   }
 
   private static String sql(String resource) {
@@ -296,8 +296,8 @@ public final class Installation {
             "format",
             Integer.toString(Format.LAYOUT.written()),
             "readable",
-            Views.functions(false),
+            ReaderSchema.functions(false),
             "status",
-            Noticeboard.views(false)));
+            ReaderSchema.statusViews(false)));
   }
 }

@@ -7,8 +7,16 @@ import tidemark.node.postgres.Sql;
 
 /** Conditions that lead from a write {@code n} to the stored row {@code s}, by the key's index. */
 record KeyMatch(Table table) {
+  /** Whether the two have the same identity: their key or, without one, all their values. */
   String same() {
-    return String.join(" AND ", equalities());
+    if (!table.isKeyless()) {
+      return String.join(" AND ", equalities());
+    }
+    Layout layout = new Layout(table);
+    return ("tidemark_data.digest(ROW(%1$s)) = tidemark_data.digest(ROW(%2$s))"
+            + " AND ROW(%1$s)::text COLLATE \"C\" = ROW(%2$s)::text")
+        .formatted(
+            layout.each(i -> "s." + layout.column(i)), layout.each(i -> "n." + layout.column(i)));
   }
 
   /**

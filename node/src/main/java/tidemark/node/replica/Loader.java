@@ -125,7 +125,7 @@ public final class Loader {
       Layout layout = new Layout(table);
       execute(
           (keptIds.contains(table.id()) ? "" : layout.create())
-              + (copy.behindHead() ? layout.shardView(catalog, since) : ""));
+              + (copy.behindHead() ? new ShardView(table).create(catalog, since) : ""));
     }
     executeEach(views.replace(since));
     executeEach(texts(RETIRED_SCHEMAS));
@@ -193,7 +193,7 @@ public final class Loader {
       String share =
           "SET LOCAL max_parallel_maintenance_workers = %d; "
               .formatted(Math.round(INDEX_WORKERS * bytes.get(table) / all));
-      tasks.add(() -> pieces().once(table, 0, share + new Layout(table).indexKey()));
+      tasks.add(() -> pieces().once(table, 0, share + new Layout(table).indexes().key()));
       IntStream.range(0, table.indexes().size())
           .forEach(i -> tasks.add(() -> index(table, i, share)));
     }
@@ -203,7 +203,7 @@ public final class Loader {
   private void index(Table table, int nth, String settings) throws SQLException {
     Layout layout = new Layout(table);
     String definition = table.indexes().get(nth);
-    String both = layout.indexBoth(definition);
+    String both = layout.indexes().onBoth(definition);
     try {
       pieces().once(table, 1 + nth, settings + both);
     } catch (SQLException e) {

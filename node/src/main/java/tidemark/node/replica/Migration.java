@@ -42,7 +42,9 @@ final class Migration {
       // Deleting is slower than new storage, but is in no reader's way.
       Layout layout = new Layout(after.table(id).orElseThrow());
       if (!changed.contains(id) && !after.closed().containsKey(id) && isSmall(layout)) {
-        steps.add(layout.deleteAll(retirement.since(), Retirement.parkedIn(session, layout)), "");
+        steps.add(
+            layout.routines().deleteAll(retirement.since(), Retirement.parkedIn(session, layout)),
+            "");
         renewed.remove(id);
       }
     }
@@ -65,7 +67,7 @@ final class Migration {
       }
       if (after.containsKey(id)) {
         Layout layout = new Layout(after.get(id));
-        steps.add(layout.create() + layout.indexKey(), layout.drop());
+        steps.add(layout.create() + layout.indexes().key(), layout.drop());
       }
     }
     withoutViews(difference, shown, steps.forward());
@@ -102,13 +104,13 @@ final class Migration {
     List<String> all = new ArrayList<>();
     for (Table table : difference.before().tables()) {
       if (changed.contains(table.id())) {
-        all.add(new Layout(table).refusingShardView(since));
+        all.add(new ShardView(table).refusing(since));
       }
     }
     all.add(script);
     for (Table table : difference.after().tables()) {
       if (changed.contains(table.id())) {
-        all.add(new Layout(table).shardView(difference.after(), since));
+        all.add(new ShardView(table).create(difference.after(), since));
       }
     }
     session.execute(String.join(";\n", all));
@@ -116,7 +118,8 @@ final class Migration {
 
   private void retire(Layout layout) throws SQLException {
     int id = layout.table().id();
-    steps.add(layout.dropRoutines(), layout.routines(Retirement.parkedIn(session, layout)));
+    steps.add(
+        layout.routines().drop(), layout.routines().create(Retirement.parkedIn(session, layout)));
     retirement.retire(
         "TABLE", id, List.of(layout.versions(), layout.current(), layout.undo()), steps);
     steps.add("DELETE FROM tidemark_data.stage WHERE stream = " + Stage.deferredStream(id), "");
@@ -126,7 +129,7 @@ final class Migration {
     Layout old = new Layout(before);
     Layout layout = new Layout(after);
     List<String> parked = new ArrayList<>(Retirement.parkedIn(session, old));
-    steps.add(old.dropRoutines(), old.routines(parked));
+    steps.add(old.routines().drop(), old.routines().create(parked));
     for (String kind : List.of("versions", "current", "undo", "digest")) {
       if (!old.name(kind).equals(layout.name(kind))) {
         String rename = "ALTER TABLE IF EXISTS %s RENAME TO %s";
@@ -140,7 +143,7 @@ final class Migration {
     String dropDigest = "DROP INDEX " + layout.object("digest");
     if (reindex) {
       Table renamed = after.with(before.columns(), List.of(), 0);
-      steps.add(dropDigest, new Layout(renamed).indexKey());
+      steps.add(dropDigest, new Layout(renamed).indexes().key());
     }
     for (Table.Column column : before.columns()) {
       String name = after.column(column.number()).map(Table.Column::name).orElse("");
@@ -152,9 +155,9 @@ final class Migration {
     }
     addAndWiden(before, layout, fills);
     if (reindex) {
-      steps.add(layout.indexKey(), dropDigest);
+      steps.add(layout.indexes().key(), dropDigest);
     }
-    steps.add(layout.routines(parked), layout.dropRoutines());
+    steps.add(layout.routines().create(parked), layout.routines().drop());
   }
 
   private void renameColumn(Layout layout, String from, String to) {

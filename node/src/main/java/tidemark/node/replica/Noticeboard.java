@@ -3,14 +3,12 @@ package tidemark.node.replica;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Site;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
-import tidemark.node.postgres.Sql;
 import tidemark.node.task.Scope;
 
 /**
@@ -62,12 +60,6 @@ public final class Noticeboard {
     return site.heads().isEmpty() ? List.of(site.copies().get(0).uri()) : site.heads();
   }
 
-  /** Part of installing a copy or a head, so that the views are there from the start. */
-  static String views(boolean head) {
-    String leased = head ? " AND until > tidemark.uptime()" : "";
-    return Sql.template(Noticeboard.class, "status.sql", Map.of("leased", leased));
-  }
-
   /**
    * Returns whether the board now has channels, from this time or an earlier one.
    *
@@ -83,7 +75,7 @@ public final class Noticeboard {
     if (!has(session, "tidemark_data." + owner()) || Promoted.isSo(session)) {
       return false;
     } else if (!has(session, "tidemark_data.notice")) {
-      session.execute("BEGIN; " + views(head) + " COMMIT");
+      session.execute("BEGIN; " + ReaderSchema.statusViews(head) + " COMMIT");
     }
     return true;
   }

@@ -72,13 +72,14 @@ record Retirement(Lsn since, long number) {
     Set<Integer> inUse = new HashSet<>();
     for (Drop drop : drops) {
       Optional<Layout> layout = catalog.table(drop.table()).map(Layout::new);
-      if (layout.isPresent() && session.holds(IS_IN_USE, drop.column(), layout.get().apply())) {
+      if (layout.isPresent()
+          && session.holds(IS_IN_USE, drop.column(), layout.get().routines().apply())) {
         List<String> parked = new ArrayList<>(parkedIn(session, layout.get()));
         drops.stream()
             .filter(each -> each.table() == drop.table())
             .map(Drop::column)
             .forEach(parked::remove);
-        session.execute(layout.get().applyFunction(parked));
+        session.execute(layout.get().routines().functions(parked));
         inUse.add(drop.table());
       } else if (!inUse.contains(drop.table())) {
         session.execute(drop.statement());

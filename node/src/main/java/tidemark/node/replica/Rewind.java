@@ -161,7 +161,7 @@ public final class Rewind {
     for (Map.Entry<Integer, Map<Key, Writes.Version>> keys : inserted.entrySet()) {
       Table table = tables.get(keys.getKey());
       RowArray rows = RowArray.of(List.copyOf(keys.getValue().values()));
-      String type = new Layout(table).object("write");
+      String type = new Layout(table).routines().writeType();
       remove(table, "unnest(%s::text[]::%s[])".formatted(rows.placeholder(), type), rows);
     }
     inserted.clear();
@@ -198,7 +198,7 @@ public final class Rewind {
               RETURNING 1)
             SELECT count(*) FROM gone
             """
-                .formatted(layout.current(), keys, layout.sameKey()),
+                .formatted(layout.current(), keys, layout.keyMatch().same()),
             parameter,
             lsn.bits());
     count(table, Long.parseLong(removed), 0);

@@ -140,7 +140,7 @@ final class Script {
       add(ARRIVE, arrive.channel(), arrive.barrier());
     } else if (step instanceof Stage.HandOver hand) {
       add(
-          new Layout(hand.table()).handOver(),
+          new Layout(hand.table()).routines().handOver(),
           hand.handover(),
           hand.commit().bits(),
           RowArray.of(List.of(new Writes.Version(hand.key(), Lsn.ZERO, Lsn.MAX))));

@@ -24,13 +24,6 @@ import tidemark.node.postgres.Sql;
  */
 final class Views {
 
-  /** The functions for readers that a copy and a head both have. */
-  static String functions(boolean onHead) {
-    return Sql.template(Views.class, "readable.sql", Map.of())
-        + Sql.template(
-            Views.class, "fan-out.sql", Map.of("operator_cost", onHead ? "1" : "0.0025"));
-  }
-
   /** {@code identity} stays the same when the column is renamed, and differs if it is retyped. */
   private record Shown(String identity, int typeOid, String name) {}
 
@@ -219,7 +212,7 @@ final class Views {
                 table.schema(),
                 table.name(),
                 columns,
-                (readable, shardGuard) -> new Layout(table).view(readable + shardGuard)));
+                (readable, shardGuard) -> new TableView(table).create(readable + shardGuard)));
       }
     }
     for (Parent parent : catalog.parents()) {
