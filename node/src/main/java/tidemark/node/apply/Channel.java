@@ -6,9 +6,9 @@ import tidemark.core.apply.Progress;
 import tidemark.core.apply.Worker;
 import tidemark.core.gate.Clearance;
 import tidemark.core.publish.Reach;
+import tidemark.node.cluster.Message;
 import tidemark.node.queue.QueueEnd;
 import tidemark.node.queue.QueueReader;
-import tidemark.node.replica.Handovers;
 import tidemark.node.replica.Position;
 
 /**
@@ -103,7 +103,7 @@ final class Channel {
     }
     restUntilNanos = System.nanoTime() + HANDOVER_REST_NANOS;
     if (rests >= LONG_WAIT_RESTS) {
-      trouble = Handovers.AWAITED;
+      trouble = Message.Trouble.AWAITS_HANDOVER;
     }
   }
 

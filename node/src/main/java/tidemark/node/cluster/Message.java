@@ -11,7 +11,9 @@ import tidemark.node.queue.QueueEnd;
 /** What travels on a {@link Link}. */
 public sealed interface Message {
   /** Why a channel is not moving. */
-  record Trouble(int channel, String reason) {}
+  record Trouble(int channel, String reason) {
+    public static final String AWAITS_HANDOVER = "it waits for a row from another channel";
+  }
 
   /** From capture, first: the id of its queues and its attempt. */
   record CaptureHello(String node, long queues, long attempt) implements Message {}

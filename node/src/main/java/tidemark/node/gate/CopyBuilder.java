@@ -15,7 +15,6 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.node.queue.QueueReader;
-import tidemark.node.replica.PublishSession;
 import tidemark.node.setup.Admission;
 import tidemark.node.setup.Archive;
 import tidemark.node.setup.Rebuild;
@@ -219,10 +218,10 @@ final class CopyBuilder {
     return new Offset(0, hub.intake().tail(channel).bytes(), Moment.ZERO);
   }
 
-  private static PublishSession.Checkpoint checkpoint(
+  private static Checkpoint checkpoint(
       CopyState copy, Moment consistent, Function<Integer, Offset> cursor) {
     List<Offset> cursors = copy.channels().stream().map(cursor).toList();
-    return new PublishSession.Checkpoint(
+    return new Checkpoint(
         consistent,
         cursors.stream().map(Offset::frames).toList(),
         cursors.stream().map(Offset::bytes).toList());

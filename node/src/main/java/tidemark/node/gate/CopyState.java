@@ -17,8 +17,6 @@ import tidemark.core.publish.Publisher;
 import tidemark.node.cluster.CopyProgress;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Copy;
-import tidemark.node.replica.Handovers;
-import tidemark.node.replica.PublishSession;
 import tidemark.node.task.Signal;
 
 /** What the gate knows of one copy. */
@@ -41,7 +39,7 @@ final class CopyState {
   private Publisher publisher;
   private Phase phase = Phase.AWAY;
   private String failure = "";
-  private Optional<PublishSession.Checkpoint> checkpoint = Optional.empty();
+  private Optional<Checkpoint> checkpoint = Optional.empty();
   private boolean cursorsMoved;
   private boolean empty;
   private boolean claimed;
@@ -92,8 +90,7 @@ final class CopyState {
   }
 
   /** The server may be another than before, or have lost commits, so nothing known of it counts. */
-  synchronized void connected(int builds, PublishSession.Checkpoint first, Lsn floor)
-      throws IOException {
+  synchronized void connected(int builds, Checkpoint first, Lsn floor) throws IOException {
     requireSame(builds);
     publisher = new Publisher(channels.size());
     phase = Phase.FOLLOWING;
@@ -136,7 +133,7 @@ final class CopyState {
   }
 
   /** While it is being built, it holds the queues here. */
-  synchronized void hold(PublishSession.Checkpoint start) {
+  synchronized void hold(Checkpoint start) {
     checkpoint = Optional.of(start);
     consistent = start.consistent();
   }
@@ -186,7 +183,7 @@ final class CopyState {
    * Whether a channel is stuck below the LSN for want of a handover, and none for another cause.
    */
   synchronized boolean awaitsHandoverBelow(Lsn lsn) {
-    return troubles.values().stream().allMatch(Handovers.AWAITED::equals)
+    return troubles.values().stream().allMatch(Message.Trouble.AWAITS_HANDOVER::equals)
         && troubles.keySet().stream().anyMatch(channel -> !reach(channel).lsn().covers(lsn));
   }
 
@@ -221,7 +218,7 @@ final class CopyState {
     consistent = now;
   }
 
-  private void checkpointed(PublishSession.Checkpoint latest) {
+  private void checkpointed(Checkpoint latest) {
     if (phase == Phase.BUILDING) {
       return;
     }
@@ -229,7 +226,7 @@ final class CopyState {
     checkpoint = Optional.of(latest);
   }
 
-  synchronized void tookFrames(PublishSession.Checkpoint latest, IntFunction<Tail> tails) {
+  synchronized void tookFrames(Checkpoint latest, IntFunction<Tail> tails) {
     if (phase != Phase.BUILDING && latest.totalBytes() > finishedBytes()) {
       List<Long> before = checkpoint.orElseThrow().bytes();
       List<Long> after = latest.bytes();
@@ -271,7 +268,7 @@ final class CopyState {
     return failure;
   }
 
-  synchronized Optional<PublishSession.Checkpoint> checkpoint() {
+  synchronized Optional<Checkpoint> checkpoint() {
     return checkpoint;
   }
 
@@ -291,6 +288,6 @@ final class CopyState {
   }
 
   private long finishedBytes() {
-    return checkpoint().map(PublishSession.Checkpoint::totalBytes).orElse(0L);
+    return checkpoint().map(Checkpoint::totalBytes).orElse(0L);
   }
 }

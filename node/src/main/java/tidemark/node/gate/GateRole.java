@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import tidemark.core.ProblemException;
 import tidemark.core.publish.Proposal;
-import tidemark.core.routing.Share;
 import tidemark.node.Json;
 import tidemark.node.cluster.Candidate;
 import tidemark.node.cluster.Coordinator;
@@ -26,7 +25,6 @@ import tidemark.node.replica.UnbuiltException;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
-import tidemark.node.task.Signal;
 
 /** Waits to lead the gate, and then serves its links. Until then it keeps them waiting. */
 public final class GateRole {
@@ -175,36 +173,7 @@ public final class GateRole {
     }
     Scope term = ready.get().scope();
     scope.spawn("term", () -> endWith(term));
-    Hub hub = ready.get().term().hub();
-    long queues = hub.setup().queues();
-    link.send(new Message.Welcome(ready.get().term().leadership().number(), queues));
-    link.expectRegularly(
-        hello instanceof Message.ApplyHello && config.membersWith(Member.Role.APPLY).size() > 1);
-    // The other end may have left while it waited, and must not then oust the link that it has now.
-    Message first = link.receive(Message.class);
-    if (hello instanceof Message.CaptureHello capture
-        && capture.queues() == queues
-        && first instanceof Message.Marks marks) {
-      Share share = hub.intake().shareOf(capture);
-      Signal changed = hub.captureJoined(share);
-      scope.spawn(
-          "durable",
-          () ->
-              link.keepSending(
-                  changed, hub.roundNanos() * share.count(), () -> hub.durable(share)));
-      for (Message.Marks next = marks; ; next = link.receive(Message.Marks.class)) {
-        hub.marks(capture, next);
-      }
-    } else if (hello instanceof Message.ApplyHello apply && apply.queues() == queues) {
-      Placer.Seat seat = scope.own(hub.placer().join(apply.node()));
-      scope.spawn(
-          "cleared",
-          () -> link.keepSending(seat.changed(), hub.roundNanos(), () -> hub.clearances(seat)));
-      while (true) {
-        Message.Reaches reaches = link.receive(Message.Reaches.class);
-        hub.reaches(seat.placements(), reaches);
-      }
-    }
+    new Exchange(ready.get().term(), scope, link).serve(hello);
   }
 
   private synchronized Optional<Open> awaitOpen() throws InterruptedException {

@@ -15,7 +15,6 @@ import tidemark.core.routing.Share;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
-import tidemark.node.replica.PublishSession;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Signal;
 
@@ -137,7 +136,7 @@ final class Hub {
     Arrays.fill(bytes, Long.MAX_VALUE);
     Lsn consistent = Lsn.MAX;
     for (CopyState copy : dependents()) {
-      Optional<PublishSession.Checkpoint> known = copy.checkpoint();
+      Optional<Checkpoint> known = copy.checkpoint();
       if (known.isEmpty()) {
         return Message.Durable.UNKNOWN;
       }

@@ -14,6 +14,8 @@ import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
 import org.postgresql.copy.CopyManager;
 import tidemark.core.Problem;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
 
 /** A connection, with the few ways in which Tidemark uses one. */
 public record Session(Connection connection) {
@@ -21,6 +23,11 @@ public record Session(Connection connection) {
   @FunctionalInterface
   public interface RowReader<T> {
     T read(ResultSet row) throws SQLException;
+  }
+
+  /** Reads a row that begins with an LSN and its time, as {@code tidemark.consistent} does. */
+  public static Moment moment(ResultSet row) throws SQLException {
+    return new Moment(new Lsn(row.getLong(1)), row.getLong(2));
   }
 
   /** Runs a script as it is: nothing in it is a parameter or an escape. */

@@ -1,14 +1,13 @@
 package tidemark.node.promote;
 
 import java.sql.SQLException;
-import java.util.Map;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
-import tidemark.node.source.Source;
+import tidemark.node.source.SourceCatalog;
 import tidemark.node.task.Scope;
 
 /** The source of a planned promotion, which has to stop taking writes. */
@@ -90,7 +89,7 @@ final class OldSource {
   }
 
   String definitions() throws SQLException {
-    return session.text(Sql.template(Source.class, "definitions.sql", Map.of()));
+    return SourceCatalog.definitions(session);
   }
 
   SequenceReading sequences() throws SQLException {

@@ -32,6 +32,12 @@ public final class Barriers {
   private static final int DEFINITIONS_KEPT = 100;
   private static final int TABLES_NAMED = 3;
 
+  static final String ARRIVE =
+      "INSERT INTO tidemark_data.arrival VALUES (?, ?) ON CONFLICT (channel) DO UPDATE SET barrier = excluded.barrier";
+
+  /** Arrives, as if it were a channel, when a barrier's revision has been made. */
+  private static final int EVERYONE = -1;
+
   /** A catalog, in the forms that each batch needs. */
   record Current(
       long number,
@@ -122,7 +128,7 @@ public final class Barriers {
     if (revision instanceof Revision.Open) {
       session.execute(Fragments.DELETE_UNSPENT); // Tables are copied one after another.
     }
-    session.call(Script.ARRIVE, Script.EVERYONE, step.barrier());
+    session.call(ARRIVE, EVERYONE, step.barrier());
     eviction.succeeded();
     LOG.debug("followed {} at {}", revision.command(), step.commit());
   }

@@ -27,7 +27,7 @@ public final class Blueprint {
     if (!behindHead) {
       script.addAll(new Views(from(catalog)).create(Lsn.ZERO, ""));
     }
-    script.add(HeadLayout.OPEN_DOOR);
+    script.add(Installation.OPEN_DOOR);
     for (Table table : catalog.tables()) {
       Layout layout = new Layout(table);
       script.add(layout.indexes().key());

@@ -1,6 +1,5 @@
 package tidemark.node.replica;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -8,8 +7,6 @@ import java.util.TreeSet;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Parent;
 import tidemark.core.schema.Table;
-import tidemark.core.schema.Type;
-import tidemark.node.postgres.Sql;
 
 /**
  * What a server has to do again to get from one catalog to another.
@@ -58,40 +55,5 @@ record Difference(Catalog before, Catalog after, Set<Integer> renewed) {
 
   Set<Integer> brokenTypes() {
     return before.typesBrokenIn(after);
-  }
-
-  /** Moves the broken types out of the way, and creates or extends the others. */
-  void changeTypes(Retirement retirement, Steps steps) {
-    Set<Integer> broken = brokenTypes();
-    Map<Integer, Type> kept = new HashMap<>();
-    for (Type type : before.types()) {
-      if (!broken.contains(type.id())) {
-        kept.put(type.id(), type);
-      } else if (type.own()) {
-        retirement.retire("TYPE", type.id(), List.of(type.name()), steps);
-      }
-    }
-    for (Type type : after.types()) {
-      if (kept.containsKey(type.id())) {
-        addLabels(kept.get(type.id()).labels(), type, steps);
-      } else if (!type.statement().isEmpty()) {
-        steps.add(type.statement(), type.own() ? "DROP TYPE " + type.name() + " CASCADE" : "");
-      }
-    }
-  }
-
-  private static void addLabels(List<String> known, Type type, Steps steps) {
-    for (int i = 0; i < type.labels().size(); i++) {
-      if (!known.contains(type.labels().get(i))) {
-        String place =
-            i > 0
-                ? " AFTER " + Sql.literal(type.labels().get(i - 1))
-                : known.isEmpty() ? "" : " BEFORE " + Sql.literal(known.get(0));
-        steps.add(
-            "ALTER TYPE %s ADD VALUE %s%s"
-                .formatted(type.name(), Sql.literal(type.labels().get(i)), place),
-            "");
-      }
-    }
   }
 }

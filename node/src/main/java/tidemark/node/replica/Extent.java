@@ -28,8 +28,6 @@ public record Extent(Moment lastCommit, Lsn furthest) {
     return !Installation.exists(session.impatient(Duration.ofSeconds(10)))
         ? Optional.empty()
         : session.first(
-            QUERY,
-            row -> new Extent(PublishSession.consistent(row), new Lsn(row.getLong(3))),
-            replicator);
+            QUERY, row -> new Extent(Session.moment(row), new Lsn(row.getLong(3))), replicator);
   }
 }

@@ -20,8 +20,6 @@ import tidemark.node.task.Scope;
  * does not answer is passed over for a while. The lanes of a node share the connections.
  */
 public final class Handovers implements AutoCloseable {
-  /** The trouble of a channel that has long been waiting for one. */
-  public static final String AWAITED = "it waits for a row from another channel";
 
   private static final Map<String, String> IMPATIENT =
       Map.of("socketTimeout", "5", "loginTimeout", "2");

@@ -34,22 +34,13 @@ public record HeadLayout(
   private static final List<String> LOGIN_KEYWORDS = List.of("user", "password");
 
   /**
-   * An object that a shard has only while it has its tables. The head's connections name it in a
-   * setting, which the server checks as they open. So a shard that returns empty is, to readers,
-   * one that is still down, and not one that lacks a table.
-   */
-  static final String DOOR = "tidemark_data.door";
-
-  static final String OPEN_DOOR = "CREATE TEXT SEARCH CONFIGURATION " + DOOR + " (COPY = simple)";
-
-  /**
    * Estimates are asked of the shards, since the guard keeps a foreign table from being analyzed.
    */
   private static final String SERVER_OPTIONS =
       "use_remote_estimate 'true', async_capable 'true', fetch_size '5000', updatable 'false',"
           + " connect_timeout '2',"
           + " application_name 'tidemark reader', options '-c default_text_search_config="
-          + DOOR
+          + Installation.DOOR
           // The copy must notice a head that is gone: its snapshots would keep old rows for hours.
           + " -c tcp_keepalives_idle=10 -c tcp_keepalives_interval=5 -c tcp_keepalives_count=3"
           + " -c tcp_user_timeout=60000'";
@@ -127,7 +118,7 @@ public record HeadLayout(
         retirement.retire("TABLE", table.id(), objects(new Layout(table)), steps);
       }
     }
-    difference.changeTypes(retirement, steps);
+    retirement.changeTypes(difference, steps);
     for (Table table : difference.after().tables()) {
       if (changed.contains(table.id())) {
         Layout layout = new Layout(table);

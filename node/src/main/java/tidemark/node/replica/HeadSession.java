@@ -94,7 +94,7 @@ public final class HeadSession {
         "UPDATE tidemark.consistent SET keeper = ? WHERE keeper < ? AND epoch = ? AND epoch > 0"
             + " AND EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time())"
             + " RETURNING lsn, micros",
-        PublishSession::consistent,
+        Session::moment,
         epoch,
         epoch,
         turn);
@@ -214,7 +214,7 @@ public final class HeadSession {
 
   private Moment update(String statement, Object... parameters) throws SQLException {
     return session
-        .first(statement + " RETURNING lsn, micros", PublishSession::consistent, parameters)
+        .first(statement + " RETURNING lsn, micros", Session::moment, parameters)
         .orElseThrow(() -> new SQLException("another gate has taken this head over", "40001"));
   }
 }

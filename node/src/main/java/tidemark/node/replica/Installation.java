@@ -25,6 +25,15 @@ public final class Installation {
   private static final int NAMES_SHOWN = 5;
 
   /**
+   * An object that a shard has only while it has its tables. The head's connections name it in a
+   * setting, which the server checks as they open. So a shard that returns empty is, to readers,
+   * one that is still down, and not one that lacks a table.
+   */
+  static final String DOOR = "tidemark_data.door";
+
+  static final String OPEN_DOOR = "CREATE TEXT SEARCH CONFIGURATION " + DOOR + " (COPY = simple)";
+
+  /**
    * The replica's record.
    *
    * @param attempt counts those who have begun to prepare it; only the latest may go on
@@ -36,6 +45,10 @@ public final class Installation {
 
   public Installation(Session session) {
     this.session = session;
+  }
+
+  public Session session() {
+    return session;
   }
 
   static boolean exists(Session session) throws SQLException {
@@ -135,10 +148,6 @@ public final class Installation {
     }
     session.execute("ROLLBACK");
     return problems;
-  }
-
-  public Revisions revisions() {
-    return new Revisions(session);
   }
 
   public boolean isBeingFed() throws SQLException {

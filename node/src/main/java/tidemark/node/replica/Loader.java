@@ -105,7 +105,7 @@ public final class Loader {
   public void create(Catalog catalog, Lsn since, List<Table> kept) throws SQLException {
     Set<Integer> keptIds = kept.stream().map(Table::id).collect(Collectors.toSet());
     pieces().forgetAllBut(keptIds);
-    execute("DROP TEXT SEARCH CONFIGURATION IF EXISTS " + HeadLayout.DOOR);
+    execute("DROP TEXT SEARCH CONFIGURATION IF EXISTS " + Installation.DOOR);
     execute(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
             + " AND application_name = 'tidemark reader' AND pg_has_role(usesysid, 'USAGE')");
@@ -130,7 +130,7 @@ public final class Loader {
     executeEach(views.replace(since));
     executeEach(texts(RETIRED_SCHEMAS));
     execute(Revisions.begin(catalog, since));
-    execute(HeadLayout.OPEN_DOOR);
+    execute(Installation.OPEN_DOOR);
   }
 
   private void createTypes(Catalog catalog) throws SQLException {

@@ -54,7 +54,7 @@ final class Migration {
   /** Returns the script that takes the storage back. */
   String run(Difference difference, Catalog shown, Map<Integer, Map<Integer, String>> fills)
       throws SQLException {
-    difference.changeTypes(retirement, steps);
+    retirement.changeTypes(difference, steps);
     Map<Integer, Table> before = difference.before().tablesById();
     Map<Integer, Table> after = difference.after().tablesById();
     for (int id : difference.tables()) {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.publish.Proposal;
+import tidemark.node.gate.Checkpoint;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.task.Scope;
@@ -21,13 +22,6 @@ public final class PublishSession {
   private static final String PUBLISH = statement("");
   private static final String CHECKPOINT =
       statement(CURSOR.formatted("frames") + CURSOR.formatted("bytes"));
-
-  /** The consistent LSN, and how many frames and bytes each channel has durably finished. */
-  public record Checkpoint(Moment consistent, List<Long> frames, List<Long> bytes) {
-    public long totalBytes() {
-      return bytes.stream().mapToLong(Long::longValue).sum();
-    }
-  }
 
   private final Session session;
 
@@ -108,7 +102,7 @@ public final class PublishSession {
   }
 
   private Moment published(ResultSet row) throws SQLException {
-    Moment consistent = consistent(row);
+    Moment consistent = Session.moment(row);
     if (row.getLong(3) != catalogNumber) {
       catalogNumber = row.getLong(3);
       catalogs.accept(new Revisions(session).at(consistent.lsn()));
@@ -118,10 +112,6 @@ public final class PublishSession {
 
   private static String statement(String cursors) {
     return Sql.template(PublishSession.class, "publish.sql", Map.of("cursors", cursors));
-  }
-
-  static Moment consistent(ResultSet row) throws SQLException {
-    return new Moment(new Lsn(row.getLong(1)), row.getLong(2));
   }
 
   private static List<Long> numbers(ResultSet row, int column) throws SQLException {

@@ -2,6 +2,7 @@ package tidemark.node.replica;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import tidemark.core.Invariant;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.core.schema.Type;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 
@@ -23,6 +25,11 @@ import tidemark.node.postgres.Sql;
  * @param number tells the revisions of one transaction apart
  */
 record Retirement(Lsn since, long number) {
+  private static final String IS_IN_USE =
+      "SELECT prosrc ~ (? || '\\M') FROM pg_proc WHERE oid = ?::regproc";
+
+  private static final Pattern QUALIFIED =
+      Pattern.compile("(\"(?:[^\"]|\"\")+\"|[^.\"]+)\\.(.+)", Pattern.DOTALL);
 
   /** Moves the tables or types, which must share a schema, to a new one of their own. */
   void retire(String kind, int id, List<String> names, Steps steps) {
@@ -43,6 +50,41 @@ record Retirement(Lsn since, long number) {
     }
     Map<String, String> values = Map.of("type", Sql.literal(name), "schema", Sql.literal(schema));
     return "DO " + Sql.literal(Sql.template(Retirement.class, "move-type.sql", values));
+  }
+
+  /** Moves the broken types out of the way, and creates or extends the others. */
+  void changeTypes(Difference difference, Steps steps) {
+    Set<Integer> broken = difference.brokenTypes();
+    Map<Integer, Type> kept = new HashMap<>();
+    for (Type type : difference.before().types()) {
+      if (!broken.contains(type.id())) {
+        kept.put(type.id(), type);
+      } else if (type.own()) {
+        retire("TYPE", type.id(), List.of(type.name()), steps);
+      }
+    }
+    for (Type type : difference.after().types()) {
+      if (kept.containsKey(type.id())) {
+        addLabels(kept.get(type.id()).labels(), type, steps);
+      } else if (!type.statement().isEmpty()) {
+        steps.add(type.statement(), type.own() ? "DROP TYPE " + type.name() + " CASCADE" : "");
+      }
+    }
+  }
+
+  private static void addLabels(List<String> known, Type type, Steps steps) {
+    for (int i = 0; i < type.labels().size(); i++) {
+      if (!known.contains(type.labels().get(i))) {
+        String place =
+            i > 0
+                ? " AFTER " + Sql.literal(type.labels().get(i - 1))
+                : known.isEmpty() ? "" : " BEFORE " + Sql.literal(known.get(0));
+        steps.add(
+            "ALTER TYPE %s ADD VALUE %s%s"
+                .formatted(type.name(), Sql.literal(type.labels().get(i)), place),
+            "");
+      }
+    }
   }
 
   /** The name under which a dropped column is <em>parked</em>. Its values still go to undo. */
@@ -87,10 +129,4 @@ record Retirement(Lsn since, long number) {
     }
     return inUse.isEmpty();
   }
-
-  private static final String IS_IN_USE =
-      "SELECT prosrc ~ (? || '\\M') FROM pg_proc WHERE oid = ?::regproc";
-
-  private static final Pattern QUALIFIED =
-      Pattern.compile("(\"(?:[^\"]|\"\")+\"|[^.\"]+)\\.(.+)", Pattern.DOTALL);
 }

@@ -15,11 +15,6 @@ import tidemark.node.postgres.Session;
 
 /** A batch as SQL: one transaction, sent in one round trip unless it has many rows. */
 final class Script {
-  static final String ARRIVE =
-      "INSERT INTO tidemark_data.arrival VALUES (?, ?) ON CONFLICT (channel) DO UPDATE SET barrier = excluded.barrier";
-
-  /** Arrives, as if it were a channel, when a barrier's revision has been made. */
-  static final int EVERYONE = -1;
 
   private final Barriers barriers;
   private final StringBuilder sql = new StringBuilder("BEGIN; ");
@@ -137,7 +132,7 @@ final class Script {
           defer.channel(),
           defer.stream());
     } else if (step instanceof Stage.Arrive arrive) {
-      add(ARRIVE, arrive.channel(), arrive.barrier());
+      add(Barriers.ARRIVE, arrive.channel(), arrive.barrier());
     } else if (step instanceof Stage.HandOver hand) {
       add(
           new Layout(hand.table()).routines().handOver(),

@@ -18,6 +18,7 @@ import tidemark.node.postgres.Database;
 import tidemark.node.replica.Blueprint;
 import tidemark.node.replica.HeadLayout;
 import tidemark.node.replica.Installation;
+import tidemark.node.replica.Revisions;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
 
@@ -48,7 +49,7 @@ public record Proposal(boolean inForce, Plan plan, Catalog catalog, List<Script>
       if (setup.isEmpty()) {
         return Optional.empty();
       }
-      Catalog now = installation.revisions().at(Lsn.MAX).catalog();
+      Catalog now = new Revisions(installation.session()).at(Lsn.MAX).catalog();
       return Optional.of(new Proposal(true, setup.get().plan(), now, List.of()));
     } catch (SQLException e) {
       return Optional.empty(); // A plan can be made before there is a replica.

@@ -70,7 +70,7 @@ final class PostgresSnapshot implements Source.Snapshot {
     for (Table table : catalog.tables()) {
       storage.put(table.id(), storage(session, table));
     }
-    definitions = session.text(reader.query("definitions.sql", Map.of()));
+    definitions = SourceCatalog.definitions(session);
     end(session);
     scope.spawn("giving way", this::keepGivingWay);
   }

@@ -17,7 +17,7 @@ import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 
 /** Reads from the source's system catalogs what is to be replicated. */
-final class SourceCatalog {
+public final class SourceCatalog {
   private static final String ALL = "ARRAY(SELECT oid FROM pg_class WHERE relkind IN ('r', 'p'))";
 
   private static final String NAMING =
@@ -73,6 +73,11 @@ final class SourceCatalog {
         read(session, types(among("column-types.sql", ALL)), Type.class),
         Map.of(),
         read(session, NAMING, Naming.class).get(0));
+  }
+
+  /** All that the source has beside its rows, as JSON. Only a promotion needs it. */
+  public static String definitions(Session session) throws SQLException {
+    return session.text(Sql.template(SourceCatalog.class, "definitions.sql", Map.of()));
   }
 
   /** The body of the function that describes what a DDL command has changed. */
