@@ -78,7 +78,8 @@ final class ShardComparison {
     for (Table table : tables) {
       stored =
           stored.replace(
-              "public.\"" + table.name() + '"', new tidemark.node.replica.Layout(table).current());
+              "public.\"" + table.name() + '"',
+              new tidemark.node.replica.layout.Layout(table).current());
     }
     return stored;
   }

@@ -32,8 +32,8 @@ import tidemark.node.config.Selection;
 import tidemark.node.postgres.Session;
 import tidemark.node.security.Authority;
 import tidemark.node.security.CertificateFolder;
-import tidemark.node.source.Delegation;
 import tidemark.node.source.Source;
+import tidemark.node.source.footprint.Delegation;
 import tidemark.node.task.Scope;
 
 /** The roles of {@code docs/security.md}, on a server that asks them for TLS and SCRAM. */

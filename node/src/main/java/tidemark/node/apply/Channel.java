@@ -7,7 +7,7 @@ import tidemark.core.apply.Worker;
 import tidemark.core.gate.Clearance;
 import tidemark.core.publish.Reach;
 import tidemark.node.cluster.Message;
-import tidemark.node.queue.QueueEnd;
+import tidemark.node.cluster.QueueEnd;
 import tidemark.node.queue.QueueReader;
 import tidemark.node.replica.Position;
 

@@ -11,7 +11,7 @@ import tidemark.core.log.Item;
 import tidemark.core.log.Moment;
 import tidemark.core.publish.Reach;
 import tidemark.node.cluster.Message;
-import tidemark.node.queue.QueueEnd;
+import tidemark.node.cluster.QueueEnd;
 import tidemark.node.task.Signal;
 
 /**

@@ -10,7 +10,7 @@ import tidemark.node.cluster.Post;
 import tidemark.node.cluster.Switchboard;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
-import tidemark.node.promote.SequenceWatch;
+import tidemark.node.promote.sequence.SequenceWatch;
 import tidemark.node.queue.Ledgers;
 import tidemark.node.queue.QueueReader;
 import tidemark.node.setup.Admission;

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import tidemark.core.log.Tail;
 import tidemark.core.routing.Share;
 import tidemark.node.cluster.Message;
-import tidemark.node.queue.QueueEnd;
+import tidemark.node.cluster.QueueEnd;
 import tidemark.node.queue.QueueWriter;
 
 /** Makes the reports for one link to the gate. Each names only the channels that have news. */

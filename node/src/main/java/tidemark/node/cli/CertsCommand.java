@@ -12,6 +12,7 @@ import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.Member;
+import tidemark.node.member.DataDir;
 import tidemark.node.security.Authority;
 import tidemark.node.security.CertificateFolder;
 

@@ -5,6 +5,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
+import tidemark.node.member.DataDir;
 
 /** The options that say what is replicated, and where to. They beat the configuration file. */
 final class Databases {

@@ -20,14 +20,15 @@ import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Existing;
 import tidemark.node.config.Member;
+import tidemark.node.member.DataDir;
 import tidemark.node.monitor.StatusClient;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.queue.Ledgers;
 import tidemark.node.replica.Installation;
-import tidemark.node.source.Footprint;
-import tidemark.node.source.Removal;
 import tidemark.node.source.Source;
+import tidemark.node.source.footprint.Footprint;
+import tidemark.node.source.footprint.Removal;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 

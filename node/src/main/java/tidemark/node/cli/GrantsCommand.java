@@ -10,7 +10,7 @@ import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.DatabaseUri;
-import tidemark.node.source.Delegation;
+import tidemark.node.source.footprint.Delegation;
 
 @Command(
     name = "grants",

@@ -6,6 +6,7 @@ import picocli.CommandLine.Option;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.ConfigFile;
+import tidemark.node.member.DataDir;
 import tidemark.node.security.CertificateFolder;
 import tidemark.node.security.Identity;
 

@@ -9,6 +9,8 @@ import picocli.CommandLine.Option;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.Member;
+import tidemark.node.member.DataDir;
+import tidemark.node.member.Node;
 
 @Command(
     name = "node",

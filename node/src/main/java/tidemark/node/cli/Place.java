@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 import tidemark.node.config.ConfigFile;
+import tidemark.node.member.DataDir;
 
 /** The options that say where a replicator keeps its settings and its queues. */
 final class Place {

@@ -17,6 +17,7 @@ import tidemark.node.config.ConfigException;
 import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Site;
+import tidemark.node.member.LocalNodes;
 import tidemark.node.promote.Basis;
 import tidemark.node.promote.Drain;
 import tidemark.node.promote.Promotion;

@@ -24,7 +24,7 @@ import tidemark.node.monitor.StatusClient;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.Installation;
-import tidemark.node.replica.Revisions;
+import tidemark.node.replica.revision.Revisions;
 import tidemark.node.setup.Setup;
 import tidemark.node.source.Recopying;
 import tidemark.node.source.Source;

@@ -1,2 +1,5 @@
-/** The commands, and the wiring of a node from its roles. */
+/**
+ * The commands, one class for each, and the groups of options that they share. {@code Tidemark}
+ * lists them, and turns their failures into messages and exit codes.
+ */
 package tidemark.node.cli;

@@ -6,7 +6,6 @@ import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.publish.Reach;
-import tidemark.node.queue.QueueEnd;
 
 /** What travels on a {@link Link}. */
 public sealed interface Message {

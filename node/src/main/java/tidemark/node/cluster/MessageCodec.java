@@ -8,7 +8,6 @@ import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.publish.Reach;
-import tidemark.node.queue.QueueEnd;
 
 /** A message's bytes: the protocol's version, a tag, the fields, and a checksum. */
 final class MessageCodec {

@@ -20,8 +20,8 @@ import tidemark.node.config.Copy;
 import tidemark.node.task.Signal;
 
 /** What the gate knows of one copy. */
-final class CopyState {
-  enum Phase {
+public final class CopyState {
+  public enum Phase {
     AWAY,
     BUILDING,
     FOLLOWING
@@ -58,20 +58,20 @@ final class CopyState {
     headway = new Headway(channels.size());
   }
 
-  Copy copy() {
+  public Copy copy() {
     return copy;
   }
 
-  List<Integer> channels() {
+  public List<Integer> channels() {
     return channels;
   }
 
-  Headway headway() {
+  public Headway headway() {
     return headway;
   }
 
   /** Wakes its keeper. */
-  Signal due() {
+  public Signal due() {
     return due;
   }
 
@@ -90,7 +90,7 @@ final class CopyState {
   }
 
   /** The server may be another than before, or have lost commits, so nothing known of it counts. */
-  synchronized void connected(int builds, Checkpoint first, Lsn floor) throws IOException {
+  public synchronized void connected(int builds, Checkpoint first, Lsn floor) throws IOException {
     requireSame(builds);
     publisher = new Publisher(channels.size());
     phase = Phase.FOLLOWING;
@@ -101,7 +101,7 @@ final class CopyState {
     checkpointed(first);
   }
 
-  synchronized void failed(String reason) {
+  public synchronized void failed(String reason) {
     if (!claimed) {
       awayNanos = phase == Phase.AWAY ? awayNanos : System.nanoTime();
       phase = Phase.AWAY;
@@ -109,21 +109,21 @@ final class CopyState {
     }
   }
 
-  synchronized void foundEmpty(int builds) {
+  public synchronized void foundEmpty(int builds) {
     empty |= builds == this.builds;
   }
 
   /** Whether its database answers, but holds nothing that the queues could add to. */
-  synchronized boolean isEmpty() {
+  public synchronized boolean isEmpty() {
     return empty;
   }
 
-  synchronized boolean isAwayForLessThan(Duration time) {
+  public synchronized boolean isAwayForLessThan(Duration time) {
     return phase == Phase.AWAY && System.nanoTime() - awayNanos < time.toNanos();
   }
 
   /** From now on what its keeper and its workers have seen of it does not count. */
-  synchronized void beginBuilding() {
+  public synchronized void beginBuilding() {
     claimed = true;
     empty = false;
     builds++;
@@ -133,23 +133,23 @@ final class CopyState {
   }
 
   /** While it is being built, it holds the queues here. */
-  synchronized void hold(Checkpoint start) {
+  public synchronized void hold(Checkpoint start) {
     checkpoint = Optional.of(start);
     consistent = start.consistent();
   }
 
-  synchronized void building(String from, CopyProgress now) {
+  public synchronized void building(String from, CopyProgress now) {
     if (claimed) {
       failure = "it is being built from " + from + ": " + now;
       progress = Optional.of(now);
     }
   }
 
-  synchronized Optional<CopyProgress> progress() {
+  public synchronized Optional<CopyProgress> progress() {
     return progress;
   }
 
-  synchronized void endBuilding(boolean built) {
+  public synchronized void endBuilding(boolean built) {
     claimed = false;
     progress = Optional.empty();
     whyNotBuilt = "";
@@ -161,19 +161,19 @@ final class CopyState {
     notifyAll();
   }
 
-  synchronized void notBuilt(String reason) {
+  public synchronized void notBuilt(String reason) {
     whyNotBuilt = "it cannot be built: " + reason;
   }
 
   /** Returns the number of builds so far. */
-  synchronized int awaitNotBuilding() throws InterruptedException {
+  public synchronized int awaitNotBuilding() throws InterruptedException {
     while (claimed) {
       wait();
     }
     return builds;
   }
 
-  synchronized void requireSame(int builds) throws IOException {
+  public synchronized void requireSame(int builds) throws IOException {
     if (builds != this.builds) {
       throw new IOException("it is being built anew");
     }
@@ -182,7 +182,7 @@ final class CopyState {
   /**
    * Whether a channel is stuck below the LSN for want of a handover, and none for another cause.
    */
-  synchronized boolean awaitsHandoverBelow(Lsn lsn) {
+  public synchronized boolean awaitsHandoverBelow(Lsn lsn) {
     return troubles.values().stream().allMatch(Message.Trouble.AWAITS_HANDOVER::equals)
         && troubles.keySet().stream().anyMatch(channel -> !reach(channel).lsn().covers(lsn));
   }
@@ -192,22 +192,22 @@ final class CopyState {
     return floor;
   }
 
-  synchronized Proposal proposal() {
+  public synchronized Proposal proposal() {
     return publisher.propose(channels::get);
   }
 
-  synchronized boolean isPublishDue() {
+  public synchronized boolean isPublishDue() {
     return publisher.isDue();
   }
 
   /** Whether a checkpoint is called for; one that has been asked for is not asked for again. */
-  synchronized boolean takeCursorsMoved() {
+  public synchronized boolean takeCursorsMoved() {
     boolean moved = cursorsMoved;
     cursorsMoved = false;
     return moved;
   }
 
-  synchronized void published(Moment now) {
+  public synchronized void published(Moment now) {
     if (phase == Phase.BUILDING) {
       return;
     }
@@ -226,7 +226,7 @@ final class CopyState {
     checkpoint = Optional.of(latest);
   }
 
-  synchronized void tookFrames(Checkpoint latest, IntFunction<Tail> tails) {
+  public synchronized void tookFrames(Checkpoint latest, IntFunction<Tail> tails) {
     if (phase != Phase.BUILDING && latest.totalBytes() > finishedBytes()) {
       List<Long> before = checkpoint.orElseThrow().bytes();
       List<Long> after = latest.bytes();
@@ -237,51 +237,51 @@ final class CopyState {
     checkpointed(latest);
   }
 
-  synchronized boolean mayServe(Proof proof) {
+  public synchronized boolean mayServe(Proof proof) {
     proof.gate().ifPresent(publisher::mustReach);
     return publisher.mayServe() && consistent.lsn().covers(floor);
   }
 
   /** Never true both ways, so two stuck copies are not given up for each other. */
-  boolean isAheadOf(CopyState other) {
+  public boolean isAheadOf(CopyState other) {
     int order = consistent.lsn().compareTo(other.consistent.lsn());
     return order > 0 || (order == 0 && finishedBytes() > other.finishedBytes());
   }
 
-  void fenced(long epoch) {
+  public void fenced(long epoch) {
     fence = epoch;
   }
 
-  long fence() {
+  public long fence() {
     return fence;
   }
 
-  Moment consistent() {
+  public Moment consistent() {
     return consistent;
   }
 
-  synchronized Phase phase() {
+  public synchronized Phase phase() {
     return phase;
   }
 
-  synchronized String failure() {
+  public synchronized String failure() {
     return failure;
   }
 
-  synchronized Optional<Checkpoint> checkpoint() {
+  public synchronized Optional<Checkpoint> checkpoint() {
     return checkpoint;
   }
 
-  synchronized Moment reach(int channel) {
+  public synchronized Moment reach(int channel) {
     return publisher.hint(copy.shard().indexOf(channel));
   }
 
-  synchronized Optional<String> trouble(int channel) {
+  public synchronized Optional<String> trouble(int channel) {
     return Optional.ofNullable(troubles.get(channel));
   }
 
   /** Channels that only wait for a troubled one, for a handover or to keep in step, are not it. */
-  synchronized int laggard() {
+  public synchronized int laggard() {
     return troubles.keySet().stream()
         .min(Comparator.comparing(channel -> reach(channel).lsn()))
         .orElse(channels.get(publisher.laggard()));

@@ -9,13 +9,13 @@ import tidemark.node.task.Scope;
 import tidemark.node.task.Signal;
 
 /** The gate's end of a link to a capture or to an apply node. */
-final class Exchange {
+public final class Exchange {
   private final Term term;
   private final Hub hub;
   private final Scope scope;
   private final Link link;
 
-  Exchange(Term term, Scope scope, Link link) {
+  public Exchange(Term term, Scope scope, Link link) {
     this.term = term;
     this.scope = scope;
     this.link = link;
@@ -23,7 +23,7 @@ final class Exchange {
   }
 
   /** Runs until the link fails. It returns at once if the other end works on other queues. */
-  void serve(Message hello) throws IOException {
+  public void serve(Message hello) throws IOException {
     long queues = hub.setup().queues();
     link.send(new Message.Welcome(term.leadership().number(), queues));
     link.expectRegularly(

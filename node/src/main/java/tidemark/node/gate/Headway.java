@@ -7,7 +7,7 @@ import java.util.function.IntPredicate;
 /**
  * The clocks by which one copy is judged: when it last got anywhere, and last answered the gate.
  */
-final class Headway {
+public final class Headway {
   /** Its keeper asks it something four times a second at least. */
   private static final long BREAK_NANOS = Duration.ofMillis(750).toNanos();
 
@@ -63,13 +63,13 @@ final class Headway {
     return abandoned;
   }
 
-  synchronized void answered() {
+  public synchronized void answered() {
     long now = System.nanoTime();
     answeringNanos = now - answeredNanos < BREAK_NANOS ? answeringNanos : now;
     answeredNanos = now;
   }
 
-  synchronized boolean hasBeenAnsweringFor(Duration time) {
+  public synchronized boolean hasBeenAnsweringFor(Duration time) {
     return System.nanoTime() - answeredNanos < BREAK_NANOS
         && answeredNanos - answeringNanos > time.toNanos();
   }

@@ -19,7 +19,7 @@ import tidemark.node.setup.Setup;
 import tidemark.node.task.Signal;
 
 /** What the gate's leader knows. Its links and its keepers meet here. */
-final class Hub {
+public final class Hub {
 
   private final Setup setup;
   private final Intake intake;
@@ -30,7 +30,7 @@ final class Hub {
   private final Map<Integer, Signal> captureNews = new ConcurrentHashMap<>();
   private final long roundNanos;
 
-  Hub(Setup setup, Config config) {
+  public Hub(Setup setup, Config config) {
     this.setup = setup;
     intake = new Intake(setup.channels(), setup.captures());
     sites =
@@ -47,19 +47,19 @@ final class Hub {
     roundNanos = Math.max(1, config.round().toNanos());
   }
 
-  Setup setup() {
+  public Setup setup() {
     return setup;
   }
 
-  Intake intake() {
+  public Intake intake() {
     return intake;
   }
 
-  List<SiteState> sites() {
+  public List<SiteState> sites() {
     return sites;
   }
 
-  Placer placer() {
+  public Placer placer() {
     return placer;
   }
 
@@ -118,13 +118,13 @@ final class Hub {
     }
   }
 
-  void published(SiteState site, Moment consistent) {
+  public void published(SiteState site, Moment consistent) {
     if (site.published(consistent)) {
       placer.wakeAll();
     }
   }
 
-  void cursorsChanged() {
+  public void cursorsChanged() {
     captureNews.values().forEach(Signal::raise);
   }
 
@@ -157,14 +157,14 @@ final class Hub {
   }
 
   /** What they have finished of all channels together. */
-  Message.Durable durable() {
+  public Message.Durable durable() {
     return durable(Share.whole(setup.channels()));
   }
 
   /**
    * A copy of the same shard to build this one from: the furthest on, at the same site if possible.
    */
-  Optional<CopyState> peerOf(Copy copy) {
+  public Optional<CopyState> peerOf(Copy copy) {
     return othersLike(copy).stream()
         .filter(dependents()::contains)
         .filter(other -> other.phase() == CopyState.Phase.FOLLOWING)
@@ -174,7 +174,7 @@ final class Hub {
   }
 
   /** The other copies of the same shard, at any site. */
-  List<CopyState> othersLike(Copy copy) {
+  public List<CopyState> othersLike(Copy copy) {
     return copies.values().stream()
         .filter(other -> !other.copy().equals(copy) && other.copy().shard().equals(copy.shard()))
         .toList();

@@ -12,12 +12,12 @@ import tidemark.core.log.Moment;
 import tidemark.core.log.Tail;
 import tidemark.core.routing.Share;
 import tidemark.node.cluster.Message;
-import tidemark.node.queue.QueueEnd;
+import tidemark.node.cluster.QueueEnd;
 
 /** What the gate has heard from the captures. */
-final class Intake {
+public final class Intake {
   /** A capture's latest report, for the status. */
-  record Heard(String node, Message.Marks marks, long atNanos) {}
+  public record Heard(String node, Message.Marks marks, long atNanos) {}
 
   private final Gate gate;
   private final QueueEnd.Segment[] segments;
@@ -87,7 +87,7 @@ final class Intake {
     return new Message.Cleared(placement, gate(), limit, ends);
   }
 
-  synchronized QueueEnd end(int channel) {
+  public synchronized QueueEnd end(int channel) {
     return new QueueEnd(gate.tail(channel), segments[channel]);
   }
 
@@ -105,12 +105,12 @@ final class Intake {
     return Optional.of(gate());
   }
 
-  int captures() {
+  public int captures() {
     return attempts.length;
   }
 
   /** The lowest mark or, during a pause, no more than where that began. */
-  synchronized Moment gate() {
+  public synchronized Moment gate() {
     return held.isPresent() ? held.get().at().min(gate.position()) : gate.position();
   }
 
@@ -128,28 +128,28 @@ final class Intake {
     held = Optional.empty();
   }
 
-  synchronized Optional<Pause.Hold> held() {
+  public synchronized Optional<Pause.Hold> held() {
     return held;
   }
 
-  synchronized int laggard() {
+  public synchronized int laggard() {
     return gate.laggard();
   }
 
-  synchronized Tail tail(int channel) {
+  public synchronized Tail tail(int channel) {
     return gate.tail(channel);
   }
 
   /** From the capture that the others wait for. */
-  synchronized Optional<Heard> heard() {
+  public synchronized Optional<Heard> heard() {
     return Optional.ofNullable(heard.get(gate.laggard() % attempts.length));
   }
 
-  synchronized List<Heard> allHeard() {
+  public synchronized List<Heard> allHeard() {
     return List.copyOf(heard.values());
   }
 
-  synchronized Optional<Heard> lastThrottled() {
+  public synchronized Optional<Heard> lastThrottled() {
     return throttled;
   }
 }

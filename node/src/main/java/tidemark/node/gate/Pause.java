@@ -17,14 +17,14 @@ import tidemark.node.task.Scope;
  * <p>It is held at a gate that has been {@linkplain Proof proved} to cover all that was ever
  * published. So a server that restarts meanwhile may answer readers once it has got there.
  */
-final class Pause {
+public final class Pause {
   private static final Logger LOG = LoggerFactory.getLogger(Pause.class);
   private static final String PATH = "/pause";
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final long LOOK_MILLIS = 20;
 
   /** Where the gate stands still, and since when by the clock. */
-  record Hold(Moment at, long sinceMillis) {}
+  public record Hold(Moment at, long sinceMillis) {}
 
   /** Written as JSON, so the hold is null if there is none. */
   private record Stored(Hold hold) {}
@@ -33,14 +33,14 @@ final class Pause {
   private final Intake intake;
 
   /** Takes over the hold of an earlier term. That must be done before anything is cleared. */
-  Pause(Term term) throws Exception {
+  public Pause(Term term) throws Exception {
     this.term = term;
     intake = term.hub().intake();
     term.coordinator().read(PATH, Stored.class).map(Stored::hold).ifPresent(intake::hold);
   }
 
   /** A gate that has been replaced fails instead, and so lets its successor answer. */
-  synchronized Message.PauseAnswer answer(Scope scope, Message.PauseRequest request)
+  public synchronized Message.PauseAnswer answer(Scope scope, Message.PauseRequest request)
       throws Exception {
     try {
       return request.pause() ? begin(scope) : end();

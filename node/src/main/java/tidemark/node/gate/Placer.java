@@ -20,7 +20,7 @@ import tidemark.node.task.Signal;
  * Shares the copies' channels among the apply nodes that have a link, anew whenever one comes or
  * goes. The {@link Roster} says which nodes a copy gets.
  */
-final class Placer {
+public final class Placer {
   private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
 
   /**
@@ -86,12 +86,12 @@ final class Placer {
   }
 
   /** A copy has begun or finished being built. */
-  void reconsider() {
+  public void reconsider() {
     stale.raise();
   }
 
   /** {@code epochs} gives a higher number each time. */
-  void run(Callable<Long> epochs) throws Exception {
+  public void run(Callable<Long> epochs) throws Exception {
     for (; ; stale.await(Long.MAX_VALUE / 2)) {
       Thread.sleep(SETTLE_MILLIS);
       List<Seat> present = List.copyOf(seats);
@@ -157,12 +157,12 @@ final class Placer {
         crew.stream().map(seat -> seat.node.name()).toList());
   }
 
-  void wakeAll() {
+  public void wakeAll() {
     seats.forEach(seat -> seat.changed.raise());
   }
 
   /** The node that applies each of the copy's channels, if one does. */
-  Map<Integer, String> nodesOf(Copy copy) {
+  public Map<Integer, String> nodesOf(Copy copy) {
     Map<Integer, String> nodes = new HashMap<>();
     for (Seat seat : seats) {
       seat.placements().stream()
@@ -173,7 +173,7 @@ final class Placer {
   }
 
   /** How many channels each node with a link applies, to all copies. */
-  Map<String, Integer> loads() {
+  public Map<String, Integer> loads() {
     Map<String, Integer> loads = new HashMap<>();
     for (Seat seat : seats) {
       int channels = seat.placements().stream().mapToInt(placed -> placed.channels().size()).sum();

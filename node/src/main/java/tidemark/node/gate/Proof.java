@@ -11,12 +11,12 @@ import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
 /** Rule 7: finds a gate that a server must reach before it may answer, from this moment on. */
-final class Proof {
+public final class Proof {
   private final Intake intake;
   private volatile Optional<List<Long>> epochs = Optional.empty();
 
   /** ZooKeeper is asked on a thread of its own, so that publishing never waits for it. */
-  Proof(Scope scope, Intake intake, Leadership leadership) {
+  public Proof(Scope scope, Intake intake, Leadership leadership) {
     this.intake = intake;
     scope.keep(
         new Retry("confirming the gate"),
@@ -29,7 +29,7 @@ final class Proof {
         });
   }
 
-  Optional<Moment> gate() {
+  public Optional<Moment> gate() {
     return epochs.flatMap(intake::gateAsOf);
   }
 }

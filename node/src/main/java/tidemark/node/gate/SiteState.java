@@ -18,7 +18,7 @@ import tidemark.node.config.Site;
 import tidemark.node.task.Signal;
 
 /** What the gate knows of one site: its copies, its consistent LSN, and what its head reads. */
-final class SiteState {
+public final class SiteState {
   private record Sample(long nanos, Lsn consistent) {}
 
   private static final long SAMPLE_NANOS = Duration.ofMillis(500).toNanos();
@@ -54,43 +54,43 @@ final class SiteState {
     copies.forEach(copy -> read.putIfAbsent(copy.copy().shard().number(), copy));
   }
 
-  Catalogs catalogs() {
+  public Catalogs catalogs() {
     return catalogs;
   }
 
-  Site site() {
+  public Site site() {
     return site;
   }
 
-  List<CopyState> copies() {
+  public List<CopyState> copies() {
     return copies;
   }
 
-  List<CopyState> copiesOf(int shard) {
+  public List<CopyState> copiesOf(int shard) {
     return byShard.get(shard);
   }
 
   /** The copy that answers readers for the shard. */
-  CopyState read(int shard) {
+  public CopyState read(int shard) {
     return read.get(shard);
   }
 
   /** Whether the head reads this copy, and has another to turn to. */
-  boolean couldMoveFrom(CopyState copy) {
+  public boolean couldMoveFrom(CopyState copy) {
     int shard = copy.copy().shard().number();
     return read(shard).equals(copy) && copiesOf(shard).size() > 1;
   }
 
-  void readFrom(CopyState copy) {
+  public void readFrom(CopyState copy) {
     read.put(copy.copy().shard().number(), copy);
   }
 
   /** Wakes the keeper of its head. */
-  Signal due() {
+  public Signal due() {
     return due;
   }
 
-  Moment consistent() {
+  public Moment consistent() {
     return consistent;
   }
 
@@ -108,66 +108,66 @@ final class SiteState {
   }
 
   /** A copy that was filled from the source cannot show what came before its snapshot. */
-  boolean canShow(Moment lsn) {
+  public boolean canShow(Moment lsn) {
     return read.values().stream().allMatch(copy -> lsn.lsn().covers(copy.floor()));
   }
 
   /** All shards have come this far. In step, they count on from there while it cannot be shown. */
-  void closingIn(Moment reached) {
+  public void closingIn(Moment reached) {
     unshown = reached;
   }
 
   /** The number of the active head's turn, which every copy is to take as its fence. */
-  long epoch() {
+  public long epoch() {
     return epoch;
   }
 
-  void beginTurn(DatabaseUri active, long number) {
+  public void beginTurn(DatabaseUri active, long number) {
     head = Optional.of(active);
     headFailure = "";
     epoch = number;
     copies.forEach(copy -> copy.due().raise());
   }
 
-  void headFailed(String reason) {
+  public void headFailed(String reason) {
     head = Optional.empty();
     headFailure = reason;
     open = false;
   }
 
   /** The server that readers connect to has been told to let them in. */
-  void opened() {
+  public void opened() {
     open = true;
   }
 
   /** Its only server has failed. */
-  void closed() {
+  public void closed() {
     inStepWith = Moment.ZERO;
     open = false;
   }
 
   /** Whether readers get answers, as far as the gate knows. */
-  boolean isOpen() {
+  public boolean isOpen() {
     return open && read.values().stream().allMatch(copy -> copy.failure().isEmpty());
   }
 
-  void spareFailed(DatabaseUri spare, String reason) {
+  public void spareFailed(DatabaseUri spare, String reason) {
     spareFailures.put(spare, "the spare head %s cannot take over: %s".formatted(spare, reason));
   }
 
-  void spareAnswered(DatabaseUri spare) {
+  public void spareAnswered(DatabaseUri spare) {
     spareFailures.remove(spare);
   }
 
-  List<String> warnings() {
+  public List<String> warnings() {
     return promoted ? List.of() : List.copyOf(spareFailures.values());
   }
 
-  Optional<DatabaseUri> head() {
+  public Optional<DatabaseUri> head() {
     return head;
   }
 
-  String headFailure() {
+  public String headFailure() {
     return headFailure;
   }
 
@@ -176,7 +176,7 @@ final class SiteState {
    * another of its shard went on. The last copy of a shard is given up only for the sake of another
    * site.
    */
-  boolean isGivenUp(CopyState copy) {
+  public boolean isGivenUp(CopyState copy) {
     boolean overtaken =
         copy.phase() != CopyState.Phase.BUILDING
             && copiesOf(copy.copy().shard().number()).stream()
@@ -188,11 +188,11 @@ final class SiteState {
   }
 
   /** It will never want another frame. */
-  void promoted() {
+  public void promoted() {
     promoted = true;
   }
 
-  boolean isPromoted() {
+  public boolean isPromoted() {
     return promoted;
   }
 
@@ -217,7 +217,7 @@ final class SiteState {
   }
 
   /** Handovers below this may never have been made, or may have been collected. */
-  Lsn floor() {
+  public Lsn floor() {
     return copies.stream().map(CopyState::floor).reduce(consistent.lsn(), Lsn::max);
   }
 
@@ -225,7 +225,7 @@ final class SiteState {
    * How far old versions may be collected. On one server that is all that is published. A shard
    * takes its snapshot after the head has read the LSN, so it keeps them for the retention.
    */
-  synchronized Lsn collectable() {
+  public synchronized Lsn collectable() {
     if (site.heads().isEmpty()) {
       return Lsn.MAX;
     }

@@ -7,13 +7,13 @@ import tidemark.node.config.Config;
 import tidemark.node.queue.Ledgers;
 
 /** What the keepers of one term as the gate's leader work with. */
-record Term(
+public record Term(
     Config config, Coordinator coordinator, Ledgers ledgers, Leadership leadership, Hub hub) {
   /** How many rounds a new gate needs to reach all copies, before it has time for anything else. */
   private static final int FIRST_ROUNDS = 100;
 
   /** How long the chore with this number waits, so that those of many copies begin one by one. */
-  Duration inTurn(int chore) {
+  public Duration inTurn(int chore) {
     return config.round().multipliedBy(FIRST_ROUNDS + chore);
   }
 }

@@ -1,9 +1,10 @@
 /**
- * The gate role: the hub between capture, the apply nodes and the replicas' consistent LSNs.
+ * The gate: marks come in from capture, and go out to the apply nodes as clearances.
  *
- * <p>Marks come in from capture ({@code Intake}) and go out as clearances. Reaches come in from the
- * apply nodes, and prompt a {@code CopyKeeper} to publish on that copy. Where a site has heads, its
- * {@code HeadKeeper} then publishes the lowest of the copies that the head reads from. Nothing here
- * is stored, and nothing on that path waits for a timer.
+ * <p>Each link is an {@code Exchange}, and all meet in the {@code Hub}. The {@code Intake} keeps
+ * the lowest mark, and the {@code Placer} says which node applies which channels. The reaches that
+ * come back go into a {@code CopyState}, which wakes that copy's keeper in {@code
+ * tidemark.node.publish}. Nothing on that path is stored, or waits for a timer, so a new leader
+ * starts from nothing.
  */
 package tidemark.node.gate;

@@ -14,7 +14,6 @@ import java.util.concurrent.TimeUnit;
 import tidemark.core.log.Lsn;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
-import tidemark.node.replica.Noticeboard;
 import tidemark.node.source.LogGauge;
 import tidemark.node.source.Source;
 import tidemark.node.task.Retry;

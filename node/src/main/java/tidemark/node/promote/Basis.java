@@ -2,6 +2,7 @@ package tidemark.node.promote;
 
 import java.util.List;
 import tidemark.core.log.Lsn;
+import tidemark.node.promote.sequence.SequenceReading;
 
 /**
  * What was learnt from the source and the queues before the fence. It is stored with the fence, so

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
-import tidemark.node.replica.Rewind;
+import tidemark.node.promote.convert.Phase;
 
 /**
  * A decision, with the servers that it names.

@@ -3,6 +3,7 @@ package tidemark.node.promote;
 import java.util.List;
 import java.util.Map;
 import tidemark.core.log.Lsn;
+import tidemark.node.promote.convert.Role;
 
 /**
  * What a promotion settles once, after the fence. It is in all servers before any is changed.
@@ -10,11 +11,4 @@ import tidemark.core.log.Lsn;
  * @param micros the source's time at the final LSN, or shortly before; 0 if it is not known
  * @param roles by the servers' tokens. The others stay fenced, and are of no more use.
  */
-record Decision(Lsn finalLsn, long micros, Map<String, Role> roles, List<String> notes) {
-  /** What a server becomes. */
-  enum Role {
-    WHOLE,
-    SHARD,
-    HEAD
-  }
-}
+public record Decision(Lsn finalLsn, long micros, Map<String, Role> roles, List<String> notes) {}

@@ -10,6 +10,9 @@ import java.util.stream.Collectors;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.promote.convert.ForeignTables;
+import tidemark.node.promote.convert.Phase;
+import tidemark.node.promote.convert.Steps;
 
 /** A head's ways to its shards: those that it had as a replica, and those that it gets. */
 final class HeadSteps {

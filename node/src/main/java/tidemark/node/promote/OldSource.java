@@ -7,7 +7,8 @@ import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
-import tidemark.node.source.SourceCatalog;
+import tidemark.node.promote.sequence.SequenceReading;
+import tidemark.node.source.footprint.SourceCatalog;
 import tidemark.node.task.Scope;
 
 /** The source of a planned promotion, which has to stop taking writes. */

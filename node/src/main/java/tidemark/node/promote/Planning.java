@@ -12,10 +12,17 @@ import tidemark.node.config.Copy;
 import tidemark.node.config.Site;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
-import tidemark.node.replica.HeadLayout;
+import tidemark.node.promote.convert.Conversion;
+import tidemark.node.promote.convert.DefinitionHistory;
+import tidemark.node.promote.convert.Outline;
+import tidemark.node.promote.convert.Phase;
+import tidemark.node.promote.convert.Role;
+import tidemark.node.promote.convert.Spread;
+import tidemark.node.promote.convert.Steps;
+import tidemark.node.promote.sequence.Sequences;
 import tidemark.node.replica.Installation;
-import tidemark.node.replica.Revisions;
-import tidemark.node.replica.Rewind;
+import tidemark.node.replica.head.HeadLayout;
+import tidemark.node.replica.revision.Revisions;
 import tidemark.node.setup.Setup;
 
 /**
@@ -89,9 +96,9 @@ final class Planning {
   }
 
   private Steps plan(Server server, Outline outline, Plan plan) throws SQLException {
-    Decision.Role role = chosen.decision().roles().get(server.token());
+    Role role = chosen.decision().roles().get(server.token());
     Steps steps = new Steps();
-    if (role == Decision.Role.HEAD) {
+    if (role == Role.HEAD) {
       HeadSteps.connect(steps, server.uri(), chosen.copies());
     }
     steps.require(
@@ -101,7 +108,7 @@ final class Planning {
             .formatted(lsn));
     Spread spread = new Spread(plan, (server.isHead() ? chosen.copies().get(0) : server).shard());
     new Conversion(server.session(), role, outline, spread, steps).plan();
-    if (role != Decision.Role.SHARD) {
+    if (role != Role.SHARD) {
       List<Session> shards = chosen.copies().stream().map(Server::session).toList();
       new Sequences(outline, shards, basis.sequences(), lsn).addTo(steps);
     }

@@ -12,6 +12,7 @@ import tidemark.core.log.Lsn;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
+import tidemark.node.promote.convert.Phase;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Task;
 

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
-import tidemark.node.replica.Rewind;
 
 /**
  * The outcome of a promotion. It is written as JSON, so what is absent is null.

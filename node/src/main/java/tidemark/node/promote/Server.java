@@ -19,7 +19,7 @@ import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.replica.Promoted;
-import tidemark.node.replica.Revisions;
+import tidemark.node.replica.revision.Revisions;
 import tidemark.node.task.Scope;
 
 /** One database of the site, copy or head, as it describes itself. */

@@ -6,6 +6,7 @@ import java.util.Objects;
 import tidemark.core.ProblemException;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
+import tidemark.node.promote.convert.Phase;
 
 /** Runs the steps that are stored in one server, each in the transaction that marks it as done. */
 final class StepRunner {

@@ -18,6 +18,7 @@ import tidemark.node.config.ConfigException;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.promote.Server.Standing;
+import tidemark.node.promote.convert.Role;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Task;
 
@@ -128,12 +129,12 @@ final class Survivors {
   Decision decide(Basis basis) throws SQLException {
     Best best = best();
     check(best, basis.gate());
-    Map<String, Decision.Role> roles = new HashMap<>();
+    Map<String, Role> roles = new HashMap<>();
     for (Server copy : best.shards()) {
-      roles.put(copy.token(), best.head().isEmpty() ? Decision.Role.WHOLE : Decision.Role.SHARD);
+      roles.put(copy.token(), best.head().isEmpty() ? Role.WHOLE : Role.SHARD);
     }
     if (best.head().isPresent()) {
-      roles.put(best.head().get().token(), Decision.Role.HEAD);
+      roles.put(best.head().get().token(), Role.HEAD);
     }
     // Reaching the gate proves that nothing published is missing.
     List<String> notes = new ArrayList<>(basis.gate().equals(Lsn.ZERO) ? best.doubts() : List.of());

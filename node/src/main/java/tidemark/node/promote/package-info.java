@@ -9,7 +9,7 @@
  * one stopped. Start with {@link tidemark.node.promote.Promotion}.
  *
  * <p>What the log does not carry has to be on the replica beforehand. The source's definitions
- * arrive with each schema change, and {@link tidemark.node.promote.SequenceWatch} keeps a recent
- * reading of its sequences there.
+ * arrive with each schema change, and {@link tidemark.node.promote.sequence.SequenceWatch} keeps a
+ * recent reading of its sequences there.
  */
 package tidemark.node.promote;

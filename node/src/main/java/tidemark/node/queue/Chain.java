@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import tidemark.core.log.Offset;
+import tidemark.node.cluster.QueueEnd;
 
 /**
  * The ledgers of one queue that have not been trimmed, oldest first.

@@ -15,13 +15,13 @@ import org.apache.bookkeeper.net.BookieId;
  *
  * @param present the registered nodes, those with a full disk included
  */
-record Ensembles(int copies, Set<BookieId> present, Set<BookieId> writable) {
-  static boolean name(LedgerMetadata ledger, BookieId node) {
+public record Ensembles(int copies, Set<BookieId> present, Set<BookieId> writable) {
+  public static boolean name(LedgerMetadata ledger, BookieId node) {
     return ledger.getAllEnsembles().values().stream().anyMatch(nodes -> nodes.contains(node));
   }
 
   /** Every node works out the same one, and ledgers are spread among them. */
-  Optional<BookieId> heir(LedgerMetadata ledger) {
+  public Optional<BookieId> heir(LedgerMetadata ledger) {
     if (ledger.getEnsembleSize() < copies
         && ledger.getAllEnsembles().values().stream().anyMatch(nodes -> spare(nodes).isEmpty())) {
       return Optional.empty();
@@ -36,7 +36,7 @@ record Ensembles(int copies, Set<BookieId> present, Set<BookieId> writable) {
   }
 
   /** The ledger with one more copy, on a node that holds all its entries already. */
-  LedgerMetadata with(LedgerMetadata ledger, BookieId heir) {
+  public LedgerMetadata with(LedgerMetadata ledger, BookieId heir) {
     int size = ledger.getEnsembleSize() + (ledger.getEnsembleSize() < copies ? 1 : 0);
     LedgerMetadataBuilder wider =
         LedgerMetadataBuilder.create()

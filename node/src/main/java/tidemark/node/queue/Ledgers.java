@@ -58,7 +58,7 @@ public final class Ledgers implements AutoCloseable {
     this.coordinator = coordinator;
   }
 
-  Coordinator coordinator() {
+  public Coordinator coordinator() {
     return coordinator;
   }
 
@@ -101,11 +101,11 @@ public final class Ledgers implements AutoCloseable {
   }
 
   /** What a queue node asks of whoever writes to a ledger. It is the same for all of ours. */
-  static byte[] key() throws GeneralSecurityException {
+  public static byte[] key() throws GeneralSecurityException {
     return DigestManager.generateMasterKey(NO_PASSWORD);
   }
 
-  static DigestManager digest(long ledger) throws GeneralSecurityException {
+  public static DigestManager digest(long ledger) throws GeneralSecurityException {
     return DigestManager.instantiate(
         ledger,
         NO_PASSWORD,
@@ -155,7 +155,7 @@ public final class Ledgers implements AutoCloseable {
   }
 
   /** All of this replicator's ledgers, as of now. */
-  List<Versioned<LedgerMetadata>> all() throws Exception {
+  public List<Versioned<LedgerMetadata>> all() throws Exception {
     connection().catchUp();
     List<Versioned<LedgerMetadata>> all = new ArrayList<>();
     LedgerManager records = client().getLedgerManager();
@@ -181,7 +181,7 @@ public final class Ledgers implements AutoCloseable {
     }
   }
 
-  Optional<Versioned<LedgerMetadata>> describe(long ledger) throws Exception {
+  public Optional<Versioned<LedgerMetadata>> describe(long ledger) throws Exception {
     return unlessDeleted(client().getLedgerManager().readLedgerMetadata(ledger));
   }
 
@@ -197,7 +197,7 @@ public final class Ledgers implements AutoCloseable {
   }
 
   /** A compare-and-set. */
-  Versioned<LedgerMetadata> replace(Versioned<LedgerMetadata> found, LedgerMetadata next)
+  public Versioned<LedgerMetadata> replace(Versioned<LedgerMetadata> found, LedgerMetadata next)
       throws Exception {
     return client()
         .getLedgerManager()
@@ -205,7 +205,7 @@ public final class Ledgers implements AutoCloseable {
         .get();
   }
 
-  Ensembles ensembles() throws Exception {
+  public Ensembles ensembles() throws Exception {
     RegistrationClient register = client().getMetadataClientDriver().getRegistrationClient();
     Set<BookieId> writable = register.getWritableBookies().get().getValue();
     Set<BookieId> present = new HashSet<>(register.getReadOnlyBookies().get().getValue());
@@ -214,11 +214,11 @@ public final class Ledgers implements AutoCloseable {
   }
 
   /** It follows coordination by itself, so this never waits once there is a connection. */
-  Register register() throws Exception {
+  public Register register() throws Exception {
     return (Register) context().getPlacementPolicy();
   }
 
-  BookieClient bookies() throws Exception {
+  public BookieClient bookies() throws Exception {
     return context().getBookieClient();
   }
 

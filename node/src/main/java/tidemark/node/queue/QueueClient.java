@@ -20,7 +20,7 @@ import tidemark.node.security.QueueTls;
 import tidemark.node.task.Scope;
 
 /** A connected BookKeeper client, and how it is set up. */
-final class QueueClient implements AutoCloseable {
+public final class QueueClient implements AutoCloseable {
   private static final int TIMEOUT_SECONDS = 5;
 
   /** It sets how soon the client leaves a coordination server that is paused or cut off. */
@@ -68,14 +68,14 @@ final class QueueClient implements AutoCloseable {
     }
   }
 
-  static String metadataUri(Config config) {
+  public static String metadataUri(Config config) {
     return config
         .existing()
         .map(existing -> existing.bookKeeper().toString())
         .orElse("zk+hierarchical://" + Coordinator.servers(config).replace(',', ';') + "/ledgers");
   }
 
-  static String bookieId(Config config, Member node) {
+  public static String bookieId(Config config, Member node) {
     return config.isAlone() ? node.name() : node.queueAddress();
   }
 

@@ -12,6 +12,7 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Offset;
 import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.QueueEnd;
 
 /**
  * Reads one queue, for one thread at a time. It asks only for frames that the writer has reported

@@ -18,6 +18,7 @@ import tidemark.core.log.Frame;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.node.cluster.DeposedException;
+import tidemark.node.cluster.QueueEnd;
 import tidemark.node.task.Retry;
 
 /**

@@ -69,7 +69,7 @@ public final class Register extends RackawareEnsemblePlacementPolicy {
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  synchronized Set<BookieId> writable() {
+  public synchronized Set<BookieId> writable() {
     return writable;
   }
 

@@ -3,7 +3,7 @@ package tidemark.node.queue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import tidemark.node.queue.QueueEnd.Segment;
+import tidemark.node.cluster.QueueEnd.Segment;
 
 /** The part of a chain that lies ahead of a reader, with no segment missing in between. */
 final class Route {

@@ -12,13 +12,13 @@ import java.util.regex.Pattern;
  * BookKeeper and RocksDB unpack native code into temporary files, 15 MB at each start, and remove
  * them only at an orderly exit. Once loaded, the files are not needed.
  */
-final class UnpackedLibraries {
+public final class UnpackedLibraries {
   private static final Pattern UNPACKED =
       Pattern.compile("(/.*/(?:librocksdbjni\\d+\\.so|(native\\d+)/[^/]+\\.so))$");
 
   private UnpackedLibraries() {}
 
-  static void remove() {
+  public static void remove() {
     // The checksum's library would otherwise be loaded later, with the first frame.
     var unused = Crc32cIntChecksum.computeChecksum(Unpooled.EMPTY_BUFFER);
     try {

@@ -12,7 +12,6 @@
  * <p>A new capture attempt first writes its number into the chain and then fences the last ledger.
  * From then on its predecessor can neither append to that ledger nor add another.
  *
- * <p>With several copies, each queue node looks after its own share: see {@link
- * tidemark.node.queue.Repair}. It trusts its disk only after it has caught up, at every start.
+ * <p>This is the client's side. The nodes that store the ledgers are in {@code server}.
  */
 package tidemark.node.queue;

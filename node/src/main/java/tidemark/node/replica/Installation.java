@@ -16,6 +16,9 @@ import tidemark.core.schema.Table;
 import tidemark.node.config.Copy;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.layout.RowArray;
+import tidemark.node.replica.view.ReaderSchema;
 
 /** Tidemark's own schemas on the replica, and the record there of who set them up. */
 public final class Installation {
@@ -29,9 +32,10 @@ public final class Installation {
    * setting, which the server checks as they open. So a shard that returns empty is, to readers,
    * one that is still down, and not one that lacks a table.
    */
-  static final String DOOR = "tidemark_data.door";
+  public static final String DOOR = "tidemark_data.door";
 
-  static final String OPEN_DOOR = "CREATE TEXT SEARCH CONFIGURATION " + DOOR + " (COPY = simple)";
+  public static final String OPEN_DOOR =
+      "CREATE TEXT SEARCH CONFIGURATION " + DOOR + " (COPY = simple)";
 
   /**
    * The replica's record.
@@ -56,7 +60,7 @@ public final class Installation {
   }
 
   /** {@code record} is the table that says whose the database is: a copy's, or a head's. */
-  static void requireReadable(Session session, String record) throws SQLException {
+  public static void requireReadable(Session session, String record) throws SQLException {
     Optional<Problem> refusal =
         session
             .first(
@@ -156,7 +160,7 @@ public final class Installation {
             + " WHERE datname = current_database() AND application_name = 'tidemark publish'");
   }
 
-  List<String> contents() throws SQLException {
+  public List<String> contents() throws SQLException {
     return session.texts(sql("contents.sql"));
   }
 
@@ -250,7 +254,8 @@ public final class Installation {
         floor.bits());
   }
 
-  void attach(Stored expected, String setup, long queues, String script) throws SQLException {
+  public void attach(Stored expected, String setup, long queues, String script)
+      throws SQLException {
     beginAttaching(expected, setup, queues);
     session.execute(script + "; COMMIT");
   }
@@ -289,11 +294,11 @@ public final class Installation {
         .toList();
   }
 
-  static SQLException overtaken() {
+  public static SQLException overtaken() {
     return new SQLException("another node has taken over preparing the replica", "40001");
   }
 
-  static String script() {
+  public static String script() {
     return sql("install.sql") + ReaderSchema.waiting();
   }
 

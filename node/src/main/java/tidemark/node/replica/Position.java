@@ -6,6 +6,7 @@ import tidemark.core.apply.Progress;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
+import tidemark.node.replica.layout.RowArray;
 
 /**
  * A channel's row on the replica.
@@ -22,7 +23,7 @@ public record Position(int channel, long commits, Progress progress, Lsn applied
     return new Position(channel, commits + 1, further, progress.applied().lsn());
   }
 
-  static Position read(ResultSet row) throws SQLException {
+  public static Position read(ResultSet row) throws SQLException {
     Offset frame = new Offset(row.getLong("frames"), row.getLong("bytes"), moment(row, "mark"));
     Progress.Cursor cursor =
         new Progress.Cursor(
@@ -34,7 +35,7 @@ public record Position(int channel, long commits, Progress progress, Lsn applied
   }
 
   /** In the order of the table's columns. */
-  void addTo(RowArray rows, long epoch) {
+  public void addTo(RowArray rows, long epoch) {
     Progress.Cursor cursor = progress.cursor();
     rows.add(
         channel,

@@ -28,7 +28,8 @@ public final class Promoted {
   }
 
   /** Ends the process if this is the only site. Others go on being fed. */
-  static void refuse(Session session, DatabaseUri uri, boolean onlySite) throws SQLException {
+  public static void refuse(Session session, DatabaseUri uri, boolean onlySite)
+      throws SQLException {
     Optional<Problem> problem = problem(session, uri);
     if (problem.isPresent()) {
       throw onlySite

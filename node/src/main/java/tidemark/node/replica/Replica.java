@@ -44,14 +44,14 @@ public final class Replica {
     onlySite = config.sites().size() == 1;
   }
 
-  Session openForKeys(Scope scope, String purpose) throws SQLException, UnbuiltException {
+  public Session openForKeys(Scope scope, String purpose) throws SQLException, UnbuiltException {
     Session session = open(scope, purpose).impatient(SILENCE);
     session.execute(PLANS);
     session.execute(SPARSE_LOG);
     return session;
   }
 
-  Session open(Scope scope, String purpose) throws SQLException, UnbuiltException {
+  public Session open(Scope scope, String purpose) throws SQLException, UnbuiltException {
     Session session = database.open(scope, purpose);
     boolean installed = Installation.exists(session);
     if (installed
@@ -72,7 +72,7 @@ public final class Replica {
     throw new UnbuiltException(copy);
   }
 
-  long queues() {
+  public long queues() {
     return queues;
   }
 }

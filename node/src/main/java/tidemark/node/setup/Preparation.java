@@ -29,11 +29,12 @@ import tidemark.node.cluster.Leadership;
 import tidemark.node.cluster.Notes;
 import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
+import tidemark.node.load.InitialCopy;
+import tidemark.node.load.Loader;
+import tidemark.node.load.Pieces;
 import tidemark.node.postgres.Database;
 import tidemark.node.replica.Installation;
-import tidemark.node.replica.Loader;
-import tidemark.node.replica.Pieces;
-import tidemark.node.replica.Revisions;
+import tidemark.node.replica.revision.Revisions;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
 

@@ -15,10 +15,9 @@ import tidemark.node.config.ConfigException;
 import tidemark.node.config.Copy;
 import tidemark.node.config.Site;
 import tidemark.node.postgres.Database;
-import tidemark.node.replica.Blueprint;
-import tidemark.node.replica.HeadLayout;
 import tidemark.node.replica.Installation;
-import tidemark.node.replica.Revisions;
+import tidemark.node.replica.head.HeadLayout;
+import tidemark.node.replica.revision.Revisions;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
 

@@ -1,8 +1,8 @@
 /**
- * What happens once, before the log is followed: checking both databases, copying the rows that
- * exist, and storing the plan. The leader of capture does it.
+ * What happens once, before the log is followed: checking both databases, choosing the plan, having
+ * the rows that exist loaded, and storing the {@code Setup} that all nodes work from. The leader of
+ * capture does it; start with {@code Preparation}.
  *
- * <p>The copy can be cut short at any point. Each attempt takes a new snapshot and mends what the
- * earlier ones left ({@code TableCopy}). The gate uses the same means to fill a copy that was lost.
+ * <p>{@code tidemark check} and {@code tidemark plan} take the same steps, and change nothing.
  */
 package tidemark.node.setup;

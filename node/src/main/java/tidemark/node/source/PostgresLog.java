@@ -10,6 +10,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
+import tidemark.node.source.footprint.Footprint;
 import tidemark.node.task.Scope;
 
 /**

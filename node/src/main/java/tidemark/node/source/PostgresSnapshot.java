@@ -19,6 +19,7 @@ import tidemark.node.postgres.Pages;
 import tidemark.node.postgres.RowRoom;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.source.footprint.SourceCatalog;
 import tidemark.node.task.Scope;
 
 /** The tables as an {@link Export} shows them. */

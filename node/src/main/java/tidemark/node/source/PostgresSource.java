@@ -14,6 +14,8 @@ import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.source.footprint.Footprint;
+import tidemark.node.source.footprint.SourceCatalog;
 import tidemark.node.task.Scope;
 
 /** A PostgreSQL database, read through one logical slot. */

@@ -16,7 +16,7 @@ import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.Installation;
-import tidemark.node.replica.PastSnapshot;
+import tidemark.node.replica.collect.PastSnapshot;
 import tidemark.node.setup.Setup;
 import tidemark.node.source.Export;
 import tidemark.node.source.Source;

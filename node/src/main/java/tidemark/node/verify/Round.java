@@ -18,7 +18,7 @@ import tidemark.core.routing.Router;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Sql;
-import tidemark.node.replica.PastSnapshot;
+import tidemark.node.replica.collect.PastSnapshot;
 import tidemark.node.verify.Freeze.Frozen;
 import tidemark.node.verify.Report.Outcome;
 import tidemark.node.verify.Report.Verdict;

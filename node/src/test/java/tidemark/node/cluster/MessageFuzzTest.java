@@ -19,7 +19,6 @@ import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.core.log.Tail;
 import tidemark.core.publish.Reach;
-import tidemark.node.queue.QueueEnd;
 
 class MessageFuzzTest {
   private static final int SEEDS = 2000;

@@ -9,7 +9,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tail;
 import tidemark.node.cluster.Message;
-import tidemark.node.queue.QueueEnd;
+import tidemark.node.cluster.QueueEnd;
 
 /** Four channels and two captures: the even attempts are of channels 0 and 2. */
 class IntakeTest {

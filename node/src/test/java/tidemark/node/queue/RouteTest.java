@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
-import tidemark.node.queue.QueueEnd.Segment;
+import tidemark.node.cluster.QueueEnd.Segment;
 
 class RouteTest {
   private final Route route = new Route();

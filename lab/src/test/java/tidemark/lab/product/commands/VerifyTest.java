@@ -31,7 +31,7 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.node.postgres.Session;
-import tidemark.node.replica.PastSnapshot;
+import tidemark.node.replica.collect.PastSnapshot;
 
 /** {@code verify} names exactly the rows that were tampered with, while the source is busy. */
 class VerifyTest {

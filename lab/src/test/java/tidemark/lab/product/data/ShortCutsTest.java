@@ -20,7 +20,7 @@ import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.SourceUri;
-import tidemark.node.replica.PublishSession;
+import tidemark.node.publish.PublishSession;
 import tidemark.node.replica.Replica;
 import tidemark.node.task.Scope;
 

@@ -1,0 +1,148 @@
+package tidemark.node.apply.write;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import tidemark.core.apply.Batch;
+import tidemark.core.apply.Stage;
+import tidemark.core.log.Tuple;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.replica.Position;
+import tidemark.node.replica.Replica;
+import tidemark.node.replica.UnbuiltException;
+import tidemark.node.replica.revision.Barriers;
+import tidemark.node.task.Scope;
+
+/**
+ * A connection on which workers commit. Commits do not wait for the disk: the publisher's next
+ * commit does that for all of them, before anything can be seen.
+ */
+public final class ApplySession implements Stage {
+  /** A lock that is held longer than this sends its channel off to wait by itself. */
+  private static final String SHORT_WAIT = "250ms";
+
+  private static final String LONG_WAIT = "5s";
+
+  private final Replica replica;
+  private final Session session;
+  private final Handovers handovers;
+  private final long epoch;
+  private final Barriers barriers;
+  private long plannedFor;
+
+  /** {@code epoch} numbers the placement under which this node has its channels. */
+  public ApplySession(
+      Scope scope, Replica replica, Barriers barriers, Handovers handovers, long epoch)
+      throws SQLException, UnbuiltException {
+    this.barriers = barriers;
+    this.handovers = handovers;
+    this.replica = replica;
+    this.epoch = epoch;
+    session = replica.openForKeys(scope, "apply " + epoch);
+    session.execute("SET synchronous_commit = off; SET lock_timeout = '" + SHORT_WAIT + "'");
+  }
+
+  /** Takes the channels from any earlier worker, whose next commit will fail (rule 5). */
+  public List<Position> claim(List<Integer> channels, boolean patient) throws SQLException {
+    List<Position> claimed =
+        session.list(
+            "UPDATE tidemark_data.channel SET epoch = ?, commits = commits + 1"
+                + " WHERE channel = ANY (?) AND epoch <= ?"
+                + " AND (SELECT queues FROM tidemark_data.setup) = ?"
+                + " AND (SELECT set_config('lock_timeout', ?, true)) IS NOT NULL RETURNING *",
+            Position::read,
+            epoch,
+            channels.stream().mapToInt(Integer::intValue).toArray(),
+            epoch,
+            replica.queues(),
+            patient ? LONG_WAIT : SHORT_WAIT);
+    if (claimed.size() < channels.size()) {
+      throw new SQLException("another node has taken over these channels", "57P01");
+    }
+    barriers.refresh(session);
+    return claimed;
+  }
+
+  /** For channels that have been claimed by now. */
+  public Batch newBatch() {
+    Barriers.Current current = barriers.current();
+    return new Batch(current.catalog(), current.tables());
+  }
+
+  @Override
+  public Meeting meeting(long barrier) {
+    return unchecked(() -> barriers.meeting(session, barrier));
+  }
+
+  /**
+   * Commits the batch and the positions together, if each follows the one that is stored. The rows
+   * are written at once, but the rest waits for {@code previous}, and fails with it.
+   */
+  public void commit(Batch batch, List<Position> positions, boolean patient, Future<?> previous)
+      throws SQLException, ExecutionException, InterruptedException {
+    if (plannedFor != barriers.current().number()) {
+      // PostgreSQL does not notice that a type in a prepared statement has been made anew.
+      plannedFor = barriers.current().number();
+      session.execute("DISCARD PLANS");
+    }
+
+    String patience = patient ? LONG_WAIT : SHORT_WAIT;
+    try {
+      Script script = new Script(session, barriers);
+      if (previous.isDone()) {
+        // The positions go first, so that a deposed worker fails before it has locked any row.
+        previous.get();
+        script.advance(positions, epoch, patience).write(batch);
+      } else {
+        script.write(batch).flush();
+        previous.get();
+        script.advance(positions, epoch, patience);
+      }
+      script.commit(batch.steps());
+    } catch (ExecutionException e) {
+      session.execute("ROLLBACK");
+      throw e;
+    } catch (SQLException e) {
+      if (!Database.isAway(e)) {
+        session.execute("ROLLBACK");
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public Optional<Staged> nextChunk(int channel, long stream, long after) {
+    return unchecked(
+        () ->
+            session.first(
+                "SELECT number, rolled_back, changes FROM tidemark_data.stage"
+                    + " WHERE channel = ? AND stream = ? AND number > ? ORDER BY number LIMIT 1",
+                row -> new Staged(row.getLong(1), row.getInt(2), row.getBytes(3)),
+                channel,
+                stream,
+                after));
+  }
+
+  @Override
+  public Optional<Tuple> handedOver(long handover) {
+    return unchecked(() -> Handovers.read(session, handover))
+        .or(() -> handovers.fetch(handover, session));
+  }
+
+  public int backendPid() throws SQLException {
+    return session.backendPid();
+  }
+
+  private static <T> T unchecked(Callable<T> lookUp) {
+    try {
+      return lookUp.call();
+    } catch (Exception e) {
+      throw new CompletionException(e); // The core knows nothing of SQL; the caller unwraps it.
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package tidemark.node.apply.write;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.replica.Replica;
+import tidemark.node.replica.UnbuiltException;
+import tidemark.node.replica.revision.Barriers;
+import tidemark.node.task.Scope;
+
+/** Looks at, and ends, the replica's server processes. */
+public final class Backends {
+  public static final String BLOCKED = "blocked by a lock held by ";
+
+  private static final String BLOCKERS = Sql.template(Backends.class, "blockers.sql", Map.of());
+
+  private final Session session;
+  private final Barriers barriers;
+
+  public Backends(Scope scope, Replica replica, Barriers barriers)
+      throws SQLException, UnbuiltException {
+    this.barriers = barriers;
+    session = replica.openForKeys(scope, "watch");
+    session.execute("RESET enable_seqscan; RESET enable_hashjoin");
+  }
+
+  /** Ends the connections of earlier placements: a paused worker may be holding locks. */
+  public void endZombies(long epoch) throws SQLException {
+    session.call(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
+            // Anyone can take our name, and trying to end another role's process would fail.
+            + " AND pg_has_role(usesysid, 'USAGE')"
+            + " AND substring(application_name FROM '^tidemark apply (\\d{1,18})$')::int8 < ?",
+        epoch);
+  }
+
+  /** Why this process of ours is slow, if the server or a schema change explains it. */
+  public Optional<String> explain(int pid) throws SQLException {
+    List<String> holders = session.texts(BLOCKERS, pid, pid);
+    Optional<String> change = barriers.making().map(what -> "a schema change (" + what + ") is ");
+    if (holders.isEmpty()) {
+      return change.map(subject -> subject + "being made");
+    }
+    return Optional.of(change.orElse("") + BLOCKED + String.join(", ", holders));
+  }
+
+  /** Fails if the server has restarted, which may have taken back the latest commits. */
+  public void ping() throws SQLException {
+    session.call("SELECT");
+  }
+}

@@ -1,0 +1,70 @@
+package tidemark.node.apply.write;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.postgresql.copy.CopyIn;
+import tidemark.core.apply.Writes;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Tuple;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Session;
+import tidemark.node.replica.layout.Layout;
+
+/**
+ * Many new rows, sent by {@code COPY}. That takes round trips of its own, but fills and logs a page
+ * at a time, so lanes that insert into one table get in each other's way far less.
+ */
+final class BulkInsert {
+  private static final int WORTHWHILE_ROWS = 400;
+
+  private final String statement;
+  private final byte[] rows;
+
+  BulkInsert(Table table, List<Writes.Version> inserted) {
+    statement = new Layout(table).copyInWithLsn();
+    ByteWriter out = new ByteWriter(96 * inserted.size());
+    for (Writes.Version version : inserted) {
+      Tuple row = version.row();
+      for (int column = 0; column < row.columns(); column++) {
+        if (row.hasValue(column)) {
+          escape(row.array(), row.from(column), row.to(column), out);
+        } else {
+          out.int8('\\').int8('N');
+        }
+        out.int8('\t');
+      }
+      out.decimal(version.from().bits()).int8('\n');
+    }
+    rows = out.toArray();
+  }
+
+  static boolean suits(List<Writes.Version> inserted) {
+    return inserted.size() >= WORTHWHILE_ROWS
+        && inserted.stream().allMatch(version -> version.row().largeBytes() == 0);
+  }
+
+  void run(Session session) throws SQLException {
+    CopyIn copy = session.copy().copyIn(statement);
+    copy.writeToCopy(rows, 0, rows.length);
+    copy.endCopy();
+  }
+
+  private static void escape(byte[] bytes, int from, int to, ByteWriter out) {
+    int run = from;
+    for (int i = from; i < to; i++) {
+      int escaped =
+          switch (bytes[i]) {
+            case '\\' -> '\\';
+            case '\t' -> 't';
+            case '\n' -> 'n';
+            case '\r' -> 'r';
+            default -> 0;
+          };
+      if (escaped != 0) {
+        out.bytes(bytes, run, i - run).int8('\\').int8(escaped);
+        run = i + 1;
+      }
+    }
+    out.bytes(bytes, run, to - run);
+  }
+}

@@ -1,0 +1,174 @@
+package tidemark.node.apply.write;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import tidemark.core.apply.Batch;
+import tidemark.core.apply.Stage;
+import tidemark.core.apply.Writes;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Fragment;
+import tidemark.core.log.Key;
+import tidemark.core.log.Lsn;
+import tidemark.node.postgres.Session;
+import tidemark.node.replica.Position;
+import tidemark.node.replica.layout.Fragments;
+import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.layout.RowArray;
+import tidemark.node.replica.revision.Barriers;
+
+/** A batch as SQL: one transaction, sent in one round trip unless it has many rows. */
+final class Script {
+
+  private final Barriers barriers;
+  private final StringBuilder sql = new StringBuilder("BEGIN; ");
+  private final List<Object> parameters = new ArrayList<>();
+  private final Session session;
+
+  Script(Session session, Barriers barriers) {
+    this.barriers = barriers;
+    this.session = session;
+  }
+
+  Script advance(List<Position> positions, long epoch, String patience) {
+    RowArray rows = new RowArray(positions.size());
+    positions.forEach(position -> position.addTo(rows, epoch));
+    long[] before = positions.stream().mapToLong(each -> each.appliedBefore().bits()).toArray();
+    add("SELECT tidemark_data.advance(?, ?, ?)", rows, before, patience);
+    return this;
+  }
+
+  Script write(Batch batch) throws SQLException {
+    List<BulkInsert> bulkInserts = new ArrayList<>();
+    for (Batch.Kept kept : batch.fragments()) {
+      Fragment fragment = kept.fragment();
+      add(
+          Fragments.INSERT,
+          fragment.name(),
+          fragment.offset(),
+          fragment.bytes(),
+          kept.until().bits());
+    }
+    ByteWriter insertedKeys = new ByteWriter(0);
+    for (Writes writes : batch.writes()) {
+      boolean bulk = BulkInsert.suits(writes.inserted());
+      if (bulk) {
+        bulkInserts.add(new BulkInsert(writes.table(), writes.inserted()));
+      }
+      apply(writes, bulk ? List.of() : writes.inserted());
+      if (!writes.inserted().isEmpty()) {
+        insertedKeys.int32(writes.table().id()).varint(writes.inserted().size());
+        writes.inserted().forEach(row -> new Key(writes.table(), row.row()).writeTo(insertedKeys));
+      }
+    }
+    if (insertedKeys.size() > 0) {
+      add(
+          "INSERT INTO tidemark_data.inserted VALUES (?, ?)",
+          batch.newestCommit().bits(),
+          insertedKeys.toArray());
+    }
+    for (BulkInsert insert : bulkInserts) {
+      flush();
+      insert.run(session);
+    }
+    batch.spent().forEach(value -> add(Fragments.DELETE, value.name()));
+    return this;
+  }
+
+  void commit(List<Stage.Step> steps) throws SQLException {
+    for (Stage.Step step : steps) {
+      if (step instanceof Stage.Revise revise) {
+        flush();
+        barriers.revise(session, revise);
+      } else {
+        addStep(step);
+      }
+    }
+    add("COMMIT");
+    flush();
+  }
+
+  void flush() throws SQLException {
+    if (!sql.isEmpty()) {
+      session.call(sql.toString(), parameters.toArray());
+    }
+    sql.setLength(0);
+    parameters.clear();
+  }
+
+  private void addStep(Stage.Step step) {
+    if (step instanceof Stage.Put put) {
+      add(
+          "INSERT INTO tidemark_data.stage VALUES (?, ?, ?, ?, DEFAULT, ?)",
+          put.channel(),
+          put.chunk().stream(),
+          put.number(),
+          put.chunk().newestSavepoint(),
+          put.chunk().encoded());
+    } else if (step instanceof Stage.RollBack back && back.savepoint() == 0) {
+      add(
+          "DELETE FROM tidemark_data.stage WHERE channel = ? AND stream = ?",
+          back.channel(),
+          back.stream());
+    } else if (step instanceof Stage.RollBack back) {
+      add(
+          "UPDATE tidemark_data.stage SET rolled_back = ? WHERE channel = ? AND stream = ?"
+              + " AND newest_savepoint >= ? AND rolled_back > ?",
+          back.savepoint(),
+          back.channel(),
+          back.stream(),
+          back.savepoint(),
+          back.savepoint());
+    } else if (step instanceof Stage.Remove remove) {
+      add(
+          "DELETE FROM tidemark_data.stage WHERE channel = ? AND stream = ? AND number = ?",
+          remove.channel(),
+          remove.stream(),
+          remove.number());
+    } else if (step instanceof Stage.Clear clear) {
+      add("DELETE FROM tidemark_data.stage WHERE channel = ? AND stream > 0", clear.channel());
+    } else if (step instanceof Stage.Defer defer) {
+      add(
+          "INSERT INTO tidemark_data.stage SELECT ?, ?, coalesce(max(number), 0) + 1, 0, 2147483647, ? FROM tidemark_data.stage WHERE channel = ? AND stream = ?",
+          defer.channel(),
+          defer.stream(),
+          defer.encoded(),
+          defer.channel(),
+          defer.stream());
+    } else if (step instanceof Stage.Arrive arrive) {
+      add(Barriers.ARRIVE, arrive.channel(), arrive.barrier());
+    } else if (step instanceof Stage.HandOver hand) {
+      add(
+          new Layout(hand.table()).routines().handOver(),
+          hand.handover(),
+          hand.commit().bits(),
+          RowArray.of(List.of(new Writes.Version(hand.key(), Lsn.ZERO, Lsn.MAX))));
+    }
+  }
+
+  private void apply(Writes writes, List<Writes.Version> inserted) throws SQLException {
+    RowArray[] lists = {
+      RowArray.of(writes.passing()),
+      RowArray.of(writes.deleted()),
+      RowArray.of(writes.updated()),
+      RowArray.of(inserted)
+    };
+    StringJoiner arguments = new StringJoiner(", ");
+    for (RowArray list : lists) {
+      arguments.add(list.placeholder());
+    }
+    if (BulkUndo.suits(writes)) {
+      flush();
+      BulkUndo.write(session, writes, arguments.toString(), List.of(lists));
+    } else {
+      String function = barriers.current().applyFunctions().get(writes.table().id());
+      add("SELECT " + function + "(" + arguments + ")", (Object[]) lists);
+    }
+  }
+
+  private void add(String statement, Object... values) {
+    sql.append(statement).append("; ");
+    parameters.addAll(List.of(values));
+  }
+}

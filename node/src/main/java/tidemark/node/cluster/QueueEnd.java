@@ -1,0 +1,32 @@
+package tidemark.node.cluster;
+
+import tidemark.core.log.ByteReader;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Tail;
+
+/**
+ * What a reader needs to know of a queue's end. With it, one that keeps up never asks coordination.
+ *
+ * @param segment the writer's ledger, which has every frame from its first up to the tail
+ */
+public record QueueEnd(Tail tail, Segment segment) {
+  public static final QueueEnd UNKNOWN = new QueueEnd(Tail.UNKNOWN, Segment.NONE);
+
+  /** A {@code Chain.Segment}, in brief. */
+  public record Segment(long number, long ledger, long firstFrame) {
+    public static final Segment NONE = new Segment(0, 0, 0);
+
+    public Segment later(Segment other) {
+      return other.number > number ? other : this;
+    }
+  }
+
+  public void writeTo(ByteWriter out) {
+    tail.writeTo(out);
+    out.varint(segment.number).varint(segment.ledger).varint(segment.firstFrame);
+  }
+
+  public static QueueEnd read(ByteReader in) {
+    return new QueueEnd(Tail.read(in), new Segment(in.varint(), in.varint(), in.varint()));
+  }
+}

@@ -1,0 +1,210 @@
+package tidemark.node.diagnosis;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.log.Tail;
+import tidemark.core.schema.Catalog;
+import tidemark.node.cluster.Message;
+import tidemark.node.config.Config;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.gate.CopyState;
+import tidemark.node.gate.Hub;
+import tidemark.node.gate.Intake;
+import tidemark.node.gate.SiteState;
+import tidemark.node.monitor.Report;
+import tidemark.node.monitor.Status;
+
+/**
+ * Makes the status from what the gate knows anyway. It only reads, and when no one asks, it looks
+ * at one LSN of each site a few times a second.
+ */
+public final class Diagnosis {
+  private static final long OBSERVE_MILLIS = 200;
+
+  private final Config config;
+  private final Hub hub;
+  private final Lookout lookout;
+  private final Map<SiteState, Lag> lags = new LinkedHashMap<>();
+  private final History history = new History();
+  private final Chronicle chronicle = new Chronicle();
+  private Catalog catalog = Catalog.EMPTY;
+  private List<List<String>> tables = List.of();
+
+  public Diagnosis(Config config, Hub hub, Lookout lookout) {
+    this.config = config;
+    this.hub = hub;
+    this.lookout = lookout;
+    hub.sites().forEach(site -> lags.put(site, new Lag(System.nanoTime())));
+  }
+
+  public void keepObserving() throws InterruptedException {
+    for (; ; Thread.sleep(OBSERVE_MILLIS)) {
+      observe();
+      chronicle();
+    }
+  }
+
+  private synchronized void chronicle() {
+    long now = System.nanoTime();
+    lags.forEach(
+        (site, lag) ->
+            chronicle.note(
+                site.site().name(),
+                lag.millis(now, System.currentTimeMillis()),
+                () -> site(site, observe())));
+  }
+
+  private synchronized Upstream observe() {
+    Upstream upstream = Upstream.look(hub.intake(), lookout);
+    long now = upstream.nowNanos();
+    lags.forEach((site, lag) -> lag.look(now, site.consistent(), upstream.end()));
+
+    SiteState first = hub.sites().get(0);
+    Lsn consistent = first.consistent().lsn();
+    if (history.isDue(now)
+        && !consistent.equals(Lsn.ZERO)
+        && !upstream.gate().equals(Moment.ZERO)) {
+      history.add(
+          upstream
+              .sighting()
+              .map(seen -> new History.Point(seen.askedNanos(), seen.reading().flushed()))
+              .orElse(new History.Point(now, upstream.read().lsn())),
+          new History.Point(now, consistent),
+          lagMillis(first, upstream),
+          queuedBytes());
+    }
+    return upstream;
+  }
+
+  public synchronized Report report() {
+    return new Report(status(0, true), history.samples());
+  }
+
+  /** As seen from the site with this number. */
+  public synchronized Status status(int number, boolean withChannels) {
+    Upstream upstream = observe();
+    SiteState site = hub.sites().get(number);
+    List<Status.Site> sites = hub.sites().stream().map(each -> site(each, upstream)).toList();
+    Status.Site own = sites.get(number);
+    Lsn consistent = lags.get(site).consistent().lsn();
+    return new Status(
+        own.consistentLsn(),
+        upstream.gate().toString(),
+        own.lagMs(),
+        consistent.equals(Lsn.ZERO)
+            ? null
+            : Math.max(0, upstream.sourceLsn().bits() - consistent.bits()),
+        own.waitingFor(),
+        hub.sites().stream()
+            .flatMap(each -> each.copies().stream())
+            .flatMap(copy -> copy.progress().stream())
+            .findFirst()
+            .orElse(null),
+        upstream.throttle().orElse(null),
+        warnings(),
+        lookout.source(upstream.heard().map(heard -> upstream.read().lsn())),
+        new Status.Queues(queuedBytes(), config.queue().capBytes()),
+        hub.intake().heard().map(Intake.Heard::node).orElse(""),
+        withChannels ? channels(site, upstream) : List.of(),
+        lookout.nodes(upstream.captureNodes(), Optional.of(hub.placer().loads())),
+        sites,
+        hub.sites().stream().flatMap(each -> copies(each, upstream).stream()).toList());
+  }
+
+  /** Which tables each channel carries, by their present names. */
+  @SuppressWarnings("ReferenceEquality") // Comparing a large catalog costs more than the status.
+  private List<List<String>> tables() {
+    SiteState first = hub.sites().get(0);
+    Catalog now = first.catalogs().at(first.consistent().lsn()).catalog();
+    if (tables.isEmpty() || now != catalog) {
+      catalog = now;
+      tables = hub.setup().plan().tablesByChannel(now);
+    }
+    return tables;
+  }
+
+  private List<String> warnings() {
+    List<String> warnings = new ArrayList<>(lookout.warnings());
+    hub.sites().forEach(site -> warnings.addAll(site.warnings()));
+    return warnings;
+  }
+
+  private long lagMillis(SiteState site, Upstream upstream) {
+    return lags.get(site).millis(upstream.nowNanos(), System.currentTimeMillis());
+  }
+
+  private long queuedBytes() {
+    Message.Durable durable = hub.durable();
+    if (durable.equals(Message.Durable.UNKNOWN)) {
+      return 0;
+    }
+    Intake intake = hub.intake();
+    long all =
+        IntStream.range(0, hub.setup().channels()).mapToLong(c -> intake.tail(c).bytes()).sum();
+    return Math.max(0, all - durable.bytes());
+  }
+
+  private Status.Site site(SiteState site, Upstream upstream) {
+    Lag lag = lags.get(site);
+    long millis = lagMillis(site, upstream);
+    return new Status.Site(
+        site.site().name(),
+        lag.consistent().toString(),
+        site.head().map(DatabaseUri::toString).orElse(null),
+        site.isOpen(),
+        lag.isKnown() ? millis : null,
+        new Hindrance(hub, site, upstream, tables()).find(lag, millis).orElse(null));
+  }
+
+  private List<Status.Channel> channels(SiteState site, Upstream upstream) {
+    long lagMillis = lagMillis(site, upstream);
+    List<List<String>> names = tables();
+    Map<Integer, String> queueTroubles = upstream.queueTroubles();
+    Map<CopyState, Map<Integer, String>> nodes = new HashMap<>();
+    List<Status.Channel> channels = new ArrayList<>();
+    for (int channel = 0; channel < names.size(); channel++) {
+      CopyState copy = site.read(channel % site.site().shards());
+      Tail tail = hub.intake().tail(channel);
+      int index = copy.copy().shard().indexOf(channel);
+      long finished = copy.checkpoint().map(known -> known.bytes().get(index)).orElse(0L);
+      Moment reach = copy.reach(channel).max(lags.get(site).consistent());
+      channels.add(
+          new Status.Channel(
+              channel,
+              names.get(channel),
+              tail.mark().toString(),
+              reach.toString(),
+              lags.get(site).millisAt(reach, lagMillis),
+              Math.max(0, tail.bytes() - finished),
+              nodes.computeIfAbsent(copy, read -> hub.placer().nodesOf(read.copy())).get(channel),
+              queueTroubles.getOrDefault(channel, copy.trouble(channel).orElse(null))));
+    }
+    return channels;
+  }
+
+  private List<Status.Copy> copies(SiteState site, Upstream upstream) {
+    long lagMillis = lagMillis(site, upstream);
+    List<Status.Copy> copies = new ArrayList<>();
+    for (CopyState copy : site.copies()) {
+      copies.add(
+          new Status.Copy(
+              copy.copy().name(),
+              site.isGivenUp(copy) ? "given up" : copy.phase().name().toLowerCase(Locale.ROOT),
+              copy.consistent().toString(),
+              lags.get(site).millisAt(copy.consistent(), lagMillis),
+              site.read(copy.copy().shard().number()).equals(copy),
+              copy.failure().isEmpty()
+                  ? copy.trouble(copy.laggard()).orElse(null)
+                  : copy.failure()));
+    }
+    return copies;
+  }
+}

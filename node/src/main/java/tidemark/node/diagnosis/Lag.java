@@ -1,0 +1,97 @@
+package tidemark.node.diagnosis;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+
+/**
+ * How far one site is behind, judged from looks at it. The age of its last commit is an upper
+ * bound, but grows while the source is quiet. So the lag is no more than the time since a moment
+ * whose whole log the site is known to have.
+ */
+final class Lag {
+  private static final long STUCK_NANOS = Duration.ofMillis(800).toNanos();
+
+  /** At this time of ours, the source had no commit beyond this LSN. */
+  record End(long nanos, Lsn lsn) {}
+
+  private Moment consistent = Moment.ZERO;
+
+  /** When the consistent LSN last moved, or had nowhere to go. */
+  private long contentNanos;
+
+  /** The latest time whose whole log has been published; not known at first. */
+  private OptionalLong wholeNanos = OptionalLong.empty();
+
+  /** An end that the site had not reached when it was seen. */
+  private Optional<End> chased = Optional.empty();
+
+  private final long begunNanos;
+
+  Lag(long nowNanos) {
+    begunNanos = nowNanos;
+    contentNanos = nowNanos;
+  }
+
+  /** Without an {@code end}, nothing vouches that the source has no more. */
+  void look(long nowNanos, Moment published, Optional<End> end) {
+    if (!consistent.covers(published)) {
+      contentNanos = nowNanos;
+    }
+    consistent = published.max(consistent); // A server with an old disk shows nothing meanwhile.
+    chased.filter(this::hasReached).ifPresent(this::reached);
+    end.filter(this::hasReached).ifPresent(this::reached);
+    chased = chased.filter(old -> !hasReached(old)).or(() -> end);
+  }
+
+  private boolean hasReached(End end) {
+    return consistent.lsn().covers(end.lsn());
+  }
+
+  private void reached(End end) {
+    wholeNanos = OptionalLong.of(later(end.nanos(), wholeNanos.orElse(end.nanos())));
+    contentNanos = later(end.nanos(), contentNanos);
+  }
+
+  Moment consistent() {
+    return consistent;
+  }
+
+  boolean isStuck(long nowNanos) {
+    return nowNanos - contentNanos >= STUCK_NANOS;
+  }
+
+  long standingMillis(long nowNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(nowNanos - contentNanos);
+  }
+
+  /** Otherwise {@link #millis} is only the time since the looks began, and it may be far more. */
+  boolean isKnown() {
+    return wholeNanos.isPresent() || consistent.micros() != 0;
+  }
+
+  long millis(long nowNanos, long epochMillis) {
+    long sinceWhole = TimeUnit.NANOSECONDS.toMillis(nowNanos - wholeNanos.orElse(begunNanos));
+    if (consistent.micros() == 0) {
+      return sinceWhole;
+    }
+    // By another clock than ours, which must not hide that the site stands still if it runs ahead.
+    long age = Math.max(standingMillis(nowNanos), epochMillis - consistent.micros() / 1000);
+    return wholeNanos.isPresent() ? Math.min(age, sinceWhole) : age;
+  }
+
+  /** The lag of a channel or a copy that has come to {@code reach}, when the site has this one. */
+  long millisAt(Moment reach, long siteMillis) {
+    if (reach.micros() == 0 || consistent.micros() == 0) {
+      return reach.micros() == 0 ? siteMillis : 0;
+    }
+    return Math.max(0, siteMillis - (reach.micros() - consistent.micros()) / 1000);
+  }
+
+  private static long later(long oneNanos, long otherNanos) {
+    return oneNanos - otherNanos > 0 ? oneNanos : otherNanos;
+  }
+}

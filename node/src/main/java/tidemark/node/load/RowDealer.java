@@ -1,0 +1,113 @@
+package tidemark.node.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.log.Tuple;
+import tidemark.core.routing.PartitionHash;
+import tidemark.core.routing.Router;
+import tidemark.core.routing.Shard;
+import tidemark.node.source.Source;
+
+/**
+ * Takes the rows of a piece, and passes each, with its tag, to the shards that hold its channel.
+ */
+final class RowDealer implements Source.Rows {
+  private static final String ESCAPES = "bfnrtv";
+  private static final String ESCAPED = "\b\f\n\r\t\013";
+
+  private final Router.Route route;
+  private final Pieces.Name piece;
+  private final Shard[] shards;
+  private final OutputStream[] outputs;
+  private final BitSet places;
+
+  /** Whether every shard here holds the whole table, so that no key need be looked at. */
+  private final boolean undivided;
+
+  private final int[] hashed;
+  private final List<Optional<String>> values;
+  private final byte[] ending = new byte[24];
+  private long rows;
+
+  /** Adds the rows' places to {@code places}, whichever shard they belong to. */
+  RowDealer(Router.Route route, Pieces.Name piece, Map<Shard, Loader.Load> loads, BitSet places) {
+    this.route = route;
+    this.piece = piece;
+    this.places = places;
+    shards = loads.keySet().toArray(Shard[]::new);
+    outputs = loads.values().stream().map(Loader.Load::rows).toArray(OutputStream[]::new);
+    undivided = loads.keySet().stream().allMatch(s -> route.slices().stream().allMatch(s::holds));
+    hashed = Arrays.stream(PartitionHash.hashedColumns(route.table())).sorted().toArray();
+    values = new ArrayList<>(Collections.nCopies(route.table().columns().size(), Optional.empty()));
+  }
+
+  @Override
+  public void take(int place, byte[] bytes, int from, int to) throws IOException {
+    rows++;
+    places.set(place);
+    int start = writeEnding(piece.tag(place));
+    int channel = undivided ? route.slices().get(0) : channel(bytes, from, to);
+    for (int i = 0; i < shards.length; i++) {
+      if (shards[i].holds(channel)) {
+        outputs[i].write(bytes, from, to - from);
+        outputs[i].write(ending, start, ending.length - start);
+      }
+    }
+  }
+
+  long rows() {
+    return rows;
+  }
+
+  /** Puts a tab, the negative tag and a newline at the buffer's end, and returns their start. */
+  private int writeEnding(long tag) {
+    int at = ending.length;
+    ending[--at] = '\n';
+    for (long rest = -tag; rest > 0; rest /= 10) {
+      ending[--at] = (byte) ('0' + rest % 10);
+    }
+    ending[--at] = '-';
+    ending[--at] = '\t';
+    return at;
+  }
+
+  /** Looks no further than the key, and copies nothing else: a row may be huge. */
+  private int channel(byte[] bytes, int from, int to) {
+    for (int next = 0, column = 0, start = from, i = from; next < hashed.length; i++) {
+      if (i == to || bytes[i] == '\t') {
+        if (column == hashed[next]) {
+          values.set(column, Optional.of(unescape(new String(bytes, start, i - start, UTF_8))));
+          next++;
+        }
+        column++;
+        start = i + 1;
+      }
+    }
+    return route.channel(Tuple.of(values));
+  }
+
+  private static String unescape(String field) {
+    if (field.indexOf('\\') < 0) {
+      return field;
+    }
+    StringBuilder text = new StringBuilder();
+    for (int i = 0; i < field.length(); i++) {
+      char next = field.charAt(i);
+      if (next == '\\') {
+        next = field.charAt(++i);
+        next = ESCAPES.indexOf(next) < 0 ? next : ESCAPED.charAt(ESCAPES.indexOf(next));
+      }
+      text.append(next);
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,60 @@
+package tidemark.node.load;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import tidemark.node.postgres.Session;
+
+/**
+ * Reads a table's pages just behind the loads that fill it.
+ *
+ * <p>The first reader of a row marks it as committed. Left to the building of an index, that writes
+ * every page a second time and, with checksums, logs it whole. Done at once, the page has reached
+ * neither the disk nor a checkpoint, and it costs nothing but the reading.
+ */
+final class Wake {
+  private final String table;
+
+  /** Where the table ended when each running load began. */
+  private final List<Long> starts = new ArrayList<>();
+
+  private long readUpTo = -1;
+
+  Wake(String table) {
+    this.table = table;
+  }
+
+  /** Returns what to pass to {@link #follow}. */
+  long begin(Session session) throws SQLException {
+    long start = end(session);
+    synchronized (this) {
+      starts.add(start);
+      readUpTo = readUpTo < 0 ? start : readUpTo;
+    }
+    return start;
+  }
+
+  /** The load has committed. Reads on to where the oldest one that still runs began. */
+  void follow(Session session, long start) throws SQLException {
+    long end = end(session);
+    long from;
+    long to;
+    synchronized (this) {
+      starts.remove(Long.valueOf(start));
+      from = readUpTo;
+      to = Math.max(from, starts.stream().reduce(end, Math::min));
+      readUpTo = to;
+    }
+    if (to > from) {
+      session.execute(
+          "SELECT count(*) FROM ONLY %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'"
+              .formatted(table, from, to));
+    }
+  }
+
+  private long end(Session session) throws SQLException {
+    return Long.parseLong(
+        session.text(
+            "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::int", table));
+  }
+}

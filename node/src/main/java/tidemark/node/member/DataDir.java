@@ -1,0 +1,159 @@
+package tidemark.node.member;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import org.apache.commons.io.file.PathUtils;
+import tidemark.core.log.Format;
+import tidemark.node.Json;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigException;
+import tidemark.node.config.ConfigFile;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Member;
+import tidemark.node.config.Selection;
+import tidemark.node.config.Site;
+import tidemark.node.config.SourceUri;
+
+/** A node's folder, held by one process at a time. */
+public final class DataDir implements AutoCloseable {
+  public static final String DEFAULT = "tidemark-data";
+  private static final String LOCK = "lock";
+  private static final String FORMAT = "format";
+  private static final String RUN = "run.json";
+  private static final List<String> OURS =
+      List.of("coordination", "queue", RUN, RUN + ".new", FORMAT, LOCK);
+
+  /** What {@code run} leaves for the other commands, so that they can find it and its databases. */
+  private record Run(
+      DatabaseUri sourceDatabase,
+      SourceUri.Generator sourceGenerator,
+      List<Site> sites,
+      Selection selection,
+      int port,
+      String tls) {}
+
+  private final Path path;
+  private final FileChannel lock;
+
+  /** Creates the folder if need be, for its owner's eyes only, and locks it. */
+  public DataDir(Path path) {
+    this.path = path;
+    try {
+      if (!Files.isDirectory(path)) {
+        Files.setPosixFilePermissions(
+            Files.createDirectories(path), PosixFilePermissions.fromString("rwx------"));
+      }
+      lock =
+          FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      if (lock.tryLock() == null) {
+        throw new ConfigException(
+            "the data directory %s is in use".formatted(path),
+            "Another Tidemark process is running there.",
+            "Stop that one first, or choose another --data-dir.");
+      }
+      if (!hasReadableFormat(path)) {
+        Files.writeString(path.resolve(FORMAT), Format.FOLDER.written() + "\n");
+      }
+    } catch (IOException e) {
+      throw new ConfigException(
+          "cannot use the data directory " + path,
+          e.toString(),
+          "Choose a folder that this user may write to.");
+    }
+  }
+
+  /** False if it does not say: it is new, or a crash came just after it was made. */
+  private static boolean hasReadableFormat(Path path) throws IOException {
+    Path file = path.resolve(FORMAT);
+    String version = Files.exists(file) ? Files.readString(file).strip() : "";
+    if (!version.matches("\\d{1,9}")) {
+      return false;
+    }
+    ConfigException.requireReadable(
+        Format.FOLDER, "the data directory " + path, Integer.parseInt(version));
+    return true;
+  }
+
+  /** Whether a {@code run} has got past its checks there before. */
+  public static boolean wasUsed(Path path) {
+    return Files.exists(path.resolve(RUN));
+  }
+
+  /** The lone member that {@code run} is. */
+  public static Member member(Path path, int port) {
+    return new Member(
+        "tidemark",
+        Ports.LOOPBACK,
+        port,
+        Optional.empty(),
+        Optional.empty(),
+        EnumSet.allOf(Member.Role.class),
+        path);
+  }
+
+  public void remember(Config config) throws IOException {
+    Run run =
+        new Run(
+            config.source() instanceof DatabaseUri database ? database : null,
+            config.source() instanceof SourceUri.Generator generator ? generator : null,
+            config.sites(),
+            config.selection(),
+            config.members().get(0).port(),
+            config.tls().map(Path::toString).orElse(null));
+    Path draft = path.resolve(RUN + ".new");
+    Files.deleteIfExists(draft);
+    // It may hold passwords.
+    Files.createFile(
+        draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(draft, Json.write(run), StandardOpenOption.SYNC);
+    Files.move(draft, path.resolve(RUN), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** The addresses and tables of the last {@code run} there, with default settings otherwise. */
+  public static Config recall(Path path) {
+    try {
+      hasReadableFormat(path);
+      Run run = Json.read(Files.readString(path.resolve(RUN)), Run.class);
+      SourceUri source =
+          run.sourceDatabase() == null ? run.sourceGenerator() : run.sourceDatabase();
+      return ConfigFile.defaults(source, run.sites().get(0).copies().get(0).uri())
+          .withSites(run.sites())
+          .withSelection(run.selection())
+          .withTls(Optional.ofNullable(run.tls()).map(Path::of))
+          .withMembers(List.of(member(path, run.port())));
+    } catch (IOException e) {
+      throw new ConfigException(
+          "found no replicator in " + path,
+          e instanceof NoSuchFileException
+              ? "\"tidemark run\" has not been started there."
+              : e instanceof AccessDeniedException
+                  ? "Only the user who runs it may look there."
+                  : e.toString(),
+          "Give the --data-dir of \"tidemark run\", or the --config of a cluster.");
+    }
+  }
+
+  /** Removes what Tidemark put there, and nothing else. */
+  public void clear() throws IOException {
+    for (String name : OURS) {
+      if (Files.exists(path.resolve(name))) {
+        PathUtils.delete(path.resolve(name));
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

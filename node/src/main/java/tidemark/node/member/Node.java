@@ -1,0 +1,136 @@
+package tidemark.node.member;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.node.apply.ApplyRole;
+import tidemark.node.capture.CaptureRole;
+import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.Presence;
+import tidemark.node.cluster.Switchboard;
+import tidemark.node.cluster.server.CoordinationServer;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigException;
+import tidemark.node.config.Member;
+import tidemark.node.gate.role.GateRole;
+import tidemark.node.monitor.StatusServer;
+import tidemark.node.queue.Ledgers;
+import tidemark.node.queue.server.QueueServer;
+import tidemark.node.security.Identity;
+import tidemark.node.task.Retry;
+import tidemark.node.task.Scope;
+
+/** A running member of a cluster. {@code run} is a cluster of one. */
+public final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /** Nothing is lost by a sudden end, so a stop never waits long for a server that is away. */
+  private static final long STOP_MILLIS = 3000;
+
+  private Node() {}
+
+  /** Runs until the process is told to stop, or its configuration turns out to be wrong. */
+  public static void run(Config config, Member self, Optional<InetSocketAddress> listen)
+      throws Exception {
+    checkPorts(self);
+    Scope servers = new Scope();
+    Scope roles = new Scope();
+    Thread onSignal = new Thread(() -> stopAndHalt(roles, servers));
+    Runtime.getRuntime().addShutdownHook(onSignal);
+    try {
+      if (listen.isPresent()) {
+        String page = StatusServer.start(servers, () -> config, listen.get(), Identity.current());
+        LOG.info("the status page is at {}", page);
+      }
+      start(config, self, servers, roles);
+      roles.join();
+    } catch (InterruptedException e) {
+      onSignal.join(); // The scope was closed by a signal.
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(onSignal);
+      stop(roles, servers);
+    }
+  }
+
+  /** Runs in the background until the scope ends, and fails that if it has to stop. */
+  static void runWithin(Scope scope, Config config, Member self) {
+    checkPorts(self);
+    Scope servers = new Scope();
+    Scope roles = new Scope();
+    scope.own(() -> stop(roles, servers));
+    scope.spawn(
+        "node",
+        () -> {
+          start(config, self, servers, roles);
+          roles.join();
+        });
+  }
+
+  private static void start(Config config, Member self, Scope servers, Scope roles)
+      throws Exception {
+    if (self.roles().contains(Member.Role.COORDINATION)) {
+      CoordinationServer.start(servers, config, self);
+    }
+    Coordinator coordinator = servers.own(new Coordinator(config));
+    Ledgers ledgers = servers.own(new Ledgers(config, coordinator));
+    if (!config.isAlone()) {
+      Presence.announce(roles, coordinator, self);
+    }
+    Switchboard switchboard = new Switchboard();
+    for (Member.Role role : self.roles()) {
+      switch (role) {
+        case COORDINATION -> {}
+        case QUEUE -> roles.spawn("queue", new QueueServer(config, self, ledgers)::run);
+        case CAPTURE ->
+            roles.spawn(
+                "capture", new CaptureRole(config, self, coordinator, ledgers, switchboard)::run);
+        case GATE ->
+            roles.spawn("gate", new GateRole(config, self, coordinator, ledgers, switchboard)::run);
+        case APPLY -> roles.spawn("apply", new ApplyRole(config, self, coordinator, ledgers)::run);
+      }
+    }
+    switchboard.open(roles, self);
+    LOG.info("node {} has started as {}", self.name(), self.roles());
+  }
+
+  private static void stopAndHalt(Scope roles, Scope servers) {
+    LOG.info("stopping");
+    stop(roles, servers);
+    Runtime.getRuntime().halt(0);
+  }
+
+  private static void stop(Scope roles, Scope servers) {
+    Retry.silence();
+    Thread closer =
+        new Thread(
+            () -> {
+              roles.close();
+              servers.close();
+            });
+    closer.setDaemon(true);
+    closer.start();
+    Uninterruptibles.joinUninterruptibly(closer, STOP_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private static void checkPorts(Member self) {
+    Map<Member.Role, Integer> ports =
+        Map.of(
+            Member.Role.CAPTURE, self.port(),
+            Member.Role.GATE, self.port(),
+            Member.Role.QUEUE, self.queuePort(),
+            Member.Role.COORDINATION, self.coordinationPort());
+    for (Member.Role role : self.roles()) {
+      if (ports.containsKey(role) && !Ports.isFree(self.host(), ports.get(role))) {
+        throw new ConfigException(
+            "cannot listen on %s:%d".formatted(self.host(), ports.get(role)),
+            "The %s role needs it, but it is in use, or the host is not this machine."
+                .formatted(role),
+            "Change the node's host or port in the cluster file.");
+      }
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package tidemark.node.promote.convert;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.routing.PartitionHash;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.promote.convert.Definitions.Column;
+import tidemark.node.promote.convert.Definitions.Relation;
+import tidemark.node.replica.layout.Layout;
+
+/**
+ * On a head, a table becomes a partitioned one, whose partitions are the shards' tables. One that
+ * lives on a single shard is partitioned too, since a foreign table cannot have row security.
+ */
+public record ForeignTables(Session session, Spread spread) implements Home {
+  public static String server(int shard) {
+    return "shard_" + shard;
+  }
+
+  @Override
+  public String make(Relation relation, Table table, Steps steps) throws SQLException {
+    List<String> columns = new ArrayList<>();
+    for (Column column : relation.columns()) {
+      columns.addAll(declare(column, table));
+      if (!column.generated().isEmpty() && routesRows(column, table)) {
+        steps.note(
+            "An insert through the head has to give the generated column %s.%s: it picks the shard."
+                .formatted(relation.name(), column.name()));
+      }
+    }
+    Optional<Integer> only = spread.onlyShard(table);
+    Column any =
+        relation.columns().stream().filter(c -> c.generated().isEmpty()).findFirst().orElseThrow();
+    List<String> sql = new ArrayList<>();
+    sql.add(
+        "CREATE TABLE %s (%s) PARTITION BY %s"
+            .formatted(
+                relation.name(),
+                String.join(", ", columns),
+                only.isPresent()
+                    ? "LIST ((" + any.name() + " IS NULL))"
+                    : "HASH (" + Spread.hashed(table) + ")"));
+    int count = spread.shard().count();
+    for (int shard = only.orElse(0); shard <= only.orElse(count - 1); shard++) {
+      sql.add(
+          "CREATE FOREIGN TABLE tidemark.%s PARTITION OF %s %s SERVER %s OPTIONS (schema_name %s, table_name %s)"
+              .formatted(
+                  new Layout(table).name("on" + shard),
+                  relation.name(),
+                  only.isPresent()
+                      ? "DEFAULT"
+                      : "FOR VALUES WITH (MODULUS %d, REMAINDER %d)".formatted(count, shard),
+                  server(shard),
+                  Sql.literal(table.schema()),
+                  Sql.literal(table.name())));
+    }
+    return String.join(";\n", sql);
+  }
+
+  @Override
+  public List<String> declare(Column column, Table member) throws SQLException {
+    if (routesRows(column, member)) {
+      return List.of(column.plain());
+    }
+    return column.virtual() && !Conversion.hasVirtualColumns(session)
+        ? List.of()
+        : List.of(column.declaration());
+  }
+
+  /**
+   * A row is routed before its generated columns are worked out, so such a one cannot be generated.
+   */
+  private boolean routesRows(Column column, Table table) {
+    return spread.onlyShard(table).isEmpty()
+        && Arrays.stream(PartitionHash.hashedColumns(table))
+            .anyMatch(position -> table.columns().get(position).name().equals(column.unquoted()));
+  }
+
+  @Override
+  public String clear(Table table) {
+    return "DROP %sTABLE %s CASCADE"
+        .formatted(
+            spread.onlyShard(table).isPresent() ? "FOREIGN " : "", new Layout(table).versions());
+  }
+}

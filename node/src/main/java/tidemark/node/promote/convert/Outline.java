@@ -1,0 +1,200 @@
+package tidemark.node.promote.convert;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Parent;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Sql;
+import tidemark.node.promote.convert.Definitions.Column;
+import tidemark.node.promote.convert.Definitions.Item;
+import tidemark.node.promote.convert.Definitions.Relation;
+
+/**
+ * The tables that a promoted database gets: those that were replicated, their parents, and the
+ * unlogged ones, which a crash of the source would have emptied as well.
+ */
+public final class Outline {
+  private final Catalog catalog;
+  private final Definitions definitions;
+  private final Map<Integer, Table> tables = new HashMap<>();
+  private final Map<Integer, Relation> kept = new LinkedHashMap<>();
+  private final Map<Integer, Relation> leftOut = new LinkedHashMap<>();
+  private final Map<Integer, List<Relation>> children = new HashMap<>();
+
+  public Outline(Catalog catalog, Definitions definitions) {
+    this.catalog = catalog;
+    this.definitions = definitions;
+    definitions.all(Relation.class).forEach(relation -> leftOut.put(relation.owner(), relation));
+    for (Parent parent : catalog.parents()) {
+      if (leftOut.containsKey(parent.id()) && catalog.table(parent.id()).isEmpty()) {
+        keep(parent.id(), qualified(parent), declared(parent.columns()));
+      }
+    }
+    for (Table table : catalog.tables()) {
+      List<Column> columns = declared(table.columns());
+      for (Table.Computed each : table.computed()) {
+        columns.add(
+            each.place(),
+            new Column(
+                Sql.name(each.name()), each.type(), false, each.expression(), !each.stored()));
+      }
+      if (keep(table.id(), Sql.name(table), columns)) {
+        tables.put(table.id(), table);
+      }
+    }
+    for (Relation relation : List.copyOf(leftOut.values())) {
+      if (relation.unlogged() && !catalog.isClosed(relation.owner())) {
+        kept.put(relation.owner(), leftOut.remove(relation.owner()));
+      }
+    }
+    for (Relation relation : kept.values()) {
+      parents(relation)
+          .forEach(
+              parent ->
+                  children.computeIfAbsent(parent.owner(), id -> new ArrayList<>()).add(relation));
+    }
+  }
+
+  /**
+   * The catalog has the last word on names and columns: the definitions may be older, or absent.
+   */
+  private boolean keep(int id, String name, List<Column> columns) {
+    if (catalog.isClosed(id)) {
+      return false;
+    }
+    Relation defined =
+        Optional.ofNullable(leftOut.remove(id))
+            .orElse(new Relation(id, name, false, List.of(), "", List.of(), ""));
+    List<Column> merged = new ArrayList<>();
+    for (Column column : columns) {
+      merged.add(
+          defined.columns().stream()
+              .filter(each -> each.unquoted().equals(column.unquoted()))
+              .findAny()
+              .map(
+                  each ->
+                      new Column(
+                          each.name(),
+                          column.type(),
+                          each.notNull(),
+                          each.generated(),
+                          each.virtual()))
+              .orElse(column));
+    }
+    kept.put(
+        id,
+        new Relation(
+            id,
+            bare(defined.name()).equals(bare(name)) ? defined.name() : name,
+            false,
+            merged,
+            defined.partitionKey(),
+            defined.parents(),
+            defined.bound()));
+    return true;
+  }
+
+  private static String bare(String quoted) {
+    return quoted.replace("\"", "");
+  }
+
+  private static List<Column> declared(List<Table.Column> columns) {
+    return columns.stream()
+        .map(column -> new Column(Sql.name(column.name()), column.type(), false, "", false))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private static String qualified(Parent parent) {
+    return Sql.name(parent.schema()) + "." + Sql.name(parent.name());
+  }
+
+  /** The definitions of one kind, but for those of tables that are left out. */
+  public <T extends Item> List<T> all(Class<T> kind) {
+    return definitions.all(kind).stream().filter(i -> !leftOut.containsKey(i.owner())).toList();
+  }
+
+  List<Relation> notReplicated() {
+    return leftOut.values().stream().filter(each -> !catalog.isClosed(each.owner())).toList();
+  }
+
+  /** The tables that were being copied again, so that their rows are not those of the final LSN. */
+  List<Table> incomplete() {
+    return catalog.tables().stream().filter(table -> catalog.isClosed(table.id())).toList();
+  }
+
+  /** The parents that have a view on the replica, but lack a member or a description. */
+  List<String> incompleteParents() {
+    return catalog.parents().stream()
+        .filter(parent -> !kept.containsKey(parent.id()))
+        .map(Outline::qualified)
+        .toList();
+  }
+
+  Optional<Relation> relation(int id) {
+    return Optional.ofNullable(kept.get(id));
+  }
+
+  /** Empty unless it has rows of its own on the replica. */
+  Optional<Table> table(int id) {
+    return Optional.ofNullable(tables.get(id));
+  }
+
+  List<Relation> parents(Relation relation) {
+    return relation.parents().stream().flatMap(id -> relation(id).stream()).toList();
+  }
+
+  /** The replicated tables whose rows a query on this one reads. */
+  public List<Table> rowsOf(int id) {
+    List<Table> found = new ArrayList<>();
+    table(id).ifPresent(found::add);
+    children.getOrDefault(id, List.of()).forEach(child -> found.addAll(rowsOf(child.owner())));
+    return found;
+  }
+
+  /**
+   * Tables that belong together by partitioning or inheritance; most are alone. Parents come before
+   * their children, and a default partition after its siblings, whose arrival would scan it.
+   */
+  List<List<Relation>> families() {
+    List<List<Relation>> families = new ArrayList<>();
+    Set<Integer> seen = new HashSet<>();
+    for (Relation relation : kept.values()) {
+      List<Relation> roots = new ArrayList<>();
+      findRoots(relation, seen, roots);
+      Set<Relation> family = new LinkedHashSet<>();
+      roots.forEach(root -> descend(root, family));
+      if (!family.isEmpty()) {
+        families.add(List.copyOf(family));
+      }
+    }
+    return families;
+  }
+
+  private void findRoots(Relation relation, Set<Integer> seen, List<Relation> roots) {
+    if (seen.add(relation.owner())) {
+      if (parents(relation).isEmpty()) {
+        roots.add(relation);
+      }
+      parents(relation).forEach(parent -> findRoots(parent, seen, roots));
+      children.getOrDefault(relation.owner(), List.of()).forEach(c -> findRoots(c, seen, roots));
+    }
+  }
+
+  private void descend(Relation relation, Set<Relation> family) {
+    if (family.containsAll(parents(relation)) && family.add(relation)) {
+      children.getOrDefault(relation.owner(), List.of()).stream()
+          .sorted(Comparator.comparing(child -> child.bound().equals("DEFAULT")))
+          .forEach(child -> descend(child, family));
+    }
+  }
+}

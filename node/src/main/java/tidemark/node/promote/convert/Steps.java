@@ -1,0 +1,68 @@
+package tidemark.node.promote.convert;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import tidemark.node.Json;
+import tidemark.node.postgres.Session;
+
+/** One server's steps, while they are being planned. */
+public final class Steps {
+  /**
+   * A step.
+   *
+   * @param clear if not empty, the step cannot run in a transaction, and this undoes half of it
+   * @param essential whether the promotion stops if it fails, or else reports it as left out
+   */
+  private record Step(
+      int number,
+      Phase phase,
+      String subject,
+      String sql,
+      String clear,
+      boolean essential,
+      String failure) {}
+
+  private final List<Step> steps = new ArrayList<>();
+  private final List<String> notes = new ArrayList<>();
+  private boolean trusted = true;
+
+  public void add(Phase phase, String subject, String sql) {
+    steps.add(new Step(steps.size(), phase, subject, sql, "", false, null));
+  }
+
+  public void require(Phase phase, String subject, String sql) {
+    steps.add(new Step(steps.size(), phase, subject, sql, "", true, null));
+  }
+
+  void addConcurrent(Phase phase, String subject, String sql, String clear) {
+    steps.add(new Step(steps.size(), phase, subject, sql, clear, false, null));
+  }
+
+  void leaveOut(String subject, String reason) {
+    steps.add(new Step(steps.size(), Phase.NEVER, subject, "", "", false, reason));
+  }
+
+  public void note(String sentence) {
+    notes.add(sentence);
+  }
+
+  /** The definitions may be older than the rows, so what they say of those has to be checked. */
+  public void distrust() {
+    trusted = false;
+    note(
+        "The source was lost before it had reported the definitions after its last schema change."
+            + " Tables and columns are right; check the constraints, views and functions that it touched.");
+  }
+
+  public void store(Session session) throws SQLException {
+    session.call(
+        """
+        INSERT INTO tidemark.promotion_step (number, phase, subject, sql, clear, essential, failure)
+        SELECT number, phase, subject, sql, clear, essential, failure FROM json_populate_recordset(NULL::tidemark.promotion_step, ?::json)
+        """,
+        Json.write(steps));
+    session.call(
+        "UPDATE tidemark.promotion SET notes = ?, trusted = ?", Json.write(notes), trusted);
+  }
+}

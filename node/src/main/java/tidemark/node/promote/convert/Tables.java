@@ -1,0 +1,142 @@
+package tidemark.node.promote.convert;
+
+import com.google.common.collect.Lists;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Sql;
+import tidemark.node.promote.convert.Definitions.Column;
+import tidemark.node.promote.convert.Definitions.Relation;
+import tidemark.node.replica.layout.Layout;
+
+/** The steps that put tables in the place of Tidemark's views, and later let writers in. */
+record Tables(Outline outline, Home home, Steps steps) {
+  /** A family changes in one transaction, so that no reader finds a parent without a partition. */
+  void convert(List<Relation> family) throws SQLException {
+    boolean hasRows = family.stream().anyMatch(each -> !outline.rowsOf(each.owner()).isEmpty());
+    List<String> sql = new ArrayList<>();
+    for (Relation relation : family) {
+      sql.add(call("step_aside", relation.name(), former(relation)));
+    }
+    for (Relation relation : family) {
+      Optional<Table> table = outline.table(relation.owner());
+      sql.add(table.isPresent() ? home.make(relation, table.get(), steps) : empty(relation));
+      for (Relation parent : outline.parents(relation)) {
+        join(relation, parent).ifPresent(sql::add);
+      }
+      if (hasRows) {
+        sql.add(
+            "CREATE TRIGGER _tm_closed BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s EXECUTE FUNCTION tidemark.refuse_write()"
+                .formatted(relation.name()));
+      }
+    }
+    for (Relation relation : family) {
+      sql.add(call("succeed", relation.name(), former(relation)));
+    }
+    String script = String.join(";\n", sql);
+    if (!hasRows) {
+      steps.add(Phase.CONVERT, "table " + family.get(0).name(), script);
+    } else {
+      steps.require(Phase.CONVERT, "table " + family.get(0).name(), script);
+    }
+    // Children first: a parent passes NOT NULL on, and would scan those that lack it.
+    Lists.reverse(family).forEach(this::forbidNulls);
+    for (Relation relation : family) {
+      outline
+          .table(relation.owner())
+          .ifPresent(
+              table ->
+                  steps.add(
+                      Phase.TIDY, "the old versions of " + relation.name(), home.clear(table)));
+    }
+  }
+
+  /** No table is better than one that lacks rows, under a name that its users trust. */
+  void setAsideIncomplete() {
+    for (String parent : outline.incompleteParents()) {
+      steps.require(Phase.CONVERT, "view " + parent, "DROP VIEW IF EXISTS " + parent + " CASCADE");
+      steps.leaveOut("table " + parent, "its partitions are not all there, or not all known");
+    }
+    for (Table table : outline.incomplete()) {
+      String aside = new Layout(table).name("incomplete");
+      String keep = call("unveil", new Layout(table).current(), "tidemark", aside);
+      steps.require(
+          Phase.CONVERT,
+          "setting aside " + table.qualifiedName(),
+          "DROP VIEW IF EXISTS %s CASCADE; %s"
+              .formatted(Sql.name(table), home instanceof Storage ? keep : ""));
+      steps.leaveOut(
+          "table " + table.qualifiedName(),
+          "it was being copied again; the rows that are there are in tidemark." + aside);
+    }
+  }
+
+  void open(List<Relation> family, Phase phase) {
+    steps.require(
+        phase,
+        "opening " + family.get(0).name(),
+        family.stream()
+            .map(relation -> "DROP TRIGGER IF EXISTS _tm_closed ON " + relation.name())
+            .collect(Collectors.joining("; ")));
+  }
+
+  private Optional<String> join(Relation child, Relation parent) {
+    if (parent.isPartitioned()) {
+      return Optional.of(call("attach", parent.name(), child.name(), child.bound()));
+    } else if (home instanceof ForeignTables) {
+      steps.leaveOut(
+          "that %s inherits from %s".formatted(child.name(), parent.name()),
+          "a table that is spread over shards cannot inherit");
+      return Optional.empty();
+    }
+    return Optional.of("ALTER TABLE %s INHERIT %s".formatted(child.name(), parent.name()));
+  }
+
+  private String empty(Relation relation) throws SQLException {
+    Optional<Table> member = outline.rowsOf(relation.owner()).stream().findFirst();
+    List<String> columns = new ArrayList<>();
+    for (Column column : relation.columns()) {
+      columns.addAll(
+          member.isPresent() ? home.declare(column, member.get()) : List.of(column.declaration()));
+    }
+    return "CREATE %sTABLE %s (%s)%s"
+        .formatted(
+            relation.unlogged() && !relation.isPartitioned() ? "UNLOGGED " : "",
+            relation.name(),
+            String.join(", ", columns),
+            relation.isPartitioned() ? " PARTITION BY " + relation.partitionKey() : "");
+  }
+
+  private void forbidNulls(Relation relation) {
+    List<String> names =
+        relation.columns().stream()
+            .filter(column -> column.notNull() && !column.virtual())
+            .map(Column::name)
+            .toList();
+    if (!names.isEmpty()) {
+      steps.add(
+          Phase.CONVERT,
+          "NOT NULL on " + relation.name(),
+          call(
+              "given",
+              relation.name(),
+              String.join(" IS DISTINCT FROM NULL AND ", names) + " IS DISTINCT FROM NULL",
+              names.stream()
+                  .map(name -> "ALTER " + name + " SET NOT NULL")
+                  .collect(Collectors.joining(", ", "ALTER TABLE " + relation.name() + " ", ""))));
+    }
+  }
+
+  private static String former(Relation relation) {
+    return "former_view_" + Integer.toUnsignedString(relation.owner());
+  }
+
+  /** Calls a function of {@code tools.sql}. */
+  static String call(String function, String... arguments) {
+    return "SELECT tidemark.%s(%s)"
+        .formatted(function, String.join(", ", Lists.transform(List.of(arguments), Sql::literal)));
+  }
+}

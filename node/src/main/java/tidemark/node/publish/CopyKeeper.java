@@ -1,0 +1,132 @@
+package tidemark.node.publish;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.publish.Proposal;
+import tidemark.node.gate.CopyState;
+import tidemark.node.gate.Hub;
+import tidemark.node.gate.Proof;
+import tidemark.node.gate.SiteState;
+import tidemark.node.gate.Term;
+import tidemark.node.replica.PromotedException;
+import tidemark.node.replica.Replica;
+import tidemark.node.replica.UnbuiltException;
+import tidemark.node.replica.collect.Collector;
+import tidemark.node.replica.revision.IndexBuilder;
+import tidemark.node.task.Retry;
+import tidemark.node.task.Scope;
+
+/** Looks after one copy: moves its consistent LSN, and collects behind it. */
+public final class CopyKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(CopyKeeper.class);
+  private static final long CHECKPOINT_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long PING_NANOS = Duration.ofMillis(250).toNanos();
+
+  private final Term term;
+  private final Hub hub;
+  private final SiteState site;
+  private final CopyState state;
+  private final Replica replica;
+
+  public CopyKeeper(Term term, SiteState site, CopyState state) {
+    this.term = term;
+    this.site = site;
+    this.state = state;
+    hub = term.hub();
+    replica = new Replica(term.config(), state.copy(), hub.setup().queues());
+  }
+
+  public void start(Scope scope) {
+    scope.keep(new Retry("publishing on " + state.copy().name(), this::failed), this::keep);
+  }
+
+  private void failed(String reason) {
+    state.failed(reason);
+    if (!state.copy().behindHead()) {
+      site.closed();
+      hub.placer().wakeAll();
+    }
+    hub.placer().reconsider();
+    site.due().raise();
+  }
+
+  private void keep(Scope scope) throws Exception {
+    int builds = state.awaitNotBuilding();
+    PublishSession session;
+    try {
+      session = new PublishSession(scope, replica, state.channels(), site.catalogs()::add);
+    } catch (UnbuiltException e) {
+      state.foundEmpty(builds);
+      throw e;
+    } catch (PromotedException e) {
+      LOG.warn("{}", e.getMessage());
+      site.promoted();
+      failed("it has been promoted");
+      hub.cursorsChanged();
+      return;
+    }
+    state.connected(builds, session.checkpoint(Proposal.NONE), session.floor());
+    hub.placer().reconsider();
+    announce();
+    Duration later = Scope.SOON.plus(term.inTurn(2 * site.copies().indexOf(state)));
+    scope.keepAfter(
+        later,
+        new Retry("collecting old rows on " + state.copy().name()),
+        inner -> new Collector(inner, replica).run(this::collectable));
+    scope.keepAfter(
+        later,
+        new Retry("building indexes on " + state.copy().name()),
+        inner -> new IndexBuilder(inner, replica).run());
+    publish(session, new Proof(scope, hub.intake(), term.leadership()), builds);
+  }
+
+  private void publish(PublishSession session, Proof proof, int builds)
+      throws IOException, SQLException, InterruptedException {
+    boolean closed = !state.copy().behindHead();
+    long checkpointNanos = System.nanoTime();
+    for (long spokeNanos = checkpointNanos; ; state.due().await(CHECKPOINT_NANOS)) {
+      state.requireSame(builds);
+      long now = System.nanoTime();
+      if (state.fence() < site.epoch()) {
+        state.fenced(session.fence(site.epoch()));
+      }
+      if (now - checkpointNanos >= CHECKPOINT_NANOS && state.takeCursorsMoved()) {
+        state.tookFrames(session.checkpoint(state.proposal()), hub.intake()::tail);
+        hub.cursorsChanged();
+        checkpointNanos = now;
+        spokeNanos = now;
+      } else if (state.isPublishDue()) {
+        state.published(session.publish(state.proposal()));
+        spokeNanos = now;
+      } else if (now - spokeNanos >= PING_NANOS) {
+        session.ping();
+        spokeNanos = now;
+      }
+      state.headway().answered();
+      announce();
+      if (closed && state.mayServe(proof)) {
+        session.serve();
+        site.opened();
+        closed = false;
+        LOG.info("the replica is consistent and open for reading at {}", state.copy().uri());
+      }
+    }
+  }
+
+  private void announce() {
+    if (state.copy().behindHead()) {
+      site.due().raise();
+    } else {
+      hub.published(site, state.consistent());
+    }
+  }
+
+  /** A handover may be fetched by a copy of any shard, so it stays until all have passed it. */
+  private Collector.Bounds collectable() {
+    return new Collector.Bounds(
+        site.collectable(), hub.durable().consistent().min(site.consistent().lsn()));
+  }
+}

@@ -1,0 +1,185 @@
+package tidemark.node.publish;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.log.Moment;
+import tidemark.core.publish.Publisher;
+import tidemark.node.cluster.Coordinator;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.gate.CopyState;
+import tidemark.node.gate.Proof;
+import tidemark.node.gate.SiteState;
+import tidemark.node.gate.Term;
+import tidemark.node.replica.head.HeadLayout;
+import tidemark.node.replica.head.HeadSession;
+import tidemark.node.replica.head.ProbeSession;
+import tidemark.node.replica.revision.Revisions;
+import tidemark.node.setup.Setup;
+import tidemark.node.task.Retry;
+import tidemark.node.task.Scope;
+
+/**
+ * Keeps one of a site's heads active, and publishes there the lowest LSN of the copies it reads.
+ *
+ * <p>Two heads must never answer at once, or a client that moves from one to the other could see
+ * the LSN go back. So a new turn first raises the fence on the copies, which then refuse the old
+ * head. If some copy cannot be reached, it also waits out the old head's lease. Only then does it
+ * look at the gate, and it serves once it has reached that. None of this is needed to go on with
+ * the latest turn, so readers do not notice a change of gate.
+ */
+public final class HeadKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(HeadKeeper.class);
+
+  /** Longer than a change of gate takes. */
+  private static final long LEASE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** The lease, with room for a head's clock that runs slow. */
+  private static final long LEASE_OVER_NANOS = LEASE_NANOS * 11 / 10;
+
+  private static final long RENEW_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long POLL_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** Stored before the turn begins, so no head has a later one than this. */
+  record Turn(int head, long epoch) {}
+
+  private final Term term;
+  private final SiteState site;
+  private final List<DatabaseUri> heads;
+  private final HeadLayout layout;
+  private final SpareHeads spares;
+  private final String turnPath;
+  private OptionalInt next = OptionalInt.empty();
+
+  /** No lease that any gate has granted runs from a later time. */
+  private long leasedNanos;
+
+  public HeadKeeper(Term term, SiteState site) {
+    this.term = term;
+    this.site = site;
+    Setup setup = term.hub().setup();
+    heads = site.site().heads();
+    layout =
+        new HeadLayout(
+            site.site(),
+            setup.plan(),
+            setup.id(),
+            setup.queues(),
+            term.config().apply().evictAfter());
+    spares = new SpareHeads(site, layout);
+    turnPath = "/turns/" + HexFormat.of().formatHex(site.site().name().getBytes(UTF_8));
+    leasedNanos = term.leadership().predecessorsAssuredNanos();
+  }
+
+  public void start(Scope scope) {
+    scope.keep(new Retry("the head of " + site.site().name(), site::headFailed), this::takeTurn);
+    spares.start(scope);
+  }
+
+  /** A new gate starts with the head that readers are on; after a failure, it tries the next. */
+  private void takeTurn(Scope scope) throws Exception {
+    Coordinator.Versioned<Turn> latest =
+        term.coordinator().readOrCreate(turnPath, new Turn(0, 0), Turn.class);
+    int index = next.orElse(latest.value().head()) % heads.size();
+    next = OptionalInt.of(index + 1);
+    DatabaseUri head = heads.get(index);
+    HeadSession session = new HeadSession(scope, head, layout);
+    long epoch = term.leadership().nextEpoch();
+    Optional<Moment> resumed = session.resume(latest.value().epoch(), epoch);
+    if (resumed.isEmpty()) {
+      term.leadership().replace(turnPath, latest.version(), new Turn(index, epoch));
+    }
+    Publisher publisher = new Publisher(site.site().shards());
+    publisher.published(resumed.isPresent() ? resumed.get() : session.activate(epoch));
+    site.beginTurn(head, resumed.isPresent() ? latest.value().epoch() : epoch);
+    List<CopyChooser> choosers = choosers(scope, head, session, resumed.isPresent());
+    if (resumed.isEmpty()) {
+      awaitLastHeadsEnd();
+      Proof proof = new Proof(scope, term.hub().intake(), term.leadership());
+      while (!publisher.mayServe()) {
+        publish(session, publisher, choosers);
+        proof.gate().ifPresent(publisher::mustReach);
+      }
+    }
+    LOG.info("site {} is consistent and open for reading at {}", site.site().name(), head);
+    while (true) {
+      serve(session);
+      site.opened();
+      for (long renewed = System.nanoTime(); System.nanoTime() - renewed < RENEW_NANOS; ) {
+        publish(session, publisher, choosers);
+      }
+    }
+  }
+
+  private List<CopyChooser> choosers(
+      Scope scope, DatabaseUri head, HeadSession session, boolean resumed) throws SQLException {
+    Map<CopyState, Probe> probes = new HashMap<>();
+    for (CopyState copy : site.copies()) {
+      Probe probe = new Probe();
+      int number = probes.size();
+      probes.put(copy, probe);
+      scope.keepAfter(
+          term.inTurn(number),
+          new Retry("probing " + copy.copy().name()),
+          inner ->
+              probe.run(
+                  new ProbeSession(inner, head, copy.copy(), number),
+                  term.config().round(),
+                  () -> site.couldMoveFrom(copy)));
+    }
+    CopyChooser.Start start = new CopyChooser.Start(resumed, session.copiesRead(), term.inTurn(0));
+    List<CopyChooser> choosers = new ArrayList<>();
+    for (int shard = 0; shard < site.site().shards(); shard++) {
+      choosers.add(new CopyChooser(site, shard, session, probes, start));
+    }
+    return choosers;
+  }
+
+  private void awaitLastHeadsEnd() throws InterruptedException {
+    while (heads.size() > 1
+        && !site.copies().stream().allMatch(copy -> copy.fence() >= site.epoch())
+        && System.nanoTime() - leasedNanos < LEASE_OVER_NANOS) {
+      site.due().await(POLL_NANOS);
+    }
+  }
+
+  /** A gate that is cut off with its head goes on, but the leases that it grants do not. */
+  private void serve(HeadSession session) throws SQLException {
+    if (heads.size() > 1) {
+      leasedNanos = term.leadership().assuredNanos();
+      session.serveUntil(leasedNanos + LEASE_NANOS);
+    } else {
+      session.serve();
+    }
+  }
+
+  private void publish(HeadSession session, Publisher publisher, List<CopyChooser> choosers)
+      throws SQLException, IOException, InterruptedException {
+    site.due().await(POLL_NANOS);
+    for (int shard = 0; shard < choosers.size(); shard++) {
+      publisher.hint(shard, choosers.get(shard).choose(publisher.consistent()));
+    }
+    Moment reached = spares.limit(publisher.lowestHint());
+    Revisions.Entry revision = site.catalogs().at(reached.lsn());
+    boolean hasTables =
+        session.follow(revision) && spares.have(revision, reached, publisher.consistent());
+    if (!site.canShow(reached)) {
+      site.closingIn(reached);
+      term.hub().placer().wakeAll();
+    } else if (hasTables && publisher.isDue()) {
+      publisher.published(session.publish(reached));
+    }
+    term.hub().published(site, publisher.consistent());
+  }
+}

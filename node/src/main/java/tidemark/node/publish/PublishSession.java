@@ -1,0 +1,123 @@
+package tidemark.node.publish;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.publish.Proposal;
+import tidemark.node.gate.Checkpoint;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.replica.Replica;
+import tidemark.node.replica.UnbuiltException;
+import tidemark.node.replica.revision.Revisions;
+import tidemark.node.task.Scope;
+
+/** The connection that moves the consistent LSN. Each of its commits waits for the disk. */
+public final class PublishSession {
+  private static final String CURSOR =
+      ", ARRAY(SELECT (SELECT %s FROM tidemark_data.channel WHERE channel = own ORDER BY applied_lsn DESC, commits DESC LIMIT 1) FROM unnest(?::int4[]) own)";
+  private static final String PUBLISH = statement("");
+  private static final String CHECKPOINT =
+      statement(CURSOR.formatted("frames") + CURSOR.formatted("bytes"));
+
+  private final Session session;
+
+  private final Consumer<Revisions.Entry> catalogs;
+  private final long queues;
+  private final int[] channels;
+  private long catalogNumber = -1;
+
+  /** {@code catalogs} hears of the catalog at a consistent LSN before that LSN is returned. */
+  public PublishSession(
+      Scope scope, Replica replica, List<Integer> channels, Consumer<Revisions.Entry> catalogs)
+      throws SQLException, UnbuiltException {
+    this.catalogs = catalogs;
+    this.channels = channels.stream().mapToInt(Integer::intValue).toArray();
+    queues = replica.queues();
+    session = replica.openForKeys(scope, "publish");
+  }
+
+  public Moment publish(Proposal proposal) throws SQLException {
+    return session.first(PUBLISH, this::published, parameters(proposal)).orElseThrow();
+  }
+
+  /** Publishes, and also returns the cursors, which costs more with many channels. */
+  public Checkpoint checkpoint(Proposal proposal) throws SQLException {
+    return session
+        .first(
+            CHECKPOINT,
+            row -> new Checkpoint(published(row), numbers(row, 4), numbers(row, 5)),
+            parameters(proposal, channels, channels))
+        .orElseThrow();
+  }
+
+  /** The lowest LSN that its rows can show. After a build from the source, that lies ahead. */
+  public Lsn floor() throws SQLException {
+    return new Lsn(Long.parseLong(session.text("SELECT collected FROM tidemark_data.shard")));
+  }
+
+  /** Lets readers in, until the server next starts. */
+  public void serve() throws SQLException {
+    session.execute(
+        "DELETE FROM tidemark.serving; INSERT INTO tidemark.serving SELECT pg_postmaster_start_time()");
+  }
+
+  /**
+   * Makes the copy refuse heads of earlier turns, and ends what they have left open: a frozen
+   * head's snapshots would keep old rows for ever. Returns the fence, which may be higher still.
+   */
+  public long fence(long epoch) throws SQLException {
+    session.call(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
+            + " AND application_name = 'tidemark reader' AND pg_has_role(usesysid, 'USAGE')"
+            + " AND xact_start < now() - interval '500 ms' AND (SELECT fence FROM tidemark_data.shard) < ?",
+        epoch);
+    return session
+        .first(
+            "UPDATE tidemark_data.shard SET fence = greatest(fence, ?) RETURNING fence",
+            row -> row.getLong(1),
+            epoch)
+        .orElseThrow();
+  }
+
+  public void ping() throws SQLException {
+    session.call("SELECT");
+  }
+
+  private Object[] parameters(Proposal proposal, Object... more) {
+    List<Proposal.Demand> demands = proposal.demands();
+    return Stream.concat(
+            Stream.of(
+                proposal.to().lsn().bits(),
+                proposal.to().micros(),
+                proposal.from().bits(),
+                queues,
+                demands.stream().mapToInt(Proposal.Demand::channel).toArray(),
+                demands.stream().mapToLong(demand -> demand.applied().bits()).toArray()),
+            Arrays.stream(more))
+        .toArray();
+  }
+
+  private Moment published(ResultSet row) throws SQLException {
+    Moment consistent = Session.moment(row);
+    if (row.getLong(3) != catalogNumber) {
+      catalogNumber = row.getLong(3);
+      catalogs.accept(new Revisions(session).at(consistent.lsn()));
+    }
+    return consistent;
+  }
+
+  private static String statement(String cursors) {
+    return Sql.template(PublishSession.class, "publish.sql", Map.of("cursors", cursors));
+  }
+
+  private static List<Long> numbers(ResultSet row, int column) throws SQLException {
+    return List.of((Long[]) row.getArray(column).getArray());
+  }
+}

@@ -1,0 +1,110 @@
+package tidemark.node.publish;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.gate.SiteState;
+import tidemark.node.replica.head.HeadLayout;
+import tidemark.node.replica.head.HeadSession;
+import tidemark.node.replica.revision.Revisions;
+import tidemark.node.task.Retry;
+import tidemark.node.task.Scope;
+import tidemark.node.task.Signal;
+
+/**
+ * Has a site's other heads stand by, and know its tables.
+ *
+ * <p>A head can refuse a query only once it has parsed it. One that lacked a published table or
+ * column would deny that it exists, which no client retries. So a revision is published only when
+ * every head that the gate reaches has it.
+ */
+final class SpareHeads {
+  private static final long STAND_BY_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** For a head that freezes in the middle of a revision. Any other silence is noticed sooner. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private final SiteState site;
+  private final HeadLayout layout;
+  private final List<Spare> spares;
+  private volatile Revisions.Entry wanted;
+  private long wantedNanos;
+  private Moment ceiling = Moment.MAX;
+
+  SpareHeads(SiteState site, HeadLayout layout) {
+    this.site = site;
+    this.layout = layout;
+    List<DatabaseUri> heads = site.site().heads();
+    spares = heads.size() > 1 ? heads.stream().map(Spare::new).toList() : List.of();
+    wanted = site.catalogs().at(Lsn.ZERO);
+  }
+
+  void start(Scope scope) {
+    for (Spare spare : spares) {
+      scope.keep(new Retry("the spare head " + spare.uri, spare::lost), spare::keep);
+    }
+  }
+
+  /** What to publish next. It stays put while they follow, or steady DDL would outrun them. */
+  Moment limit(Moment reached) {
+    return reached.floor(ceiling);
+  }
+
+  /** Whether the revision that is in force at {@code next} need wait for them no longer. */
+  boolean have(Revisions.Entry revision, Moment next, Moment published) {
+    if (!wanted.since().covers(revision.since())) {
+      wanted = revision;
+      wantedNanos = System.nanoTime();
+      spares.forEach(spare -> spare.due.raise());
+    }
+    boolean ready =
+        published.lsn().covers(revision.since())
+            || System.nanoTime() - wantedNanos > PATIENCE_NANOS
+            || spares.stream().allMatch(spare -> spare.away || spare.has.covers(revision.since()));
+    ceiling = ready ? Moment.MAX : next;
+    return ready;
+  }
+
+  /** Any head can become a spare, so the active one has such a keeper too, with nothing to do. */
+  private final class Spare {
+    private final DatabaseUri uri;
+    private final Signal due = new Signal();
+    private volatile Lsn has = Lsn.ZERO;
+    private volatile boolean away;
+
+    Spare(DatabaseUri uri) {
+      this.uri = uri;
+    }
+
+    void lost(String reason) {
+      site.spareFailed(uri, reason);
+      away = true;
+      site.due().raise();
+    }
+
+    void keep(Scope scope) throws SQLException, InterruptedException {
+      HeadSession session = new HeadSession(scope, uri, layout);
+      has = Lsn.ZERO;
+      away = false;
+      site.spareAnswered(uri);
+      for (long told = 0; ; due.await(STAND_BY_NANOS)) {
+        long epoch = site.epoch();
+        if (epoch != told) {
+          session.standBy(epoch);
+          told = epoch;
+        }
+        session.ping();
+        Revisions.Entry asked = wanted;
+        Revisions.Entry published = site.catalogs().at(site.consistent().lsn());
+        Revisions.Entry next = published.since().covers(asked.since()) ? published : asked;
+        if (session.follow(next) && !has.covers(next.since())) {
+          has = next.since();
+          site.due().raise();
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package tidemark.node.rebuild;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.postgresql.copy.CopyOut;
+import tidemark.core.schema.Table;
+import tidemark.node.load.Loader;
+import tidemark.node.postgres.Pages;
+import tidemark.node.postgres.RowRoom;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.replica.Installation;
+import tidemark.node.replica.Replica;
+import tidemark.node.replica.UnbuiltException;
+import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.revision.Revisions;
+import tidemark.node.task.Scope;
+
+/**
+ * A copy as it stands at one instant: its rows, their old versions, and its workers' cursors. A
+ * database that is filled from it goes on from the queues exactly as the peer would have.
+ */
+public final class PeerSnapshot {
+  private static final List<String> BOOKKEEPING =
+      List.of(
+          "tidemark_data.channel",
+          "tidemark_data.stage",
+          "tidemark_data.handover",
+          "tidemark_data.fragment",
+          "tidemark_data.inserted",
+          "tidemark_data.arrival",
+          "tidemark_data.catalog",
+          "tidemark.definitions");
+
+  private static final String COLUMNS =
+      "SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute"
+          + " WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND attname !~ '^_tm_dropped_'";
+
+  /** Some pages of one of the peer's tables. */
+  public record Piece(String table, String columns, String condition, long bytes) {}
+
+  private final Scope scope;
+  private final Replica peer;
+  private final Session holder;
+  private final String exported;
+  private final Revisions.Entry revision;
+  private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
+
+  public PeerSnapshot(Scope scope, Replica peer) throws SQLException, UnbuiltException {
+    this.scope = scope;
+    this.peer = peer;
+    holder = peer.open(scope, "peer");
+    holder.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+    exported = holder.text("SELECT pg_export_snapshot()");
+    revision = new Revisions(holder).latest();
+    // A snapshot hides no DDL. With these locks, a barrier has to end us before it changes
+    // anything.
+    for (Table table : revision.catalog().tables()) {
+      holder.execute("LOCK " + new Layout(table).versions() + " IN ACCESS SHARE MODE");
+    }
+    if (new Revisions(peer.open(scope, "peer")).latest().number() != revision.number()) {
+      throw new SQLException("its peer's schema has just changed", "40001");
+    }
+  }
+
+  public Installation.Stored stored() throws SQLException {
+    return new Installation(holder).stored().orElseThrow();
+  }
+
+  /** The catalog that the peer's storage has. */
+  public Revisions.Entry revision() {
+    return revision;
+  }
+
+  /** Several threads may copy these at once. */
+  public List<Piece> pieces() throws SQLException {
+    List<String> tables = new ArrayList<>(BOOKKEEPING);
+    for (Table table : revision.catalog().tables()) {
+      tables.addAll(List.of(new Layout(table).current(), new Layout(table).undo()));
+    }
+    List<Piece> pieces = new ArrayList<>();
+    for (String table : tables) {
+      String columns = holder.text(COLUMNS, table);
+      Pages pages = Pages.of(holder, table);
+      for (int piece = 0; piece < pages.pieces(); piece++) {
+        pieces.add(new Piece(table, columns, pages.condition(piece), pages.bytes(piece)));
+      }
+    }
+    return pieces;
+  }
+
+  /** Returns the number of rows. */
+  public long copy(Piece piece, Loader loader) throws IOException, SQLException {
+    Session session = idle.poll();
+    if (session == null) {
+      session = peer.open(scope, "peer").impatient(Duration.ofMinutes(1));
+      session.execute(
+          "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "
+              + Sql.literal(exported));
+    }
+    Loader.Load load =
+        loader.begin(
+            piece.table(), "COPY %s (%s) FROM STDIN".formatted(piece.table(), piece.columns()));
+    String query =
+        "COPY (SELECT %s FROM ONLY %s WHERE %s) TO STDOUT"
+            .formatted(piece.columns(), piece.table(), piece.condition());
+    RowRoom room = RowRoom.reserve(session, piece.table(), piece.condition());
+    try (room) {
+      CopyOut copy = session.copy().copyOut(query);
+      while (passRow(copy, load.rows())) {
+        // A call for each, so that a huge row is let go before the next is read.
+      }
+    }
+    idle.add(session);
+    return load.finish();
+  }
+
+  private static boolean passRow(CopyOut from, OutputStream to) throws IOException, SQLException {
+    byte[] row = from.readFromCopy();
+    if (row != null) {
+      to.write(row);
+    }
+    return row != null;
+  }
+
+  /**
+   * Makes the target whole. It fails if the peer has been emptied meanwhile, since that ends the
+   * connection which holds the snapshot. What the peer's last revision set aside is not copied, so
+   * the target has no state from before that.
+   */
+  public void attach(Installation target, Installation.Stored attempt) throws SQLException {
+    target.attach(
+        attempt,
+        stored().setup().orElseThrow(),
+        peer.queues(),
+        holder.text(
+            "SELECT format('INSERT INTO tidemark.consistent VALUES (%s, %s); UPDATE tidemark_data.shard"
+                + " SET collected = %s; UPDATE tidemark_data.catalog SET shown = true;"
+                + " UPDATE tidemark_data.channel SET epoch = 0', lsn, micros, greatest(collected, ?))"
+                + " FROM tidemark.consistent, tidemark_data.shard",
+            revision.since().bits()));
+  }
+}

@@ -1,0 +1,220 @@
+package tidemark.node.rebuild;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.apply.Progress;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.log.Offset;
+import tidemark.core.revision.Revision;
+import tidemark.core.routing.Router;
+import tidemark.core.routing.Shard;
+import tidemark.core.schema.Catalog;
+import tidemark.node.Json;
+import tidemark.node.cluster.CopyProgress;
+import tidemark.node.cluster.Leadership;
+import tidemark.node.config.Config;
+import tidemark.node.config.Copy;
+import tidemark.node.load.CopyMeter;
+import tidemark.node.load.InitialCopy;
+import tidemark.node.load.Loader;
+import tidemark.node.postgres.Database;
+import tidemark.node.replica.Installation;
+import tidemark.node.replica.Position;
+import tidemark.node.replica.Replica;
+import tidemark.node.setup.Admission;
+import tidemark.node.setup.Archive;
+import tidemark.node.setup.Setup;
+import tidemark.node.source.Recopying;
+import tidemark.node.source.Source;
+import tidemark.node.task.Scope;
+import tidemark.node.task.Task;
+
+/**
+ * Fills copies anew while the queues are running. The caller sees to it that they keep the frames.
+ */
+public final class Rebuild {
+  private static final Logger LOG = LoggerFactory.getLogger(Rebuild.class);
+
+  /**
+   * Where copies that are filled from the source take up the queues.
+   *
+   * @param cursors for each channel, a place that its queue has already reached
+   * @param admission as it stood before the snapshot was asked for
+   */
+  public record Start(
+      Moment gate,
+      Map<Integer, Offset> cursors,
+      Optional<Admission> admission,
+      Captured captured) {}
+
+  /** Waits until capture has read the log up to an LSN. */
+  public interface Captured {
+    void await(Lsn lsn) throws IOException, InterruptedException;
+  }
+
+  private record Target(Copy copy, Installation installation, Installation.Stored attempt) {}
+
+  private final Config config;
+  private final Archive archive;
+  private final Setup setup;
+  private final Leadership leadership;
+
+  public Rebuild(Config config, Archive archive, Leadership leadership) {
+    this.config = config;
+    this.archive = archive;
+    setup = archive.setup();
+    this.leadership = leadership;
+  }
+
+  /**
+   * Gives an empty database the tables, without rows or an LSN. A reader that has no other copy to
+   * ask is then refused with an error to retry on, and not told that there is no such table.
+   */
+  public void holdPlace(Scope scope, Copy copy) throws Exception {
+    Installation target = open(scope, copy);
+    if (target.stored().isEmpty() && target.problems(config.apply().connections()).isEmpty()) {
+      Installation.Stored attempt = target.beginCopy(setup.id(), copy, Optional.empty());
+      new Loader(scope, copy, attempt.attempt()).create(archive.at(Lsn.MAX), Lsn.ZERO, List.of());
+    }
+  }
+
+  /** The peer holds the same shard, and goes on applying. The copy gets its cursors too. */
+  public void fromPeer(Scope scope, Copy copy, Copy peer, Consumer<CopyProgress> progress)
+      throws Exception {
+    PeerSnapshot snapshot = new PeerSnapshot(scope, new Replica(config, peer, setup.queues()));
+    LOG.info("building copy {} from {}", copy.name(), peer.name());
+    Target target = begin(scope, copy);
+    Loader loader = new Loader(scope, copy, target.attempt().attempt());
+    Catalog catalog = snapshot.revision().catalog();
+    loader.create(catalog, snapshot.revision().since(), List.of());
+    loader.forgetCatalog(); // The peer's come with its rows.
+    int connections = InitialCopy.connections(config);
+    try (CopyMeter meter = new CopyMeter("copy " + copy.name(), progress)) {
+      List<Task> loads = new ArrayList<>();
+      for (PeerSnapshot.Piece piece : snapshot.pieces()) {
+        meter.expect(piece.bytes());
+        loads.add(() -> meter.copied(snapshot.copy(piece, loader), piece.bytes()));
+      }
+      meter.copy(scope, connections, loads);
+      meter.step(scope, "building the indexes", connections, loader.indexTasks(catalog));
+      meter.step(scope, "analyzing", connections, loader.analyzeTasks(catalog));
+    }
+    snapshot.attach(target.installation(), target.attempt());
+    LOG.info("copy {} is built", copy.name());
+  }
+
+  /**
+   * Fills copies of different shards from one snapshot. Their workers then pass over the parts up
+   * to its LSN. No chunk before the cursors is missed either: the snapshot is taken after they were
+   * chosen, and lies beyond the end of every transaction that was open by then.
+   */
+  public void fromSource(
+      Scope scope, List<Copy> copies, Start start, Consumer<CopyProgress> progress)
+      throws Exception {
+    LOG.info("building {} from the source", copies.stream().map(Copy::name).toList());
+    progress.accept(CopyProgress.before("waiting for the source's open transactions to end"));
+    // Before anything is emptied: if the source is gone, an old state is better than none.
+    Source source = Source.of(config);
+    Source.Snapshot snapshot = source.snapshot(scope, setup.slot());
+    checkAdmitted(scope, start);
+    check(snapshot, start);
+    Optional<Recopying> recopying = source.recopying(scope, setup.slot());
+    Catalog catalog =
+        recopying.isEmpty() ? setup.catalog() : catalogAt(snapshot.lsn(), start, recopying.get());
+    List<Target> targets = new ArrayList<>();
+    Map<Shard, Loader> loaders = new LinkedHashMap<>();
+    for (Copy copy : copies) {
+      Target target = begin(scope, copy);
+      targets.add(target);
+      loaders.put(copy.shard(), new Loader(scope, copy, target.attempt().attempt()));
+    }
+    Catalog built =
+        new InitialCopy(snapshot, new Router(catalog, setup.plan()), loaders, progress)
+            .run(scope, snapshot.lsn(), InitialCopy.connections(config));
+    // The other copies must close those tables too, and until then this one shows nothing.
+    Lsn floor =
+        built.closed().equals(catalog.closed())
+            ? snapshot.lsn()
+            : recopying
+                .orElseThrow()
+                .announce(new Revision.Close(List.copyOf(built.closed().keySet())));
+    checkAdmitted(scope, start); // Capture could not know yet how far these rows reach.
+    for (Target target : targets) {
+      List<Position> positions =
+          target.copy().shard().channels(setup.channels()).stream()
+              .map(channel -> position(channel, snapshot.lsn(), start))
+              .toList();
+      target
+          .installation()
+          .attachAt(target.attempt(), Json.write(setup), setup.queues(), positions, floor);
+      LOG.info("copy {} is built, as of {}", target.copy().name(), snapshot.lsn());
+    }
+  }
+
+  /** Rows from a source that was restored, or has forked, do not fit the frames in the queues. */
+  private void checkAdmitted(Scope parent, Start start) throws IOException, SQLException {
+    try (Scope scope = parent.own(new Scope())) {
+      Source.Incarnation now = Source.of(config).log(scope, setup.slot()).incarnation();
+      if (!start.admission().map(Admission::incarnation).equals(Optional.of(now))) {
+        throw new IOException("the source has restarted, and capture has not accepted its log");
+      }
+    }
+  }
+
+  /**
+   * Only the log tells which tables are closed at the snapshot. Some of their new rows may lie
+   * before the cursors, so their copying has to start over.
+   */
+  private Catalog catalogAt(Lsn snapshot, Start start, Recopying recopying) throws Exception {
+    start.captured().await(snapshot);
+    Catalog catalog = archive.at(snapshot);
+    Revision.Close close = new Revision.Close(List.copyOf(catalog.closed().keySet()));
+    if (!close.tables().isEmpty()) {
+      recopying.announce(close);
+    }
+    return close.applyTo(catalog).catalog();
+  }
+
+  private static void check(Source.Snapshot snapshot, Start start) {
+    Moment queued =
+        start.cursors().values().stream().map(Offset::mark).reduce(start.gate(), Moment::max);
+    if (!snapshot.lsn().covers(queued.lsn())) {
+      throw new ProblemException(
+          "the source is behind the queues",
+          "It is at %s, and they are at %s.".formatted(snapshot.lsn(), queued),
+          "It may have been restored from a backup.");
+    }
+  }
+
+  private static Position position(int channel, Lsn filledAt, Start start) {
+    Moment applied = new Moment(filledAt, 0);
+    Progress.Cursor cursor = Progress.Cursor.start(start.cursors().get(channel));
+    return new Position(channel, 0, new Progress(applied, 0, start.gate(), cursor));
+  }
+
+  private Target begin(Scope scope, Copy copy) throws Exception {
+    Installation target = open(scope, copy);
+    Optional<Installation.Stored> found = target.stored();
+    List<Problem> problems = target.problems(config.apply().connections());
+    if (!problems.isEmpty()) {
+      throw new ProblemException(problems);
+    }
+    leadership.confirm();
+    return new Target(copy, target, target.beginCopy(setup.id(), copy, found));
+  }
+
+  private static Installation open(Scope scope, Copy copy) throws SQLException {
+    return new Installation(new Database("replica", copy.uri()).open(scope, "setup"));
+  }
+}

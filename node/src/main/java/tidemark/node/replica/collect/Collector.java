@@ -1,0 +1,219 @@
+package tidemark.node.replica.collect;
+
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.replica.Installation;
+import tidemark.node.replica.Replica;
+import tidemark.node.replica.UnbuiltException;
+import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.revision.Revisions;
+import tidemark.node.task.Scope;
+
+/**
+ * Removes what lies at or below the consistent LSN, and keeps the planner's statistics fresh.
+ *
+ * <p>It needs no grace period: a snapshot that sees its delete also sees that LSN. Only shards keep
+ * versions longer, for heads that read at an earlier LSN.
+ */
+public final class Collector {
+  private static final long PAUSE_MILLIS = 1000;
+
+  static final String PATIENCE = "SET lock_timeout = '1s'";
+
+  /** For the tables that hold other things than undo, and are quiet between their bursts. */
+  private static final long SHRINK_ABOVE_BYTES = 64 << 20;
+
+  private static final int ROUNDS_HELD_BACK = 30;
+
+  private static final long ANALYZE_AFTER_WRITES = 1000;
+
+  private static final String FIRST_ROW = "(0,0)";
+
+  /** How far each may be collected, beside the copy's own consistent LSN. */
+  public record Bounds(Lsn versions, Lsn handovers) {}
+
+  private final Session session;
+  private final Revisions revisions;
+  private final Compaction compaction;
+  private final Pin pin = new Pin();
+
+  /** For each table that is known to be empty, its count of inserts at that time. */
+  private final Map<String, Long> emptyAt = new HashMap<>();
+
+  private final Map<String, TableStatistics> analyzedAt = new HashMap<>();
+  private final Deque<Lsn> recent = new ArrayDeque<>();
+  private final Map<String, String> firstLive = new HashMap<>();
+  private Map<String, TableStatistics> statistics = Map.of();
+
+  public Collector(Scope scope, Replica replica) throws SQLException, UnbuiltException {
+    session = replica.open(scope, "collect");
+    session.execute(
+        PATIENCE
+            + "; SET synchronous_commit = off; SET client_min_messages = error;"
+            + " SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0");
+    revisions = new Revisions(session);
+    compaction = new Compaction(session);
+  }
+
+  public void run(Supplier<Bounds> allowed) throws SQLException, InterruptedException {
+    Revisions.Entry revision = revisions.latest();
+    // A snapshot may have begun to wait before this collector's first round.
+    recent.add(new Lsn(Long.parseLong(session.text("SELECT collected FROM tidemark_data.shard"))));
+    for (List<?> last = List.of(); ; ) {
+      long started = System.nanoTime();
+      Lsn consistent = new Installation(session).consistent().orElse(Lsn.ZERO);
+      Bounds bounds = allowed.get();
+      Lsn versions = bounds.versions().min(unwanted(consistent));
+      statistics = TableStatistics.byName(session);
+      pin.look(session, statistics);
+      List<?> state = List.of(consistent, versions, bounds.handovers(), pin.holds());
+      if (!state.equals(last)) {
+        last = state;
+        emptyAt.values().removeIf(inserts -> inserts < 0);
+        // Before the deletes, so that a snapshot which misses a version also refuses those who need
+        // it.
+        session.call(
+            "UPDATE tidemark_data.shard SET collected = greatest(collected, ?)", versions.bits());
+        session.execute(
+            "VACUUM (SKIP_LOCKED) tidemark.consistent"
+                + (pin.holds() ? "" : ", tidemark_data.channel"));
+      }
+      Optional<Revisions.Entry> newer = revisions.latestAfter(revision.number());
+      if (newer.isPresent()) {
+        revision = newer.get();
+        emptyAt.clear();
+        firstLive.clear();
+        analyzedAt.keySet().removeIf(name -> !statistics.containsKey(name));
+      }
+      sweep(versions, bounds.handovers());
+      collect("inserted", versions);
+      collect("handover", bounds.handovers().min(consistent));
+      collect("fragment", bounds.handovers().min(consistent));
+      for (Table table : revision.catalog().tables()) {
+        tend(new Layout(table), versions);
+      }
+      // Collecting never takes more than half a core.
+      Thread.sleep(
+          Math.max(PAUSE_MILLIS, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started)));
+    }
+  }
+
+  private void tend(Layout layout, Lsn bound) throws SQLException, InterruptedException {
+    // A barrier may have renamed or retired it a moment ago.
+    if (statistics.containsKey(layout.name("undo"))) {
+      collect(layout.name("undo"), bound);
+      analyze(layout);
+      leaveRoom(layout);
+      compact(layout);
+    }
+  }
+
+  /** Stays back while a {@link PastSnapshot} waits for its LSN, but never far. */
+  private Lsn unwanted(Lsn consistent) throws SQLException {
+    recent.addLast(consistent);
+    if (recent.size() > ROUNDS_HELD_BACK) {
+      recent.removeFirst();
+    }
+    return PastSnapshot.isWanted(session) ? recent.getFirst() : consistent;
+  }
+
+  private void sweep(Lsn retired, Lsn forgotten) throws SQLException {
+    try {
+      revisions.sweep(retired, forgotten);
+    } catch (SQLException e) {
+      rethrowUnlessLocked(e);
+    }
+  }
+
+  private void collect(String name, Lsn bound) throws SQLException {
+    TableStatistics now = statistics.get(name);
+    long known = emptyAt.getOrDefault(name, Long.MAX_VALUE);
+    if (known == now.inserts() || known < 0) {
+      return;
+    }
+    String table = "tidemark_data." + name;
+    // While nothing can be removed the table grows at its end, and the rest need not be read again.
+    String from = pin.holds() ? firstLive.getOrDefault(name, FIRST_ROW) : FIRST_ROW;
+    String rest =
+        pin.holds() ? "%s WHERE ctid >= '%s'".formatted(table, from) : table + " WHERE true";
+    tolerateLock("DELETE FROM " + rest + " AND _tm_to <= " + bound.bits());
+    if (!pin.holds()) {
+      boolean shrink = now.bytes() > SHRINK_ABOVE_BYTES && !name.startsWith("undo_");
+      tolerateLock(
+          "VACUUM (SKIP_LOCKED, INDEX_CLEANUP ON, TRUNCATE %s) %s".formatted(shrink, table));
+    }
+    Optional<String> left = firstRow(rest);
+    firstLive.put(name, left.orElse(from));
+    // What is left lies above the bound, or is yet to be vacuumed: -1 has it wait for a change.
+    emptyAt.put(name, left.isEmpty() && !pin.holds() ? now.inserts() : -1);
+  }
+
+  private Optional<String> firstRow(String rows) throws SQLException {
+    try {
+      return session.first("SELECT ctid FROM " + rows + " LIMIT 1", row -> row.getString(1));
+    } catch (SQLException e) {
+      rethrowUnlessLocked(e);
+      return Optional.of(FIRST_ROW);
+    }
+  }
+
+  private void compact(Layout layout) throws SQLException, InterruptedException {
+    try {
+      if (!pin.holds()) {
+        compaction.trim(layout.undo(), statistics.get(layout.name("undo")));
+      }
+    } catch (SQLException e) {
+      rethrowUnlessLocked(e);
+    }
+  }
+
+  /** The wait is long enough for an autovacuum to give way, and holds up no reader or worker. */
+  private void leaveRoom(Layout layout) throws SQLException {
+    TableStatistics now = statistics.get(layout.name("current"));
+    int wanted = pin.fillfactor(layout.name("current"), now);
+    if (wanted != now.fillfactor()) {
+      tolerateLock(
+          "SET LOCAL lock_timeout = '2s'; ALTER TABLE %s SET (fillfactor = %d)"
+              .formatted(layout.current(), wanted));
+    }
+  }
+
+  /** Autovacuum never analyzes an inheritance parent, and that is what readers' plans rest on. */
+  private void analyze(Layout layout) throws SQLException {
+    TableStatistics now = statistics.get(layout.name("current"));
+    TableStatistics then = analyzedAt.computeIfAbsent(layout.name("current"), name -> now);
+    if (Math.abs(now.writes() - then.writes()) > ANALYZE_AFTER_WRITES + 2 * then.rows()) {
+      tolerateLock("ANALYZE (SKIP_LOCKED) " + layout.versions());
+      analyzedAt.put(layout.name("current"), now);
+    }
+  }
+
+  /**
+   * One table that is locked, or that a barrier has just retired, must not keep the others from
+   * being collected.
+   */
+  private void tolerateLock(String statement) throws SQLException {
+    try {
+      session.execute(statement);
+    } catch (SQLException e) {
+      rethrowUnlessLocked(e);
+    }
+  }
+
+  private static void rethrowUnlessLocked(SQLException failure) throws SQLException {
+    if (!Database.isLockWait(failure) && !"42P01".equals(failure.getSQLState())) {
+      throw failure;
+    }
+  }
+}

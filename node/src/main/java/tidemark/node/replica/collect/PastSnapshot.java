@@ -1,0 +1,105 @@
+package tidemark.node.replica.collect;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.revision.Revisions;
+
+/**
+ * A snapshot of a copy in which its rows can be read as they were at a given LSN. That takes a
+ * moment when the copy has published the LSN and not yet collected past it. On one server that
+ * moment is over within a second, so a lock asks the {@link Collector} to stay back meanwhile.
+ */
+public final class PastSnapshot {
+  /** "tm past" in ASCII. */
+  private static final long LOCK = 0x746d2070617374L;
+
+  /** Held for as long as rows are read by their places. */
+  private static final long PLACES_LOCK = LOCK + 1;
+
+  private static final long POLL_MILLIS = 10;
+
+  /**
+   * The snapshot, once it is taken.
+   *
+   * @param begin starts a transaction in it
+   * @param catalog as it was at the LSN
+   * @param overtaken the tables whose storage is no longer as that describes it
+   */
+  public record Taken(String begin, Catalog catalog, Set<Integer> overtaken) {}
+
+  private record Window(Lsn collected, Lsn consistent) {}
+
+  private final Session holder;
+
+  /** To be made before the LSN is chosen. The session is this snapshot's own from here on. */
+  public PastSnapshot(Session holder) throws SQLException {
+    this.holder = holder;
+    holder.call("SELECT pg_advisory_lock_shared(?), pg_advisory_lock_shared(?)", LOCK, PLACES_LOCK);
+  }
+
+  /** Whether rows may be moved: there is none, and none begins until the session unlocks all. */
+  static boolean keepOut(Session collector) throws SQLException {
+    return collector.holds("SELECT pg_try_advisory_lock(?)", PLACES_LOCK);
+  }
+
+  static boolean isWanted(Session collector) throws SQLException {
+    return collector.holds("SELECT NOT pg_try_advisory_xact_lock(?)", LOCK);
+  }
+
+  /** Waits for the LSN for as long as the copy moves towards it. */
+  public Taken takeAt(Lsn lsn, Duration patience) throws SQLException, InterruptedException {
+    long movedNanos = System.nanoTime();
+    for (Lsn last = Lsn.ZERO; !last.covers(lsn); Thread.sleep(POLL_MILLIS)) {
+      Lsn now = window().consistent();
+      movedNanos = now.equals(last) ? movedNanos : System.nanoTime();
+      last = now;
+      if (System.nanoTime() - movedNanos > patience.toNanos()) {
+        throw new SQLException(
+            "it stands at %s, short of %s; see \"tidemark status\"".formatted(now, lsn), "55000");
+      }
+    }
+    String begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+    holder.execute(begin);
+    Window window = window();
+    holder.call("SELECT pg_advisory_unlock_shared(?)", LOCK);
+    if (!lsn.covers(window.collected()) || !window.consistent().covers(lsn)) {
+      throw new SQLException("it no longer has its rows as they were at " + lsn, "40001");
+    }
+    String name = Sql.literal(holder.text("SELECT pg_export_snapshot()"));
+    Revisions revisions = new Revisions(holder);
+    Revisions.Entry then = revisions.at(lsn);
+    return new Taken(
+        begin + "; SET TRANSACTION SNAPSHOT " + name, then.catalog(), revisions.touchedSince(then));
+  }
+
+  /** The relations that hold the versions of a table's rows. */
+  public static List<String> relations(Table table) {
+    return List.of(new Layout(table).current(), new Layout(table).undo());
+  }
+
+  /** A select list on those that gives these columns as the table's view does. */
+  public static String columns(Table table, List<String> names) {
+    return new Layout(table).shown(names);
+  }
+
+  /** The condition that picks the versions that were current at the LSN. */
+  public static String currentAt(Lsn lsn) {
+    return "_tm_from <= %1$d AND _tm_to > %1$d".formatted(lsn.bits());
+  }
+
+  private Window window() throws SQLException {
+    return holder
+        .first(
+            "SELECT collected, lsn FROM tidemark_data.shard, tidemark.consistent",
+            row -> new Window(new Lsn(row.getLong(1)), new Lsn(row.getLong(2))))
+        .orElseThrow(() -> new SQLException("it is still being copied", "55000"));
+  }
+}

@@ -1,0 +1,226 @@
+package tidemark.node.replica.head;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.schema.Catalog;
+import tidemark.node.Json;
+import tidemark.node.config.Copy;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.replica.Installation;
+import tidemark.node.replica.Promoted;
+import tidemark.node.replica.layout.Difference;
+import tidemark.node.replica.revision.Barriers;
+import tidemark.node.replica.revision.Eviction;
+import tidemark.node.replica.revision.Revisions;
+import tidemark.node.task.Scope;
+
+/** The gate's connection to one head. */
+public final class HeadSession {
+  private static final Duration SILENCE_WITH_A_SPARE = Duration.ofMillis(1500);
+  private static final Duration SILENCE = Duration.ofMinutes(1);
+
+  private final Session session;
+  private final HeadLayout layout;
+  private final Duration silence;
+  private final Eviction eviction;
+  private Optional<Lsn> followed = Optional.empty();
+
+  /** What the head knows this session's gate by, once it has begun or resumed a turn. */
+  private long keeper;
+
+  /** Connects, and installs the head if its database is empty. */
+  public HeadSession(Scope scope, DatabaseUri uri, HeadLayout layout) throws SQLException {
+    this.layout = layout;
+    eviction = new Eviction(layout.evictAfter());
+    silence = layout.site().heads().size() > 1 ? SILENCE_WITH_A_SPARE : SILENCE;
+    Map<String, String> timeouts =
+        Map.of(
+            "socketTimeout", Long.toString(silence.plusMillis(999).toSeconds()),
+            "loginTimeout", Double.toString(silence.toMillis() / 1e3));
+    session = new Database("head", uri).open(scope, "head", timeouts);
+    session.execute(
+        "SET client_min_messages = error; BEGIN; SELECT pg_advisory_xact_lock(hashtext('tidemark head'))");
+    if (!session.holds("SELECT to_regclass('tidemark_data.head') IS NOT NULL")
+        && new Installation(session).contents().isEmpty()) {
+      session.impatient(SILENCE).execute(layout.install());
+    }
+    session.impatient(silence).execute("COMMIT");
+    Promoted.refuse(session, uri, false);
+    // A gate that is lost in the middle of a transaction must not keep its successor waiting.
+    session.execute("SET idle_in_transaction_session_timeout = " + silence.toMillis());
+    if (!session.holds("SELECT to_regclass('tidemark_data.head') IS NOT NULL")
+        || !session.holds("SELECT replicator = ? FROM tidemark_data.head", layout.replicator())) {
+      throw new ProblemException(
+          "the head at " + uri + " is not empty",
+          "It is not a head of this replicator.",
+          "Give it a new database.");
+    }
+    Installation.requireReadable(session, "head");
+    // Queues that were rebuilt come with a new count of turns, as on the shards.
+    session.call(
+        "WITH rebuilt AS (UPDATE tidemark_data.head SET queues = ? WHERE queues <> ? RETURNING 1)"
+            + " UPDATE tidemark.consistent SET epoch = 0, keeper = 0 FROM rebuilt",
+        layout.queues(),
+        layout.queues());
+  }
+
+  /** Begins a turn as the active head, not yet serving. It shuts out the gates of earlier turns. */
+  public Moment activate(long epoch) throws SQLException {
+    keeper = epoch;
+    session.execute("BEGIN");
+    Moment consistent =
+        update(
+            "UPDATE tidemark.consistent SET epoch = ?, keeper = ? WHERE keeper < ?",
+            epoch,
+            epoch,
+            epoch);
+    session.execute(
+        "DELETE FROM tidemark.serving; ALTER DATABASE %s RESET default_transaction_read_only; COMMIT"
+            .formatted(Sql.name(session.text("SELECT current_database()"))));
+    return consistent;
+  }
+
+  /**
+   * Takes a turn over from earlier gates without a break for its readers. It is possible if the
+   * head has served in that turn, and has not been restarted since.
+   */
+  public Optional<Moment> resume(long turn, long epoch) throws SQLException {
+    keeper = epoch;
+    return session.first(
+        "UPDATE tidemark.consistent SET keeper = ? WHERE keeper < ? AND epoch = ? AND epoch > 0"
+            + " AND EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time())"
+            + " RETURNING lsn, micros",
+        Session::moment,
+        epoch,
+        epoch,
+        turn);
+  }
+
+  /**
+   * Gives the head the tables of this catalog, unless it has a later one. They refuse readers until
+   * its LSN is published. Returns false if readers were in the way, and it has to be tried again.
+   */
+  public boolean follow(Revisions.Entry revision) throws SQLException {
+    if (followed.filter(lsn -> lsn.covers(revision.since())).isPresent()) {
+      return true;
+    }
+    session.impatient(SILENCE).execute("BEGIN; " + Eviction.SHORT_SPELL);
+    Difference difference = new Difference(revision.catalog(), revision.catalog(), Set.of());
+    try {
+      Optional<String> older =
+          session.first(
+              "SELECT catalog FROM tidemark_data.head WHERE since <= ? AND (since, catalog) <> (?, ?) FOR UPDATE",
+              row -> row.getString(1),
+              revision.since().bits(),
+              revision.since().bits(),
+              Json.write(revision.catalog()));
+      if (older.isPresent()) {
+        difference =
+            new Difference(Json.read(older.get(), Catalog.class), revision.catalog(), Set.of());
+        layout.follow(session, difference, revision.since());
+        session.call(
+            "UPDATE tidemark_data.head SET since = ?, catalog = ?",
+            revision.since().bits(),
+            Json.write(revision.catalog()));
+      }
+      session.impatient(silence).execute("COMMIT");
+    } catch (SQLException e) {
+      if (!Database.isLockWait(e)) {
+        throw Database.isAway(e) ? e : Barriers.cannotFollow("a schema change on its head", e);
+      }
+      session.impatient(silence).execute("ROLLBACK");
+      eviction.blocked(session, difference);
+      return false;
+    }
+    eviction.succeeded();
+    followed = Optional.of(revision.since());
+    return true;
+  }
+
+  public void ping() throws SQLException {
+    session.call("SELECT");
+  }
+
+  public void standBy(long activeEpoch) throws SQLException {
+    session.call("SELECT tidemark_data.stand_by(?)", activeEpoch);
+  }
+
+  /** The copies that new reads are sent to. */
+  public List<Copy> copiesRead() throws SQLException {
+    Map<String, Map<String, String>> servers = ForeignServer.allOptions(session);
+    return layout.site().copies().stream()
+        .filter(
+            copy -> HeadLayout.pointsAt(copy, servers.getOrDefault(server(copy).name(), Map.of())))
+        .toList();
+  }
+
+  /** Sends new reads of the copy's shard to it. Any copy is safe: one that is behind refuses. */
+  public void readFrom(Copy copy) throws SQLException {
+    session.execute("BEGIN");
+    update("UPDATE tidemark.consistent SET keeper = keeper WHERE keeper = ?", keeper);
+    server(copy).pointAt(copy);
+    session.execute("COMMIT");
+  }
+
+  /**
+   * Ends the readers that may be waiting for a copy of this shard: they wait for some shard, use
+   * this one, and began between these two times of our clock.
+   */
+  public void endHungReaders(int shard, long fromNanos, long toNanos) throws SQLException {
+    session.call(
+        """
+        SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+        WHERE datname = current_database() AND state = 'active'
+          AND extract(epoch FROM now() - xact_start) BETWEEN ? AND ?
+          AND (wait_event_type = 'Extension' OR wait_event = 'AppendReady')
+          AND pid IN (SELECT pid FROM pg_locks JOIN pg_foreign_table ON ftrelid = relation
+                      JOIN pg_foreign_server s ON s.oid = ftserver WHERE srvname = ?)
+        """,
+        (double) (System.nanoTime() - toNanos) / 1e9,
+        (double) (System.nanoTime() - fromNanos) / 1e9,
+        HeadLayout.server(shard));
+  }
+
+  public Moment publish(Moment reached) throws SQLException {
+    return update(
+        "UPDATE tidemark.consistent SET lsn = greatest(lsn, ?), micros = greatest(micros, ?) WHERE keeper = ?",
+        reached.lsn().bits(),
+        reached.micros(),
+        keeper);
+  }
+
+  /** Lets readers in, until the server next starts. */
+  public void serve() throws SQLException {
+    session.call("SELECT tidemark_data.serve(?, 'Infinity')", keeper);
+  }
+
+  /**
+   * Lets readers in until this time on our clock. It is counted from a time that the head has
+   * already told us: a request that lay in a paused head's socket must not open it when it wakes.
+   */
+  public void serveUntil(long nanos) throws SQLException {
+    double then = session.first("SELECT tidemark.uptime()", row -> row.getDouble(1)).orElseThrow();
+    double until = then + (double) (nanos - System.nanoTime()) / 1e9;
+    session.call("SELECT tidemark_data.serve(?, ?)", keeper, until);
+  }
+
+  private ForeignServer server(Copy copy) {
+    return new ForeignServer(session, HeadLayout.server(copy.shard().number()));
+  }
+
+  private Moment update(String statement, Object... parameters) throws SQLException {
+    return session
+        .first(statement + " RETURNING lsn, micros", Session::moment, parameters)
+        .orElseThrow(() -> new SQLException("another gate has taken this head over", "40001"));
+  }
+}

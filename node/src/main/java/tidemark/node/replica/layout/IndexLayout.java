@@ -1,0 +1,56 @@
+package tidemark.node.replica.layout;
+
+import java.util.UUID;
+import java.util.stream.Collectors;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Sql;
+
+/** The SQL for a table's indexes: those of its key, and the source's others. */
+public record IndexLayout(Layout layout) {
+  private static final int MOST_INDEX_COLUMNS = 32;
+
+  /**
+   * The key is the only thing kept unique: any other constraint would order rows across channels.
+   */
+  public String key() {
+    Table table = layout.table();
+    if (table.isKeyless()) {
+      return "CREATE INDEX %s ON %s (tidemark_data.digest(ROW(%s)))"
+          .formatted(layout.name("digest"), layout.current(), Sql.columns(table));
+    }
+    String key =
+        table.key().stream()
+            .map(c -> layout.column(c.position()))
+            .collect(Collectors.joining(", "));
+    // Any other key may already be as long as an index allows.
+    boolean hasRoom =
+        table.key().size() < MOST_INDEX_COLUMNS
+            && table.key().stream().allMatch(c -> layout.hasFixedLength(c.position()));
+    // Undo's many versions of a busy row would make the key look far from unique, and joins large.
+    String unique =
+        table.key().size() > 1
+            ? ""
+            : "; ALTER TABLE ONLY %s ALTER %s SET (n_distinct_inherited = -1)"
+                .formatted(layout.versions(), key);
+    return "CREATE UNIQUE INDEX ON %s (%s); CREATE INDEX ON %s (%s)%s"
+        .formatted(layout.current(), key, layout.undo(), hasRoom ? key + ", _tm_to" : key, unique);
+  }
+
+  /** One of the source's indexes, on the current rows and on those in undo. */
+  public String onBoth(String definition) {
+    return on("", layout.current(), definition) + "; " + on("", layout.undo(), definition);
+  }
+
+  /**
+   * The name sets it apart from the key's indexes. {@code how} is empty or {@code CONCURRENTLY}.
+   */
+  String on(String how, String storage, String definition) {
+    return "CREATE INDEX %s index_%s_%s ON %s USING %s"
+        .formatted(
+            how,
+            UUID.randomUUID().toString().substring(0, 8),
+            Integer.toUnsignedString(layout.table().id()),
+            storage,
+            definition);
+  }
+}

@@ -1,0 +1,113 @@
+package tidemark.node.replica.layout;
+
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Session;
+
+/**
+ * A table's indexes other than its key. They are told apart by their definitions as this server
+ * prints them, which follow a renamed column by themselves.
+ */
+public final class Indexes {
+  private static final Logger LOG = LoggerFactory.getLogger(Indexes.class);
+
+  /** The index's expression fails on it, or it is too long. */
+  private static final String UNFIT_VALUE = "22...|54000";
+
+  private record Built(String name, String definition, boolean valid) {}
+
+  private enum Outcome {
+    BUILT,
+    LEFT_OUT,
+    /** An old version, which the source no longer has, does not fit. It is collected in time. */
+    TOO_EARLY
+  }
+
+  private final Session session;
+  private final Layout layout;
+
+  public Indexes(Session session, Table table) {
+    this.session = session;
+    layout = new Layout(table);
+  }
+
+  /** Within a transaction, and holding up the table's writers. */
+  public void createMissing() throws SQLException {
+    for (String storage : List.of(layout.current(), layout.undo())) {
+      for (String definition : missing(storage)) {
+        session.execute("SAVEPOINT building");
+        boolean built = create("", storage, definition) == Outcome.BUILT;
+        session.execute(built ? "RELEASE building" : "ROLLBACK TO building; RELEASE building");
+      }
+    }
+  }
+
+  /**
+   * Outside any transaction. It waits for old readers, and holds up no one. Returns false if it has
+   * to be called again later.
+   */
+  public boolean reconcile() throws SQLException {
+    boolean complete = true;
+    for (String storage : List.of(layout.current(), layout.undo())) {
+      Set<String> wanted = new HashSet<>(layout.table().indexes());
+      for (Built index : built(storage)) {
+        if (!index.valid() || !wanted.remove(index.definition())) {
+          session.execute("DROP INDEX CONCURRENTLY IF EXISTS tidemark_data." + index.name());
+        }
+      }
+      for (String definition : missing(storage)) {
+        complete &= create("CONCURRENTLY", storage, definition) != Outcome.TOO_EARLY;
+      }
+    }
+    return complete;
+  }
+
+  private Set<String> missing(String storage) throws SQLException {
+    Set<String> missing = new LinkedHashSet<>(layout.table().indexes());
+    built(storage).stream().filter(Built::valid).map(Built::definition).forEach(missing::remove);
+    return missing;
+  }
+
+  private List<Built> built(String storage) throws SQLException {
+    return session.list(
+        "SELECT relname, substring(pg_get_indexdef(oid) FROM '(?s)^.*? USING (.*)$'), indisvalid"
+            + " FROM pg_index JOIN pg_class ON oid = indexrelid"
+            + " WHERE indrelid = to_regclass(?) AND relname ~ '^index_'",
+        row -> new Built(row.getString(1), row.getString(2), row.getBoolean(3)),
+        storage);
+  }
+
+  private Outcome create(String how, String storage, String definition) throws SQLException {
+    try {
+      session.execute(layout.indexes().on(how, storage, definition));
+      return Outcome.BUILT;
+    } catch (SQLException e) {
+      if (storage.equals(layout.undo())
+          && Objects.toString(e.getSQLState(), "").matches(UNFIT_VALUE)) {
+        return Outcome.TOO_EARLY;
+      }
+      leaveOut(layout.table(), definition, e);
+      return Outcome.LEFT_OUT;
+    }
+  }
+
+  /**
+   * Rethrows the failure, unless the index needs a function, operator class or schema that is not
+   * here.
+   */
+  public static void leaveOut(Table table, String definition, SQLException failure)
+      throws SQLException {
+    if (!Objects.toString(failure.getSQLState(), "").matches("42...|3F000")) {
+      throw failure;
+    }
+    LOG.warn(
+        "left out the index {} on {}: {}", definition, table.qualifiedName(), failure.getMessage());
+  }
+}

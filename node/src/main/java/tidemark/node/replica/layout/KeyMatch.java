@@ -1,0 +1,49 @@
+package tidemark.node.replica.layout;
+
+import java.util.ArrayList;
+import java.util.List;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Sql;
+
+/** Conditions that lead from a write {@code n} to the stored row {@code s}, by the key's index. */
+public record KeyMatch(Table table) {
+  /** Whether the two have the same identity: their key or, without one, all their values. */
+  public String same() {
+    if (!table.isKeyless()) {
+      return String.join(" AND ", equalities());
+    }
+    Layout layout = new Layout(table);
+    return ("tidemark_data.digest(ROW(%1$s)) = tidemark_data.digest(ROW(%2$s))"
+            + " AND ROW(%1$s)::text COLLATE \"C\" = ROW(%2$s)::text")
+        .formatted(
+            layout.each(i -> "s." + layout.column(i)), layout.each(i -> "n." + layout.column(i)));
+  }
+
+  /**
+   * The same, read backward. While an old snapshot keeps a row's versions the table only grows, so
+   * the live one is the last under its key. Equality alone would let the planner drop the order.
+   */
+  String newestFirst() {
+    List<String> tests = new ArrayList<>(equalities());
+    Table.KeyColumn last = table.key().get(tests.size() - 1);
+    if (!last.operatorSchema().equals("pg_catalog")) {
+      return same();
+    }
+    tests.set(tests.size() - 1, compare(last, ">=") + " AND " + compare(last, "<="));
+    return String.join(" AND ", tests) + " ORDER BY s." + asIndexed(last) + " DESC";
+  }
+
+  private List<String> equalities() {
+    return table.key().stream().map(key -> compare(key, "=")).toList();
+  }
+
+  private String compare(Table.KeyColumn key, String operator) {
+    return "s.%1$s OPERATOR(%2$s.%3$s) n.%1$s"
+        .formatted(asIndexed(key), Sql.name(key.operatorSchema()), operator);
+  }
+
+  private String asIndexed(Table.KeyColumn key) {
+    return Sql.name(table.columns().get(key.position()).name())
+        + (key.baseType().isEmpty() ? "" : "::" + key.baseType());
+  }
+}

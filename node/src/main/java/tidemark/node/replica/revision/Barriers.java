@@ -1,0 +1,232 @@
+package tidemark.node.replica.revision;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Problem;
+import tidemark.core.apply.Stage;
+import tidemark.core.log.Lsn;
+import tidemark.core.revision.Revision;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.Notices;
+import tidemark.node.config.Config;
+import tidemark.node.config.Copy;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.replica.layout.Difference;
+import tidemark.node.replica.layout.Fragments;
+import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.view.Views;
+
+/**
+ * One node's dealings with a copy's barriers. All channels of the copy are between the same two
+ * barriers at any time, so its lanes share one catalog.
+ */
+public final class Barriers {
+  private static final Logger LOG = LoggerFactory.getLogger(Barriers.class);
+
+  private static final int DEFINITIONS_KEPT = 100;
+  private static final int TABLES_NAMED = 3;
+
+  public static final String ARRIVE =
+      "INSERT INTO tidemark_data.arrival VALUES (?, ?) ON CONFLICT (channel) DO UPDATE SET barrier = excluded.barrier";
+
+  /** Arrives, as if it were a channel, when a barrier's revision has been made. */
+  private static final int EVERYONE = -1;
+
+  /** A catalog, in the forms that each batch needs. */
+  public record Current(
+      long number,
+      Catalog catalog,
+      Map<Integer, Table> tables,
+      Map<Integer, String> applyFunctions) {}
+
+  private final boolean behindHead;
+  private final Eviction eviction;
+  private volatile Current current = new Current(-1, Catalog.EMPTY, Map.of(), Map.of());
+  private volatile long passed;
+
+  /** The last revision that was more than the end of a transaction. */
+  private volatile String named = "the end of its transaction";
+
+  private volatile Optional<String> making = Optional.empty();
+
+  public Barriers(Config config, Copy copy) {
+    behindHead = copy.behindHead();
+    eviction = new Eviction(config.apply().evictAfter());
+  }
+
+  public Current current() {
+    return current;
+  }
+
+  /** The revision that this node has begun, and not yet got through. */
+  public Optional<String> making() {
+    return making;
+  }
+
+  /** Called whenever a channel may have come to stand beyond a barrier that we have not seen. */
+  public synchronized void refresh(Session session) throws SQLException {
+    Optional<Revisions.Entry> newer = new Revisions(session).latestAfter(current.number());
+    if (newer.isPresent()) {
+      Catalog catalog = newer.get().catalog();
+      Map<Integer, String> functions = new HashMap<>();
+      for (Table table : catalog.tables()) {
+        functions.put(table.id(), new Layout(table).routines().apply());
+      }
+      current = new Current(newer.get().number(), catalog, catalog.tablesById(), functions);
+    }
+  }
+
+  public Stage.Meeting meeting(Session session, long barrier) throws SQLException {
+    Stage.Meeting meeting = barrier == passed ? Stage.Meeting.OVER : lookUp(session, barrier);
+    if (meeting == Stage.Meeting.OVER && barrier != passed) {
+      refresh(session);
+      passed = barrier;
+      making = Optional.empty();
+    }
+    return meeting;
+  }
+
+  private static Stage.Meeting lookUp(Session session, long barrier) throws SQLException {
+    return Stage.Meeting.valueOf(
+        session.text(Sql.template(Barriers.class, "meeting.sql", Map.of()), barrier));
+  }
+
+  /** Runs in the transaction of a worker that has proved that it is no zombie. */
+  public void revise(Session session, Stage.Revise step) throws SQLException {
+    session.execute(
+        Eviction.SHORT_SPELL + "; SET LOCAL client_min_messages = error; " + Revisions.EXCLUSIVELY);
+    if (lookUp(session, step.barrier()) != Stage.Meeting.COMPLETE) {
+      return; // One server that holds several shards' channels gets the revision on each first one.
+    }
+    Revision revision = (Revision) Notices.CODEC.read(step.revision());
+    if (!(revision instanceof Revision.End)) {
+      named = name(revision);
+    }
+    making = Optional.of(named);
+    int silence = session.connection().getNetworkTimeout();
+    session.impatient(Duration.ZERO); // Rewriting a table takes as long as it takes.
+    try {
+      if (revision instanceof Revision.End) {
+        show(session, revision, step.commit());
+      } else {
+        migrate(session, revision, step.commit());
+      }
+    } finally {
+      if (!session.connection().isClosed()) {
+        session.impatient(Duration.ofMillis(silence));
+      }
+    }
+    if (revision instanceof Revision.Ddl ddl) {
+      define(session, step.commit(), ddl.definitions());
+    }
+    if (revision instanceof Revision.Open) {
+      session.execute(Fragments.DELETE_UNSPENT); // Tables are copied one after another.
+    }
+    session.call(ARRIVE, EVERYONE, step.barrier());
+    eviction.succeeded();
+    LOG.debug("followed {} at {}", revision.command(), step.commit());
+  }
+
+  private String name(Revision revision) {
+    List<Integer> ids =
+        revision instanceof Revision.Ddl ddl
+            ? ddl.examined()
+            : revision instanceof Revision.Truncate truncate ? truncate.tables() : List.of();
+    List<String> tables =
+        ids.stream()
+            .map(current.tables()::get)
+            .filter(Objects::nonNull)
+            .map(Table::qualifiedName)
+            .limit(TABLES_NAMED)
+            .toList();
+    return (revision.command() + " " + String.join(", ", tables)).strip();
+  }
+
+  private void migrate(Session session, Revision revision, Lsn commit) throws SQLException {
+    Revisions revisions = new Revisions(session);
+    Revisions.Entry before = revisions.latest();
+    long number = before.number() + 1;
+    Migration migration = new Migration(session, behindHead, new Retirement(commit, number));
+    Difference difference = migration.plan(before.catalog(), revision.applyTo(before.catalog()));
+    if (!behindHead && Views.holdsNameOfNewType(session, difference)) {
+      show(session, revision, commit);
+    }
+    try {
+      String revert = migration.run(difference, revisions.shown().catalog(), revision.fills());
+      if (!revert.isEmpty() || !difference.after().equals(before.catalog())) {
+        revisions.add(new Revisions.Entry(number, commit, difference.after()), revert, difference);
+      }
+    } catch (SQLException e) {
+      throw explain(session, e, revision, difference);
+    }
+  }
+
+  private void show(Session session, Revision revision, Lsn commit) throws SQLException {
+    Revisions revisions = new Revisions(session);
+    Optional<Difference> difference = revisions.unshown();
+    if (difference.isPresent()) {
+      try {
+        new Migration(session, behindHead, new Retirement(commit, 0)).show(difference.get());
+        revisions.markShown();
+      } catch (SQLException e) {
+        throw explain(session, e, revision, difference.get());
+      }
+    }
+  }
+
+  private SQLException explain(
+      Session session, SQLException failure, Revision revision, Difference difference)
+      throws SQLException {
+    if (Database.isAway(failure)) {
+      return failure;
+    }
+    session.execute("ROLLBACK");
+    if (Database.isLockWait(failure)) {
+      eviction.blocked(session, difference);
+      return failure;
+    }
+    return cannotFollow(revision.command(), failure);
+  }
+
+  public static SQLException cannotFollow(String command, SQLException failure) {
+    String hint =
+        "2BP01".equals(failure.getSQLState())
+            ? "Drop your own views on the replica that are built on that table. Make them again afterwards."
+            : "Give the replica what it lacks, such as an extension or a collation, or remove what is in the way.";
+    Problem problem =
+        new Problem(
+            "the replica cannot follow " + command,
+            failure.getMessage().lines().findFirst().orElse(""),
+            hint + " Tidemark then goes on by itself.");
+    return new SQLException(problem.toString(), failure.getSQLState(), failure);
+  }
+
+  /**
+   * Promotion merges the last few, since DDL transactions that overlap do not see each other. Empty
+   * ones tell it that the definitions before them are out of date.
+   */
+  private static void define(Session session, Lsn commit, String definitions) throws SQLException {
+    session.call(
+        """
+        INSERT INTO tidemark.definitions VALUES (?::pg_lsn, ?) ON CONFLICT (lsn) DO UPDATE SET body = excluded.body;
+        WITH past AS (SELECT lsn, body = '' AS empty FROM tidemark.definitions
+                      WHERE lsn <= (SELECT '0/0'::pg_lsn + collected FROM tidemark_data.shard))
+        DELETE FROM tidemark.definitions WHERE lsn IN (
+          (SELECT lsn FROM past WHERE NOT empty ORDER BY lsn DESC OFFSET ?)
+          UNION ALL (SELECT lsn FROM past WHERE empty ORDER BY lsn DESC OFFSET 1))
+        """,
+        commit.toString(),
+        definitions,
+        DEFINITIONS_KEPT);
+  }
+}

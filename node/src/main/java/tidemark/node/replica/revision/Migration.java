@@ -1,0 +1,207 @@
+package tidemark.node.replica.revision;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.apply.Stage;
+import tidemark.core.log.Lsn;
+import tidemark.core.revision.Revision;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.replica.layout.Difference;
+import tidemark.node.replica.layout.Indexes;
+import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.view.ShardView;
+import tidemark.node.replica.view.Views;
+
+/** Takes a copy's storage and views from one catalog to the next, or back. */
+final class Migration {
+  /**
+   * Up to this size, emptying a table or indexing it is done on the spot, while all channels wait.
+   */
+  private static final long SMALL_BYTES = 8 << 20;
+
+  private final Session session;
+  private final boolean behindHead;
+  private final Retirement retirement;
+  private final Steps steps = new Steps();
+
+  Migration(Session session, boolean behindHead, Retirement retirement) {
+    this.session = session;
+    this.behindHead = behindHead;
+    this.retirement = retirement;
+  }
+
+  /** Returns what is different now, having made it so. */
+  Difference plan(Catalog before, Revision.Outcome outcome) throws SQLException {
+    Catalog after = outcome.catalog();
+    Set<Integer> changed = new Difference(before, after, Set.of()).tables();
+    Set<Integer> renewed = new HashSet<>(outcome.emptied());
+    for (int id : outcome.emptied()) {
+      // Deleting is slower than new storage, but is in no reader's way.
+      Layout layout = new Layout(after.table(id).orElseThrow());
+      if (!changed.contains(id) && !after.closed().containsKey(id) && isSmall(layout)) {
+        steps.add(
+            layout.routines().deleteAll(retirement.since(), Retirement.parkedIn(session, layout)),
+            "");
+        renewed.remove(id);
+      }
+    }
+    return new Difference(before, after, renewed);
+  }
+
+  /** Returns the script that takes the storage back. */
+  String run(Difference difference, Catalog shown, Map<Integer, Map<Integer, String>> fills)
+      throws SQLException {
+    retirement.changeTypes(difference, steps);
+    Map<Integer, Table> before = difference.before().tablesById();
+    Map<Integer, Table> after = difference.after().tablesById();
+    for (int id : difference.tables()) {
+      if (before.containsKey(id) && after.containsKey(id) && !difference.renewed().contains(id)) {
+        alter(before.get(id), after.get(id), fills.getOrDefault(id, Map.of()));
+        continue;
+      }
+      if (before.containsKey(id)) {
+        retire(new Layout(before.get(id)));
+      }
+      if (after.containsKey(id)) {
+        Layout layout = new Layout(after.get(id));
+        steps.add(layout.create() + layout.indexes().key(), layout.drop());
+      }
+    }
+    withoutViews(difference, shown, steps.forward());
+    for (Table table : difference.after().tables()) {
+      boolean sameIndexes =
+          !difference.renewed().contains(table.id())
+              && before.containsKey(table.id())
+              && before.get(table.id()).indexes().equals(table.indexes());
+      if (!sameIndexes && isSmall(new Layout(table))) {
+        new Indexes(session, table).createMissing();
+      }
+    }
+    return steps.backward();
+  }
+
+  /** Gives a lone server's readers the new names and columns. On shards, the head does that. */
+  void show(Difference difference) throws SQLException {
+    if (!behindHead) {
+      Views views = new Views(difference);
+      views.vacate(session);
+      session.execute(String.join(";\n", views.create(retirement.since(), "")));
+    }
+  }
+
+  /** Runs a script that changes the storage. The views that rested on it refuse from now on. */
+  void withoutViews(Difference difference, Catalog shown, String script) throws SQLException {
+    Lsn since = retirement.since();
+    if (!behindHead) {
+      new Views(new Difference(shown, difference.after(), difference.views())).suspend(session);
+      session.execute(script);
+      return;
+    }
+    Set<Integer> changed = difference.tables();
+    List<String> all = new ArrayList<>();
+    for (Table table : difference.before().tables()) {
+      if (changed.contains(table.id())) {
+        all.add(new ShardView(table).refusing(since));
+      }
+    }
+    all.add(script);
+    for (Table table : difference.after().tables()) {
+      if (changed.contains(table.id())) {
+        all.add(new ShardView(table).create(difference.after(), since));
+      }
+    }
+    session.execute(String.join(";\n", all));
+  }
+
+  private void retire(Layout layout) throws SQLException {
+    int id = layout.table().id();
+    steps.add(
+        layout.routines().drop(), layout.routines().create(Retirement.parkedIn(session, layout)));
+    retirement.retire(
+        "TABLE", id, List.of(layout.versions(), layout.current(), layout.undo()), steps);
+    steps.add("DELETE FROM tidemark_data.stage WHERE stream = " + Stage.deferredStream(id), "");
+  }
+
+  private void alter(Table before, Table after, Map<Integer, String> fills) throws SQLException {
+    Layout old = new Layout(before);
+    Layout layout = new Layout(after);
+    List<String> parked = new ArrayList<>(Retirement.parkedIn(session, old));
+    steps.add(old.routines().drop(), old.routines().create(parked));
+    for (String kind : List.of("versions", "current", "undo", "digest")) {
+      if (!old.name(kind).equals(layout.name(kind))) {
+        String rename = "ALTER TABLE IF EXISTS %s RENAME TO %s";
+        steps.add(
+            rename.formatted(old.object(kind), layout.name(kind)),
+            rename.formatted(layout.object(kind), old.name(kind)));
+      }
+    }
+    // A keyless table is indexed by all its columns.
+    boolean reindex = after.isKeyless() && !types(before).equals(types(after));
+    String dropDigest = "DROP INDEX " + layout.object("digest");
+    if (reindex) {
+      Table renamed = after.with(before.columns(), List.of(), 0);
+      steps.add(dropDigest, new Layout(renamed).indexes().key());
+    }
+    for (Table.Column column : before.columns()) {
+      String name = after.column(column.number()).map(Table.Column::name).orElse("");
+      if (name.isEmpty()) {
+        name = retirement.parked(column);
+        parked.add(name);
+      }
+      renameColumn(layout, column.name(), name);
+    }
+    addAndWiden(before, layout, fills);
+    if (reindex) {
+      steps.add(layout.indexes().key(), dropDigest);
+    }
+    steps.add(layout.routines().create(parked), layout.routines().drop());
+  }
+
+  private void renameColumn(Layout layout, String from, String to) {
+    if (!from.equals(to)) {
+      String rename = "ALTER TABLE " + layout.versions() + " RENAME %s TO %s";
+      steps.add(
+          rename.formatted(Sql.name(from), Sql.name(to)),
+          rename.formatted(Sql.name(to), Sql.name(from)));
+    }
+  }
+
+  /** A widening is not taken back: that would take a scan, and the wider column does no harm. */
+  private void addAndWiden(Table before, Layout layout, Map<Integer, String> fills) {
+    String alter = "ALTER TABLE " + layout.versions() + " ";
+    List<String> casts = new ArrayList<>();
+    for (Table.Column column : layout.table().columns()) {
+      String name = Sql.name(column.name());
+      Optional<Table.Column> earlier = before.column(column.number());
+      if (earlier.isEmpty()) {
+        String fill =
+            Optional.ofNullable(fills.get(column.number())).map(Sql::literal).orElse("NULL");
+        steps.add(
+            "%1$s ADD %2$s %3$s DEFAULT %4$s; %1$s ALTER %2$s DROP DEFAULT"
+                .formatted(alter, name, column.type(), fill),
+            alter + "DROP " + name + " CASCADE");
+      } else if (!earlier.get().type().equals(column.type())) {
+        casts.add("ALTER %1$s TYPE %2$s USING %1$s::%2$s".formatted(name, column.type()));
+      }
+    }
+    if (!casts.isEmpty()) {
+      steps.add(alter + String.join(", ", casts), "");
+    }
+  }
+
+  private static List<String> types(Table table) {
+    return table.columns().stream().map(column -> column.number() + column.type()).toList();
+  }
+
+  private boolean isSmall(Layout layout) throws SQLException {
+    return session.holds("SELECT pg_table_size(?::regclass) <= ?", layout.current(), SMALL_BYTES);
+  }
+}

@@ -1,0 +1,134 @@
+package tidemark.node.replica.revision;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tidemark.core.Invariant;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.core.schema.Type;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
+import tidemark.node.replica.layout.Difference;
+import tidemark.node.replica.layout.Layout;
+
+/**
+ * Sets aside what a revision has no more use for, under names that say from which LSN on. Nothing
+ * is destroyed before that LSN is published: until then, a promotion may have to go back.
+ *
+ * @param number tells the revisions of one transaction apart
+ */
+public record Retirement(Lsn since, long number) {
+  private static final String IS_IN_USE =
+      "SELECT prosrc ~ (? || '\\M') FROM pg_proc WHERE oid = ?::regproc";
+
+  private static final Pattern QUALIFIED =
+      Pattern.compile("(\"(?:[^\"]|\"\")+\"|[^.\"]+)\\.(.+)", Pattern.DOTALL);
+
+  /** Moves the tables or types, which must share a schema, to a new one of their own. */
+  public void retire(String kind, int id, List<String> names, Steps steps) {
+    String schema =
+        "tidemark_retired_%d_%d_%s".formatted(since.bits(), number, Integer.toUnsignedString(id));
+    steps.add("CREATE SCHEMA IF NOT EXISTS " + schema, "DROP SCHEMA IF EXISTS " + schema);
+    for (String name : names) {
+      Matcher parts = QUALIFIED.matcher(name);
+      Invariant.check(parts.matches(), "a name has a schema");
+      steps.add(
+          move(kind, name, schema), move(kind, schema + "." + parts.group(2), parts.group(1)));
+    }
+  }
+
+  private static String move(String kind, String name, String schema) {
+    if (!kind.equals("TYPE")) {
+      return "ALTER %s %s SET SCHEMA %s".formatted(kind, name, schema);
+    }
+    Map<String, String> values = Map.of("type", Sql.literal(name), "schema", Sql.literal(schema));
+    return "DO " + Sql.literal(Sql.template(Retirement.class, "move-type.sql", values));
+  }
+
+  /** Moves the broken types out of the way, and creates or extends the others. */
+  public void changeTypes(Difference difference, Steps steps) {
+    Set<Integer> broken = difference.brokenTypes();
+    Map<Integer, Type> kept = new HashMap<>();
+    for (Type type : difference.before().types()) {
+      if (!broken.contains(type.id())) {
+        kept.put(type.id(), type);
+      } else if (type.own()) {
+        retire("TYPE", type.id(), List.of(type.name()), steps);
+      }
+    }
+    for (Type type : difference.after().types()) {
+      if (kept.containsKey(type.id())) {
+        addLabels(kept.get(type.id()).labels(), type, steps);
+      } else if (!type.statement().isEmpty()) {
+        steps.add(type.statement(), type.own() ? "DROP TYPE " + type.name() + " CASCADE" : "");
+      }
+    }
+  }
+
+  private static void addLabels(List<String> known, Type type, Steps steps) {
+    for (int i = 0; i < type.labels().size(); i++) {
+      if (!known.contains(type.labels().get(i))) {
+        String place =
+            i > 0
+                ? " AFTER " + Sql.literal(type.labels().get(i - 1))
+                : known.isEmpty() ? "" : " BEFORE " + Sql.literal(known.get(0));
+        steps.add(
+            "ALTER TYPE %s ADD VALUE %s%s"
+                .formatted(type.name(), Sql.literal(type.labels().get(i)), place),
+            "");
+      }
+    }
+  }
+
+  /** The name under which a dropped column is <em>parked</em>. Its values still go to undo. */
+  String parked(Table.Column column) {
+    return "_tm_dropped_%d_%d".formatted(since.bits(), column.number());
+  }
+
+  static List<String> parkedIn(Session session, Layout layout) throws SQLException {
+    return session.texts(
+        "SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass AND attname ~ '^_tm_dropped_'",
+        layout.versions());
+  }
+
+  /**
+   * Destroys all that was retired at or below the bound. The caller holds off barriers.
+   *
+   * @return false if it has only taken columns out of their tables' functions. A worker that is
+   *     already in such a function would fail if they went now, so they are left to the next sweep.
+   */
+  public static boolean sweep(Session session, Catalog catalog, Lsn bound) throws SQLException {
+    record Drop(int table, String column, String statement) {}
+    List<Drop> drops =
+        session.list(
+            Sql.template(Retirement.class, "retired.sql", Map.of()),
+            row -> new Drop((int) row.getLong(1), row.getString(2), row.getString(3)),
+            bound.bits());
+    Set<Integer> inUse = new HashSet<>();
+    for (Drop drop : drops) {
+      Optional<Layout> layout = catalog.table(drop.table()).map(Layout::new);
+      if (layout.isPresent()
+          && session.holds(IS_IN_USE, drop.column(), layout.get().routines().apply())) {
+        List<String> parked = new ArrayList<>(parkedIn(session, layout.get()));
+        drops.stream()
+            .filter(each -> each.table() == drop.table())
+            .map(Drop::column)
+            .forEach(parked::remove);
+        session.execute(layout.get().routines().functions(parked));
+        inUse.add(drop.table());
+      } else if (!inUse.contains(drop.table())) {
+        session.execute(drop.statement());
+      }
+    }
+    return inUse.isEmpty();
+  }
+}

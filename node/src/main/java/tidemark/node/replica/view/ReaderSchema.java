@@ -1,0 +1,27 @@
+package tidemark.node.replica.view;
+
+import java.util.Map;
+import tidemark.node.postgres.Sql;
+
+/** What readers find in the schema {@code tidemark}, on a copy and on a head alike. */
+public final class ReaderSchema {
+  private ReaderSchema() {}
+
+  /** The functions by which a view refuses to answer, and {@code fan-out.sql}. */
+  public static String functions(boolean onHead) {
+    return Sql.template(ReaderSchema.class, "readable.sql", Map.of())
+        + Sql.template(
+            ReaderSchema.class, "fan-out.sql", Map.of("operator_cost", onHead ? "1" : "0.0025"));
+  }
+
+  /** {@code tidemark.status} and its sister views. */
+  public static String statusViews(boolean onHead) {
+    String leased = onHead ? " AND until > tidemark.uptime()" : "";
+    return Sql.template(ReaderSchema.class, "status.sql", Map.of("leased", leased));
+  }
+
+  /** How a reader waits for an LSN. */
+  public static String waiting() {
+    return Sql.template(ReaderSchema.class, "wait.sql", Map.of());
+  }
+}
