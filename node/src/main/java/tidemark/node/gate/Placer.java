@@ -1,5 +1,6 @@
 package tidemark.node.gate;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +27,10 @@ public final class Placer {
   /**
    * Nodes tend to come together, as after a change of gate, and a new placement restarts a shift.
    */
-  private static final long SETTLE_MILLIS = 50;
+  private static final Duration SETTLE = Duration.ofMillis(50);
+
+  /** A new gate takes longer over many links, and so waits this many rounds for the next one. */
+  private static final int ARRIVAL_ROUNDS = 10;
 
   private static final int FEWEST_CONNECTIONS = 2;
 
@@ -92,8 +96,7 @@ public final class Placer {
 
   /** {@code epochs} gives a higher number each time. */
   public void run(Callable<Long> epochs) throws Exception {
-    for (; ; stale.await(Long.MAX_VALUE / 2)) {
-      Thread.sleep(SETTLE_MILLIS);
+    for (awaitArrivals(); ; awaitChange()) {
       List<Seat> present = List.copyOf(seats);
       Map<CopyState, List<Seat>> wanted = new LinkedHashMap<>();
       sites.forEach(site -> wanted.putAll(crews(site, present)));
@@ -104,6 +107,29 @@ public final class Placer {
       present.forEach(seat -> seat.placements = Optional.of(List.copyOf(seat.planned.values())));
       wakeAll();
     }
+  }
+
+  /**
+   * Until all nodes have come, or they have stopped coming. The copies of one that is only late
+   * would be taken from it, and given back a moment later.
+   */
+  private void awaitArrivals() throws InterruptedException {
+    int all = config.membersWith(Member.Role.APPLY).size();
+    long patience = Math.max(SETTLE.toNanos(), ARRIVAL_ROUNDS * config.round().toNanos());
+    long most = 0;
+    for (long latestNanos = System.nanoTime(); ; stale.await(SETTLE.toNanos())) {
+      long here = seats.stream().map(seat -> seat.node).distinct().count();
+      latestNanos = here > most || here == 0 ? System.nanoTime() : latestNanos;
+      most = Math.max(most, here);
+      if (here == all || System.nanoTime() - latestNanos >= patience) {
+        return;
+      }
+    }
+  }
+
+  private void awaitChange() throws InterruptedException {
+    stale.await(Long.MAX_VALUE / 2);
+    Thread.sleep(SETTLE.toMillis());
   }
 
   private Map<CopyState, List<Seat>> crews(SiteState site, List<Seat> present) {

@@ -3,6 +3,7 @@ package tidemark.node.publish;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.publish.Proposal;
@@ -80,12 +81,16 @@ public final class CopyKeeper {
         later,
         new Retry("building indexes on " + state.copy().name()),
         inner -> new IndexBuilder(inner, replica).run());
-    publish(session, new Proof(scope, hub.intake(), term.leadership()), builds);
+    publish(scope, session, builds);
   }
 
-  private void publish(PublishSession session, Proof proof, int builds)
+  private void publish(Scope scope, PublishSession session, int builds)
       throws IOException, SQLException, InterruptedException {
-    boolean closed = !state.copy().behindHead();
+    // Behind a head it is the head that refuses readers, and needs the proof.
+    Optional<Proof> awaited =
+        state.copy().behindHead()
+            ? Optional.empty()
+            : Optional.of(new Proof(scope, hub.intake(), term.leadership()));
     long checkpointNanos = System.nanoTime();
     for (long spokeNanos = checkpointNanos; ; state.due().await(CHECKPOINT_NANOS)) {
       state.requireSame(builds);
@@ -107,10 +112,10 @@ public final class CopyKeeper {
       }
       state.headway().answered();
       announce();
-      if (closed && state.mayServe(proof)) {
+      if (awaited.filter(state::mayServe).isPresent()) {
         session.serve();
         site.opened();
-        closed = false;
+        awaited = Optional.empty();
         LOG.info("the replica is consistent and open for reading at {}", state.copy().uri());
       }
     }

@@ -70,13 +70,10 @@ public final class Scope implements AutoCloseable {
     keepAfter(SOON, retry, attempt);
   }
 
+  /** It has no thread until then: starting one waits for the processors, which may all be busy. */
   public void keepAfter(Duration delay, Retry retry, Retry.Attempt attempt) {
-    spawn(
-        retry.subject(),
-        () -> {
-          Thread.sleep(delay.toMillis());
-          retry.run(attempt);
-        });
+    CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+        .execute(() -> keep(retry, attempt));
   }
 
   /** Closes the resource when the scope ends, latest first; at once if it has ended. */

@@ -1,5 +1,7 @@
 package tidemark.node.gate;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,17 +34,19 @@ class PlacerTest {
       """;
 
   private final Scope scope = new Scope();
+  private final AtomicLong epochs = new AtomicLong();
   private Placer placer;
 
-  @BeforeEach
-  void start(@TempDir Path folder) throws IOException {
-    Path file = Files.writeString(folder.resolve("cluster.toml"), CLUSTER);
+  @TempDir private Path folder;
+
+  private void start(String cluster) throws IOException {
+    Path file = Files.writeString(folder.resolve("cluster.toml"), cluster);
     Config config = ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
     placer =
         new Placer(
             config,
             List.of(new SiteState(config.sites().get(0), config.apply(), 4, Catalog.EMPTY)));
-    scope.spawn("placer", () -> placer.run(new AtomicLong()::incrementAndGet));
+    scope.spawn("placer", () -> placer.run(epochs::incrementAndGet));
   }
 
   @AfterEach
@@ -53,7 +56,8 @@ class PlacerTest {
 
   @Test
   @Timeout(30)
-  void aNodeTakesOverTheChannelsOfOneThatLeaves() throws InterruptedException {
+  void aNodeTakesOverTheChannelsOfOneThatLeaves() throws Exception {
+    start(CLUSTER);
     Placer.Seat first = placer.join("n1");
     Placer.Seat second = placer.join("n2");
     awaitChannels(first, 0, 2);
@@ -66,7 +70,8 @@ class PlacerTest {
 
   @Test
   @Timeout(30)
-  void aDeadLinkThatIsServedLateDoesNotOustTheLiveOne() throws InterruptedException {
+  void aDeadLinkThatIsServedLateDoesNotOustTheLiveOne() throws Exception {
+    start(CLUSTER);
     Placer.Seat live = placer.join("n1");
     Placer.Seat dead = placer.join("n1");
     awaitChannels(dead, 0, 1, 2, 3);
@@ -74,6 +79,27 @@ class PlacerTest {
     dead.close();
 
     awaitChannels(live, 0, 1, 2, 3);
+  }
+
+  @Test
+  @Timeout(60)
+  void aNewGateOfManyNodesPlacesThemOnceThoughSomeComeLate() throws Exception {
+    int nodes = 2000; // Their round is so long that a busy machine does not end the wait.
+    StringBuilder cluster = new StringBuilder(CLUSTER);
+    for (int n = 3; n <= nodes; n++) {
+      cluster.append(
+          "[nodes.n%1$d]\nhost = 'h%1$d'\nport = 7100\nroles = ['apply']\n".formatted(n));
+    }
+    start(cluster.toString());
+    Placer.Seat early = placer.join("n1");
+    early.changed().await(Duration.ofMillis(300).toNanos());
+    assertThat(early.isPlaced()).isFalse();
+
+    for (int n = 2; n <= nodes; n++) {
+      placer.join("n" + n);
+    }
+    awaitChannels(early, 0);
+    assertThat(epochs).hasValue(1);
   }
 
   private static void awaitChannels(Placer.Seat seat, Integer... channels)
