@@ -47,7 +47,7 @@ public record HeadLayout(
    */
   private static final String SERVER_OPTIONS =
       "use_remote_estimate 'true', async_capable 'true', fetch_size '5000', updatable 'false',"
-          + " connect_timeout '2',"
+          + " parallel_commit 'true', connect_timeout '2',"
           + " application_name 'tidemark reader', options '-c default_text_search_config="
           + Installation.DOOR
           // The copy must notice a head that is gone: its snapshots would keep old rows for hours.
