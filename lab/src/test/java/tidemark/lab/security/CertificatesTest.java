@@ -98,6 +98,16 @@ class CertificatesTest {
   }
 
   @Test
+  void aClusterWithSeveralCapturesGetsItsCertificates() throws Exception {
+    Files.writeString(
+        file,
+        "source = 'generator://127.0.0.1:1'\ncaptures = 2\n[tls]\n"
+            + NODE.formatted("a", "127.0.0.1", port)
+            + "[nodes.b]\nhost = 'db7.example'\nport = 7100\nroles = ['capture']\n");
+    assertThat(finish(0, "certs")).contains("node-a.pem", "node-b.pem");
+  }
+
+  @Test
   void listeningBeyondLoopbackWithoutTlsNeedsTheFlag() throws Exception {
     configure(NODE.formatted("a", "192.0.2.1", port));
     assertThat(finish(2, "node", "--name=a")).contains("192.0.2.1 without TLS", "--insecure");

@@ -32,9 +32,10 @@ final class CertsCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     // The file of a "run" need not name its databases, and they do not matter here.
-    Optional<String> any = Optional.of("postgresql://");
+    Optional<String> source = Optional.of("generator://localhost:1"); // It suits every setting.
+    Optional<String> replica = Optional.of("postgresql://");
     Config config =
-        ConfigFile.read(Optional.of(file), new ConfigFile.Flags(any, any, Optional.empty()));
+        ConfigFile.read(Optional.of(file), new ConfigFile.Flags(source, replica, Optional.empty()));
     Path folder =
         config
             .tls()
