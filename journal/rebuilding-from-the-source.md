@@ -30,4 +30,15 @@ A shard's only copy that returned empty told readers, through the head, that the
 The head's connections now name an object that exists only with the tables, so they fail to open instead. An emptied *lone* server has
 nothing left to refuse with: it says that the table does not exist until Tidemark has reached it.
 
+A source whose schema can change needs the catalog at X, which only capture can tell, so capture has to read up to X after all. With
+more than the cap between them, each try let go of one cap, and took a new snapshot that was further off still. An outside check saw that go
+on for 100 s. In step and with shards it never ended, since the other shards waited for the lost one and kept the queues full. Now the frames
+are let go as they come until capture has reached the source's present (`rebuild.Foothold`), and only then are the cursors chosen. The other
+shards count their skew from there. Moving the cursors *after* the snapshot would save a wait, but a frame's mark does not tell whether its
+chunks belong to a transaction that commits beyond X. A try still fails if more than the cap is written while the source makes the snapshot.
+
+**Not rebuilt by itself:** a replica that is behind the slot while the queues are gone too. That is also what a clone of another
+Tidemark's replica looks like, or a cluster that was started on the wrong folders, and a new copy would drop a slot that is in use.
+Capture stops, and says to bring the folders back or to run `destroy`.
+
 The options were reasoned about, not measured.

@@ -143,6 +143,7 @@ public final class SiteState {
   /** Its only server has failed. */
   public void closed() {
     inStepWith = Moment.ZERO;
+    unshown = Moment.ZERO;
     open = false;
   }
 

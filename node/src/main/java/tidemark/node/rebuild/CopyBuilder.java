@@ -1,26 +1,18 @@
 package tidemark.node.rebuild;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
-import tidemark.core.log.Offset;
-import tidemark.node.gate.Checkpoint;
 import tidemark.node.gate.CopyState;
 import tidemark.node.gate.Hub;
 import tidemark.node.gate.SiteState;
 import tidemark.node.gate.Term;
 import tidemark.node.queue.QueueReader;
-import tidemark.node.setup.Admission;
 import tidemark.node.setup.Archive;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -180,54 +172,10 @@ public final class CopyBuilder {
   }
 
   private void fromSource(Scope scope, List<CopyState> crew) throws Exception {
-    Moment gate = hub.intake().gate();
-    if (gate.equals(Moment.ZERO)) {
-      throw new IOException("capture has not yet said where the queues end");
-    }
-    // First nothing may be trimmed, so that the places which are then chosen stay.
-    crew.forEach(copy -> copy.hold(checkpoint(copy, gate, this::wholeQueue)));
-    Map<Integer, Offset> cursors = new HashMap<>();
-    for (CopyState copy : crew) {
-      for (int channel : copy.channels()) {
-        QueueReader queue = new QueueReader(term.ledgers(), channel);
-        Offset empty = Offset.start(new Moment(hub.setup().start(), 0));
-        cursors.put(channel, queue.lastBreak(hub.intake().end(channel)).orElse(empty));
-      }
-      copy.hold(checkpoint(copy, gate, cursors::get));
-    }
-    hub.cursorsChanged();
     rebuild.fromSource(
         scope,
         crew.stream().map(CopyState::copy).toList(),
-        new Rebuild.Start(gate, cursors, Admission.read(term.coordinator()), this::awaitCaptured),
+        new Foothold(term, site, crew),
         now -> crew.forEach(copy -> copy.building("the source", now)));
-  }
-
-  /** If the queues fill up first, the next try lets go of what they hold. */
-  private void awaitCaptured(Lsn lsn) throws IOException, InterruptedException {
-    Lsn stood = Lsn.ZERO;
-    for (long since = System.nanoTime(); !hub.intake().gate().lsn().covers(lsn); ) {
-      if (!stood.covers(hub.intake().gate().lsn())) {
-        stood = hub.intake().gate().lsn();
-        since = System.nanoTime();
-      } else if (System.nanoTime() - since > SUSPICIOUS.toNanos()) {
-        throw new IOException("capture has not yet read the log up to the snapshot");
-      }
-      TimeUnit.NANOSECONDS.sleep(LOOK_NANOS);
-    }
-  }
-
-  /** Keeps every frame, without counting any against the queues' cap. */
-  private Offset wholeQueue(int channel) {
-    return new Offset(0, hub.intake().tail(channel).bytes(), Moment.ZERO);
-  }
-
-  private static Checkpoint checkpoint(
-      CopyState copy, Moment consistent, Function<Integer, Offset> cursor) {
-    List<Offset> cursors = copy.channels().stream().map(cursor).toList();
-    return new Checkpoint(
-        consistent,
-        cursors.stream().map(Offset::frames).toList(),
-        cursors.stream().map(Offset::bytes).toList());
   }
 }

@@ -52,15 +52,18 @@ public final class Rebuild {
    * @param cursors for each channel, a place that its queue has already reached
    * @param admission as it stood before the snapshot was asked for
    */
-  public record Start(
-      Moment gate,
-      Map<Integer, Offset> cursors,
-      Optional<Admission> admission,
-      Captured captured) {}
+  public record Start(Moment gate, Map<Integer, Offset> cursors, Optional<Admission> admission) {}
 
-  /** Waits until capture has read the log up to an LSN. */
-  public interface Captured {
-    void await(Lsn lsn) throws IOException, InterruptedException;
+  /** The caller's hold on the queues. */
+  public interface Queues {
+    /** Waits until capture has read the log up to an LSN, and lets go of whatever it queues. */
+    void skipTo(Lsn lsn) throws Exception;
+
+    /** Keeps every frame from the queues' present ends on. */
+    Start hold() throws Exception;
+
+    /** Waits until capture has read the log up to an LSN. Fails if the queues fill up first. */
+    void keepTo(Lsn lsn) throws Exception;
   }
 
   private record Target(Copy copy, Installation installation, Installation.Stored attempt) {}
@@ -120,18 +123,24 @@ public final class Rebuild {
    * chosen, and lies beyond the end of every transaction that was open by then.
    */
   public void fromSource(
-      Scope scope, List<Copy> copies, Start start, Consumer<CopyProgress> progress)
+      Scope scope, List<Copy> copies, Queues queues, Consumer<CopyProgress> progress)
       throws Exception {
     LOG.info("building {} from the source", copies.stream().map(Copy::name).toList());
+    Source source = Source.of(config);
+    Optional<Recopying> recopying = source.recopying(scope, setup.slot());
+    if (recopying.isPresent()) {
+      // Capture will have to read up to the snapshot, and its backlog may not fit into the queues.
+      progress.accept(CopyProgress.before("waiting for capture to catch up"));
+      queues.skipTo(present(scope, source));
+    }
+    Start start = queues.hold();
     progress.accept(CopyProgress.before("waiting for the source's open transactions to end"));
     // Before anything is emptied: if the source is gone, an old state is better than none.
-    Source source = Source.of(config);
     Source.Snapshot snapshot = source.snapshot(scope, setup.slot());
     checkAdmitted(scope, start);
     check(snapshot, start);
-    Optional<Recopying> recopying = source.recopying(scope, setup.slot());
     Catalog catalog =
-        recopying.isEmpty() ? setup.catalog() : catalogAt(snapshot.lsn(), start, recopying.get());
+        recopying.isEmpty() ? setup.catalog() : catalogAt(snapshot.lsn(), queues, recopying.get());
     List<Target> targets = new ArrayList<>();
     Map<Shard, Loader> loaders = new LinkedHashMap<>();
     for (Copy copy : copies) {
@@ -151,14 +160,24 @@ public final class Rebuild {
                 .announce(new Revision.Close(List.copyOf(built.closed().keySet())));
     checkAdmitted(scope, start); // Capture could not know yet how far these rows reach.
     for (Target target : targets) {
-      List<Position> positions =
-          target.copy().shard().channels(setup.channels()).stream()
-              .map(channel -> position(channel, snapshot.lsn(), start))
-              .toList();
-      target
-          .installation()
-          .attachAt(target.attempt(), Json.write(setup), setup.queues(), positions, floor);
-      LOG.info("copy {} is built, as of {}", target.copy().name(), snapshot.lsn());
+      attach(target, snapshot.lsn(), start, floor);
+    }
+  }
+
+  private void attach(Target target, Lsn filledAt, Start start, Lsn floor) throws SQLException {
+    List<Position> positions =
+        target.copy().shard().channels(setup.channels()).stream()
+            .map(channel -> position(channel, filledAt, start))
+            .toList();
+    target
+        .installation()
+        .attachAt(target.attempt(), Json.write(setup), setup.queues(), positions, floor);
+    LOG.info("copy {} is built, as of {}", target.copy().name(), filledAt);
+  }
+
+  private Lsn present(Scope parent, Source source) throws IOException, SQLException {
+    try (Scope scope = parent.own(new Scope())) {
+      return source.gauge(scope, setup.id()).read().sendable();
     }
   }
 
@@ -176,8 +195,8 @@ public final class Rebuild {
    * Only the log tells which tables are closed at the snapshot. Some of their new rows may lie
    * before the cursors, so their copying has to start over.
    */
-  private Catalog catalogAt(Lsn snapshot, Start start, Recopying recopying) throws Exception {
-    start.captured().await(snapshot);
+  private Catalog catalogAt(Lsn snapshot, Queues queues, Recopying recopying) throws Exception {
+    queues.keepTo(snapshot);
     Catalog catalog = archive.at(snapshot);
     Revision.Close close = new Revision.Close(List.copyOf(catalog.closed().keySet()));
     if (!close.tables().isEmpty()) {

@@ -119,6 +119,38 @@ class RebuildTest {
     }
   }
 
+  /**
+   * The snapshot lies many caps beyond capture. In step, the other shard's frames fill them too.
+   */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aCopyIsLostWhileTheQueuesAreAtTheirCap(int shards) {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE t (k int PRIMARY KEY, v text); INSERT INTO t SELECT generate_series(1, 100)");
+    try (Site site = Site.start(new Site.Layout(shards, 1, shards - 1, false), Site::smallServer);
+        Replication replication =
+            replicate(
+                source,
+                site,
+                cluster(source.uri(), site).set("queue.cap", "1MB").set("apply.skew", "256kB"))) {
+      replication.catchUp();
+      site.copies().get(0).postgres().halt();
+      for (int i = 0; i < 30; i++) {
+        source.execute("UPDATE t SET v = repeat('%d', 5000)".formatted(i % 10));
+      }
+      eventually(() -> assertThat(replication.run().log()).contains("have reached their cap"));
+
+      lose(site.copiesOf(0));
+
+      replication.assertSame();
+      assertThat(replication.run().log().lines().filter(line -> line.endsWith("from the source")))
+          .as("it does not take a try for each cap")
+          .hasSizeBetween(1, 4);
+    }
+  }
+
   @SideBySide
   @Test
   void aCopyThatIsAheadOfTheGateDoesNotAnswer() {
