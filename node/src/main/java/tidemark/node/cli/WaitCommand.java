@@ -90,7 +90,7 @@ final class WaitCommand implements Callable<Integer> {
     }
     Database source = new Database("source", uri);
     try (Scope scope = new Scope()) {
-      return Lsn.parse(source.open(scope, "wait").text("SELECT pg_current_wal_insert_lsn()::text"));
+      return source.open(scope, "wait").lsn("SELECT pg_current_wal_insert_lsn()::text");
     } catch (SQLException e) {
       throw new ProblemException(List.of(source.cannotUse(e)));
     }

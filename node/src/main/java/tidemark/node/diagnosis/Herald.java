@@ -39,7 +39,7 @@ public final class Herald {
   public static void startAll(Scope term, Config config, Informant informant) {
     for (int number = 0; number < config.sites().size(); number++) {
       Site site = config.sites().get(number);
-      for (DatabaseUri server : Noticeboard.serversOf(site)) {
+      for (DatabaseUri server : site.entrances()) {
         Herald herald = new Herald(informant, number);
         term.keepQuietly(
             "posting the status",

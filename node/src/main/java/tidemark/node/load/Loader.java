@@ -146,7 +146,7 @@ public final class Loader {
     if (attempt > 1) {
       // The source's types may have changed since an earlier attempt made them. The views that
       // refuse readers meanwhile would go with the old ones, so those are only moved aside.
-      List<String> types = texts(Sql.template(Loader.class, "own-types.sql", Map.of()));
+      List<String> types = texts(Sql.load(Loader.class, "own-types.sql"));
       for (int i = 0; i < types.size(); i++) {
         Steps steps = new Steps();
         new Retirement(Lsn.ZERO, 0).retire("TYPE", i, List.of(types.get(i)), steps);

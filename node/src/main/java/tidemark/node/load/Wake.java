@@ -3,6 +3,7 @@ package tidemark.node.load;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import tidemark.node.postgres.Pages;
 import tidemark.node.postgres.Session;
 
 /**
@@ -26,7 +27,7 @@ final class Wake {
 
   /** Returns what to pass to {@link #follow}. */
   long begin(Session session) throws SQLException {
-    long start = end(session);
+    long start = Pages.countOf(session, table);
     synchronized (this) {
       starts.add(start);
       readUpTo = readUpTo < 0 ? start : readUpTo;
@@ -36,7 +37,7 @@ final class Wake {
 
   /** The load has committed. Reads on to where the oldest one that still runs began. */
   void follow(Session session, long start) throws SQLException {
-    long end = end(session);
+    long end = Pages.countOf(session, table);
     long from;
     long to;
     synchronized (this) {
@@ -47,14 +48,7 @@ final class Wake {
     }
     if (to > from) {
       session.execute(
-          "SELECT count(*) FROM ONLY %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'"
-              .formatted(table, from, to));
+          "SELECT count(*) FROM ONLY %s WHERE %s".formatted(table, Pages.between(from, to)));
     }
-  }
-
-  private long end(Session session) throws SQLException {
-    return Long.parseLong(
-        session.text(
-            "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::int", table));
   }
 }

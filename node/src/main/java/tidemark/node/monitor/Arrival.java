@@ -122,15 +122,14 @@ public final class Arrival {
         if (!Database.isAway(e) && !PASSING.contains(Objects.toString(e.getSQLState()))) {
           throw new ConfigException(List.of(database.cannotUse(e)));
         }
-        refusal =
-            e.getMessage().lines().findFirst().orElse("").replaceFirst("^[A-Z]+: ", "Not yet: ");
+        refusal = Database.firstLine(e).replaceFirst("^[A-Z]+: ", "Not yet: ");
       }
     }
   }
 
   private void keepAsking(Session session) throws SQLException, InterruptedException {
     for (; ; Thread.sleep(ASK_MILLIS)) {
-      Lsn lsn = Lsn.parse(session.text("SELECT tidemark.consistent_lsn()::text"));
+      Lsn lsn = session.lsn("SELECT tidemark.consistent_lsn()::text");
       Optional<Lsn> before = seen.getAndUpdate(known -> Optional.of(known.orElse(lsn).max(lsn)));
       if (!before.equals(seen.get())) {
         news.raise();

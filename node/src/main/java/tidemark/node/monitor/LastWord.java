@@ -41,7 +41,7 @@ final class LastWord {
 
   /** All at once, and without waiting for a connection that hangs to be given up. */
   private void ask() throws InterruptedException {
-    List<DatabaseUri> servers = Noticeboard.serversOf(config.sites().get(0));
+    List<DatabaseUri> servers = config.sites().get(0).entrances();
     List<Runnable> questions = new ArrayList<>();
     servers.forEach(server -> questions.add(() -> askReplica(server)));
     questions.add(this::askSource);

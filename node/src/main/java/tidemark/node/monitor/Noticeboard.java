@@ -2,7 +2,6 @@ package tidemark.node.monitor;
 
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.node.config.DatabaseUri;
@@ -59,10 +58,6 @@ public final class Noticeboard {
     session.execute("SET synchronous_commit = off; SET lock_timeout = '200ms'");
   }
 
-  public static List<DatabaseUri> serversOf(Site site) {
-    return site.heads().isEmpty() ? List.of(site.copies().get(0).uri()) : site.heads();
-  }
-
   /**
    * Returns whether the board now has channels, from this time or an earlier one.
    *
@@ -75,9 +70,9 @@ public final class Noticeboard {
 
   /** A replica that an earlier version has set up lacks the views. */
   private boolean install() throws SQLException {
-    if (!has(session, "tidemark_data." + owner()) || Promoted.isSo(session)) {
+    if (!session.has("tidemark_data." + owner()) || Promoted.isSo(session)) {
       return false;
-    } else if (!has(session, "tidemark_data.notice")) {
+    } else if (!session.has("tidemark_data.notice")) {
       session.execute("BEGIN; " + ReaderSchema.statusViews(head) + " COMMIT");
     }
     return true;
@@ -90,7 +85,7 @@ public final class Noticeboard {
   public static Trace trace(Scope scope, DatabaseUri server) throws SQLException {
     Session session = new Database("replica", server).open(scope, "status").impatient(SILENCE);
     boolean promoted = Promoted.isSo(session);
-    if (promoted || !has(session, "tidemark.status")) {
+    if (promoted || !session.has("tidemark.status")) {
       Optional<Lsn> lsn = promoted ? Optional.empty() : new Installation(session).consistent();
       return new Trace(promoted, lsn, Optional.empty(), false, false);
     }
@@ -109,9 +104,5 @@ public final class Noticeboard {
                     row.getBoolean(3),
                     row.getBoolean(4)))
         .orElseThrow();
-  }
-
-  private static boolean has(Session session, String relation) throws SQLException {
-    return session.holds("SELECT to_regclass(?) IS NOT NULL", relation);
   }
 }

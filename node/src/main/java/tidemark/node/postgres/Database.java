@@ -69,6 +69,11 @@ public final class Database {
     return "55P03".equals(failure.getSQLState()) || "40P01".equals(failure.getSQLState());
   }
 
+  /** The server's message, without the detail and the hint that the driver puts below it. */
+  public static String firstLine(SQLException failure) {
+    return String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
+  }
+
   public Problem cannotUse(SQLException failure) {
     String hint =
         switch (Objects.toString(failure.getSQLState(), "")) {

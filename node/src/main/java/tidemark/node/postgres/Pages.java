@@ -29,6 +29,20 @@ public record Pages(long count, int perPiece, long tableBytes) {
     return new Pages(heapBytes / pageBytes, perPiece, tableBytes);
   }
 
+  /** How many pages the table has now. */
+  public static long countOf(Session session, String table) throws SQLException {
+    return session.number(
+        "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::int", table);
+  }
+
+  /**
+   * The condition that a row lies on a page from {@code first} up to, but not including, {@code
+   * end}.
+   */
+  public static String between(long first, long end) {
+    return "ctid >= '(%d,0)' AND ctid < '(%d,0)'".formatted(first, end);
+  }
+
   public int pieces() {
     return (int) (count / perPiece) + 1;
   }
@@ -39,7 +53,7 @@ public record Pages(long count, int perPiece, long tableBytes) {
   }
 
   public String condition(int piece) {
-    return "ctid >= '(%d,0)' AND ctid < '(%d,0)'".formatted(first(piece), first(piece + 1));
+    return between(first(piece), first(piece + 1));
   }
 
   /** Numbers the row at this {@code ctid} within its piece. Full pages give dense numbers. */

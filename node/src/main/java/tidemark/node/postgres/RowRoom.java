@@ -2,7 +2,6 @@ package tidemark.node.postgres;
 
 import java.io.InterruptedIOException;
 import java.sql.SQLException;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 
@@ -11,7 +10,7 @@ import java.util.concurrent.Semaphore;
  * a whole row before we see any of it, so connections that read side by side must ask first.
  */
 public final class RowRoom implements AutoCloseable {
-  private static final String ESTIMATE = Sql.template(RowRoom.class, "row-size.sql", Map.of());
+  private static final String ESTIMATE = Sql.load(RowRoom.class, "row-size.sql");
   private static final int ALL_MEGABYTES = (int) ((Runtime.getRuntime().maxMemory() / 3) >> 20);
 
   /** One for the process, as the heap is. Fair, or a large row might never get its turn. */
@@ -31,7 +30,7 @@ public final class RowRoom implements AutoCloseable {
       return new RowRoom(0);
     }
     String largest = "SELECT coalesce(max(%s), 0) FROM ONLY %s WHERE %s";
-    long bytes = Long.parseLong(session.text(largest.formatted(size.get(), table, condition)));
+    long bytes = session.number(largest.formatted(size.get(), table, condition));
     int megabytes = (int) Math.min(ALL_MEGABYTES, bytes >> 20);
     try {
       if (megabytes > 0) {

@@ -72,8 +72,27 @@ public record Session(Connection connection) {
     return texts(sql, parameters).get(0);
   }
 
+  public long number(String sql, Object... parameters) throws SQLException {
+    return Long.parseLong(text(sql, parameters));
+  }
+
+  /** For a query that gives a {@code pg_lsn}. */
+  public Lsn lsn(String sql, Object... parameters) throws SQLException {
+    return Lsn.parse(text(sql, parameters));
+  }
+
   public boolean holds(String sql, Object... parameters) throws SQLException {
     return first(sql, row -> row.getBoolean(1), parameters).orElse(false);
+  }
+
+  /** Whether there is a table or a view of this qualified name. */
+  public boolean has(String relation) throws SQLException {
+    return holds("SELECT to_regclass(?) IS NOT NULL", relation);
+  }
+
+  /** Fails if the connection has been lost, as it is when the server restarts. */
+  public void ping() throws SQLException {
+    call("SELECT");
   }
 
   /** The rows of a query that gives a message, a detail and a hint. */

@@ -9,11 +9,15 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import tidemark.core.schema.Parent;
 import tidemark.core.schema.Table;
 
 /** SQL text: quoting, and templates kept as resources beside the class that uses them. */
 public final class Sql {
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{([a-z_]+)}");
+
+  /** Starts a transaction all of whose statements see one snapshot. */
+  public static final String BEGIN_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
   private Sql() {}
 
@@ -25,6 +29,10 @@ public final class Sql {
     return name(table.schema()) + "." + name(table.name());
   }
 
+  public static String name(Parent parent) {
+    return name(parent.schema()) + "." + name(parent.name());
+  }
+
   public static String columns(Table table) {
     return table.columns().stream().map(c -> name(c.name())).collect(Collectors.joining(", "));
   }
@@ -33,14 +41,24 @@ public final class Sql {
     return "'" + text.replace("'", "''") + "'";
   }
 
-  /** Fills each {@code {placeholder}} in one pass, so that no value is taken for another. */
-  public static String template(Class<?> owner, String resource, Map<String, String> values) {
+  /** Starts a transaction in the snapshot that another session has exported under this name. */
+  public static String beginIn(String snapshot) {
+    return BEGIN_SNAPSHOT + "; SET TRANSACTION SNAPSHOT " + literal(snapshot);
+  }
+
+  /** The text of a resource that has no placeholders. */
+  public static String load(Class<?> owner, String resource) {
     try (InputStream in = owner.getResourceAsStream(resource)) {
-      return PLACEHOLDER
-          .matcher(new String(in.readAllBytes(), UTF_8))
-          .replaceAll(found -> Matcher.quoteReplacement(values.get(found.group(1))));
+      return new String(in.readAllBytes(), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Fills each {@code {placeholder}} in one pass, so that no value is taken for another. */
+  public static String template(Class<?> owner, String resource, Map<String, String> values) {
+    return PLACEHOLDER
+        .matcher(load(owner, resource))
+        .replaceAll(found -> Matcher.quoteReplacement(values.get(found.group(1))));
   }
 }

@@ -50,8 +50,7 @@ final class OldSource {
 
   /** An LSN that covers all that has committed, and that capture is sure to pass. */
   Lsn endOfLog() throws SQLException {
-    return Lsn.parse(
-        session.text("SELECT pg_logical_emit_message(true, 'tidemark promote', '')::text"));
+    return session.lsn("SELECT pg_logical_emit_message(true, 'tidemark promote', '')::text");
   }
 
   /** New sessions are read-only from the commit on, and then the old ones are ended. */

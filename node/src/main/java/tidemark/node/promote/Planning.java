@@ -3,7 +3,6 @@ package tidemark.node.promote;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Plan;
 import tidemark.core.schema.Catalog;
@@ -65,7 +64,7 @@ final class Planning {
         if (!upToDate) {
           steps.distrust();
         }
-        server.session().execute("BEGIN; " + Sql.template(getClass(), "tools.sql", Map.of()));
+        server.session().execute("BEGIN; " + Sql.load(getClass(), "tools.sql"));
         if (server.isHead()) {
           headLayout(setup).revertTo(server.session(), catalog, lsn);
         }

@@ -96,12 +96,12 @@ public final class Rewind {
   }
 
   private void removeByScan(Table table) throws SQLException {
-    String removed =
-        session.text(
+    long removed =
+        session.number(
             "WITH gone AS (DELETE FROM %s WHERE _tm_from > ? RETURNING 1) SELECT count(*) FROM gone"
                 .formatted(new Layout(table).current()),
             lsn.bits());
-    count(table, Long.parseLong(removed), 0);
+    count(table, removed, 0);
   }
 
   private void removeInserted() throws SQLException {
@@ -177,8 +177,8 @@ public final class Rewind {
     if (!table.isKeyless()) {
       remove(table, "(SELECT * FROM %s WHERE _tm_to > ?)".formatted(layout.undo()), lsn.bits());
     }
-    String restored =
-        session.text(
+    long restored =
+        session.number(
             """
             WITH back AS (DELETE FROM %1$s WHERE _tm_from <= ? AND _tm_to > ? RETURNING *),
                  put AS (INSERT INTO %2$s (%3$s, _tm_from) SELECT %3$s, _tm_from FROM back RETURNING 1)
@@ -187,14 +187,14 @@ public final class Rewind {
                 .formatted(layout.undo(), layout.current(), Sql.columns(table)),
             lsn.bits(),
             lsn.bits());
-    count(table, 0, Long.parseLong(restored));
+    count(table, 0, restored);
   }
 
   /** Deletes the rows above the LSN that have one of these keys. */
   private void remove(Table table, String keys, Object parameter) throws SQLException {
     Layout layout = new Layout(table);
-    String removed =
-        session.text(
+    long removed =
+        session.number(
             """
             WITH gone AS (
               DELETE FROM %1$s WHERE ctid = ANY (ARRAY(
@@ -205,7 +205,7 @@ public final class Rewind {
                 .formatted(layout.current(), keys, layout.keyMatch().same()),
             parameter,
             lsn.bits());
-    count(table, Long.parseLong(removed), 0);
+    count(table, removed, 0);
   }
 
   private void count(Table table, long removed, long restored) {

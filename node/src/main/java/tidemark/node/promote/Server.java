@@ -98,10 +98,10 @@ final class Server {
   private static Optional<String> place(Session session) throws SQLException {
     if (Promoted.isSo(session)) {
       return Optional.of(session.text("SELECT place FROM tidemark.promotion"));
-    } else if (session.holds("SELECT to_regclass('tidemark_data.head') IS NOT NULL")) {
+    } else if (session.has("tidemark_data.head")) {
       return Optional.of(HEAD);
     }
-    return session.holds("SELECT to_regclass('tidemark_data.setup') IS NOT NULL")
+    return session.has("tidemark_data.setup")
         ? session.first("SELECT place FROM tidemark_data.setup", row -> row.getString(1))
         : Optional.empty();
   }
@@ -133,7 +133,7 @@ final class Server {
   Optional<Standing> standing() throws SQLException {
     return session
         .first(
-            Sql.template(Server.class, "standing.sql", Map.of()),
+            Sql.load(Server.class, "standing.sql"),
             row ->
                 new Standing(
                     row.getString(1),

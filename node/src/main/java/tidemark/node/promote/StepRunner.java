@@ -107,7 +107,7 @@ final class StepRunner {
   /** Returns whether the step counts as done all the same. */
   private boolean failed(Step step, SQLException failure) throws SQLException {
     String state = Objects.toString(failure.getSQLState(), "");
-    String reason = failure.getMessage().lines().findFirst().orElse("").replace("ERROR: ", "");
+    String reason = Database.firstLine(failure).replace("ERROR: ", "");
     if (step.essential() || state.matches(PASSING)) {
       throw new ProblemException(
           "the promotion has stopped at %s, on %s".formatted(step.subject(), server.uri()),

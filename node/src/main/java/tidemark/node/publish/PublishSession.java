@@ -59,7 +59,7 @@ public final class PublishSession {
 
   /** The lowest LSN that its rows can show. After a build from the source, that lies ahead. */
   public Lsn floor() throws SQLException {
-    return new Lsn(Long.parseLong(session.text("SELECT collected FROM tidemark_data.shard")));
+    return new Lsn(session.number("SELECT collected FROM tidemark_data.shard"));
   }
 
   /** Lets readers in, until the server next starts. */
@@ -87,7 +87,7 @@ public final class PublishSession {
   }
 
   public void ping() throws SQLException {
-    session.call("SELECT");
+    session.ping();
   }
 
   private Object[] parameters(Proposal proposal, Object... more) {

@@ -55,7 +55,7 @@ public final class PeerSnapshot {
     this.scope = scope;
     this.peer = peer;
     holder = peer.open(scope, "peer");
-    holder.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+    holder.execute(Sql.BEGIN_SNAPSHOT);
     exported = holder.text("SELECT pg_export_snapshot()");
     revision = new Revisions(holder).latest();
     // A snapshot hides no DDL. With these locks, a barrier has to end us before it changes
@@ -99,9 +99,7 @@ public final class PeerSnapshot {
     Session session = idle.poll();
     if (session == null) {
       session = peer.open(scope, "peer").impatient(Duration.ofMinutes(1));
-      session.execute(
-          "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "
-              + Sql.literal(exported));
+      session.execute(Sql.beginIn(exported));
     }
     Loader.Load load =
         loader.begin(

@@ -14,6 +14,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.config.Copy;
+import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.replica.layout.Layout;
@@ -56,7 +57,7 @@ public final class Installation {
   }
 
   static boolean exists(Session session) throws SQLException {
-    return session.holds("SELECT to_regclass('tidemark_data.setup') IS NOT NULL");
+    return session.has("tidemark_data.setup");
   }
 
   /** {@code record} is the table that says whose the database is: a copy's, or a head's. */
@@ -93,7 +94,7 @@ public final class Installation {
 
   public List<Problem> headProblems() throws SQLException {
     List<Problem> problems = new ArrayList<>(session.problems(sql("check-head.sql")));
-    if (!session.holds("SELECT to_regclass('tidemark_data.head') IS NOT NULL")) {
+    if (!session.has("tidemark_data.head")) {
       problems.addAll(notEmpty());
     }
     return problems;
@@ -146,7 +147,7 @@ public final class Installation {
         problems.add(
             new Problem(
                 "the replica cannot hold " + trial.getValue(),
-                e.getMessage().lines().findFirst().orElse(""),
+                Database.firstLine(e),
                 "Install what is missing on the replica's server, or exclude the table."));
       }
     }

@@ -13,7 +13,7 @@ public final class Promoted {
 
   /** True from the first step of a promotion on. */
   public static boolean isSo(Session session) throws SQLException {
-    return session.holds("SELECT to_regclass('tidemark.promotion') IS NOT NULL");
+    return session.has("tidemark.promotion");
   }
 
   public static Optional<Problem> problem(Session session, DatabaseUri uri) throws SQLException {

@@ -3,7 +3,6 @@ package tidemark.node.source;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.node.postgres.Session;
@@ -23,7 +22,7 @@ final class Backlogs {
   private static final long MARGIN_BYTES = 1 << 20;
 
   private static final int SLOTS_FOR_OTHERS = 2;
-  private static final String QUERY = Sql.template(Backlogs.class, "backlog.sql", Map.of());
+  private static final String QUERY = Sql.load(Backlogs.class, "backlog.sql");
 
   record Stretch(Lsn from, Lsn to) {}
 

@@ -45,7 +45,7 @@ public record Export(Lsn lsn, String name, Session holder) {
                 .createStatement();
         ResultSet made = statement.executeQuery("CREATE_REPLICATION_SLOT " + slot)) {
       made.next();
-      holder.execute(begin(made.getString("snapshot_name")));
+      holder.execute(Sql.beginIn(made.getString("snapshot_name")));
       Lsn lsn = Lsn.parse(made.getString("consistent_point"));
       return new Export(lsn, holder.text("SELECT pg_export_snapshot()"), holder);
     }
@@ -53,11 +53,6 @@ public record Export(Lsn lsn, String name, Session holder) {
 
   /** Starts a transaction that sees the snapshot. */
   public String begin() {
-    return begin(name);
-  }
-
-  private static String begin(String name) {
-    return "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "
-        + Sql.literal(name);
+    return Sql.beginIn(name);
   }
 }

@@ -2,7 +2,6 @@ package tidemark.node.source;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.Map;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.node.postgres.Session;
@@ -10,8 +9,7 @@ import tidemark.node.postgres.Sql;
 
 /** The gauge of a PostgreSQL source. */
 final class PostgresGauge implements LogGauge {
-  private static final String QUESTION =
-      Sql.template(PostgresGauge.class, "retention.sql", Map.of());
+  private static final String QUESTION = Sql.load(PostgresGauge.class, "retention.sql");
   private static final long PAGE_BYTES = 8 << 10;
   private static final long TORN_RECORD_BYTES = 1 << 20;
 

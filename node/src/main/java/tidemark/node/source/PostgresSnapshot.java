@@ -24,7 +24,7 @@ import tidemark.node.task.Scope;
 
 /** The tables as an {@link Export} shows them. */
 final class PostgresSnapshot implements Source.Snapshot {
-  private static final String STAMP = Sql.template(PostgresSnapshot.class, "stamp.sql", Map.of());
+  private static final String STAMP = Sql.load(PostgresSnapshot.class, "stamp.sql");
 
   /** Rows carry 32 bits of their transaction's id, which orders those less than 2^31 apart. */
   private static final long COMPARABLE_TRANSACTIONS = 1L << 30;
@@ -35,8 +35,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   private static final String UNATTENDED =
       "SET idle_in_transaction_session_timeout = '60s'; SET tcp_user_timeout = '30s'";
 
-  private static final String GIVE_WAY =
-      Sql.template(PostgresSnapshot.class, "give-way.sql", Map.of());
+  private static final String GIVE_WAY = Sql.load(PostgresSnapshot.class, "give-way.sql");
   private static final long GIVE_WAY_MILLIS = 500;
 
   private record Storage(Pages pages, String stamp, boolean published) {}
@@ -64,9 +63,8 @@ final class PostgresSnapshot implements Source.Snapshot {
     this.export = export;
     present = database.open(scope, "check");
     Session session = begin();
-    horizon = Long.parseLong(session.text("SELECT pg_snapshot_xmin(pg_current_snapshot())"));
-    nextTransaction =
-        Long.parseLong(session.text("SELECT pg_snapshot_xmax(pg_current_snapshot())"));
+    horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
+    nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())");
     catalog = reader.read(session);
     for (Table table : catalog.tables()) {
       storage.put(table.id(), storage(session, table));

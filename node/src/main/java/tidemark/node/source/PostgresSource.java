@@ -42,8 +42,7 @@ final class PostgresSource implements Source {
   public Inspection inspect(Scope scope, boolean mayHaveSlot) throws SQLException {
     Session session = database.open(scope, "check");
     List<Problem> problems =
-        new ArrayList<>(
-            session.problems(Sql.template(getClass(), "check-server.sql", Map.of()), mayHaveSlot));
+        new ArrayList<>(session.problems(Sql.load(getClass(), "check-server.sql"), mayHaveSlot));
     problems.addAll(Footprint.missingRights(session, catalog));
     if (problems.isEmpty()) {
       database.open(scope, "check", REPLICATION);

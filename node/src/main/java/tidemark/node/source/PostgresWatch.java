@@ -2,7 +2,6 @@ package tidemark.node.source;
 
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
@@ -21,9 +20,9 @@ final class PostgresWatch implements Source.Watch, AutoCloseable {
   /** A "smart" shutdown waits for every session to end, so this one is not kept for ever. */
   private static final long KEEP_NANOS = Duration.ofMinutes(1).toNanos();
 
-  private static final String RISKS = Sql.template(PostgresWatch.class, "check-slot.sql", Map.of());
+  private static final String RISKS = Sql.load(PostgresWatch.class, "check-slot.sql");
 
-  private static final String NUDGE = Sql.template(PostgresWatch.class, "nudge.sql", Map.of());
+  private static final String NUDGE = Sql.load(PostgresWatch.class, "nudge.sql");
 
   private final Database database;
   private final Source.Slot slot;
@@ -87,7 +86,7 @@ final class PostgresWatch implements Source.Watch, AutoCloseable {
   private void nudge(Session session) throws SQLException {
     try {
       if (logEnd.isPresent()) {
-        logEnd = Optional.of(Lsn.parse(session.text(NUDGE, logEnd.get().toString())));
+        logEnd = Optional.of(session.lsn(NUDGE, logEnd.get().toString()));
       }
     } catch (SQLException e) {
       if (Database.isAway(e)) {

@@ -50,6 +50,6 @@ public final class Recopying {
   /** Returns an LSN that the request's commit lies at or below. */
   private Lsn ask(String call, Object... parameters) throws SQLException {
     session.call("SELECT " + footprint + "." + call, parameters);
-    return Lsn.parse(session.text("SELECT pg_current_wal_flush_lsn()"));
+    return session.lsn("SELECT pg_current_wal_flush_lsn()");
   }
 }

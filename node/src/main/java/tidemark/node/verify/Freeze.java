@@ -88,7 +88,7 @@ final class Freeze {
   /** Why each of the other copies cannot be read. */
   List<String> absences() {
     return failures.entrySet().stream()
-        .map(each -> "copy " + each.getKey().name() + ": " + Side.reason(each.getValue()))
+        .map(each -> "copy " + each.getKey().name() + ": " + Database.firstLine(each.getValue()))
         .toList();
   }
 

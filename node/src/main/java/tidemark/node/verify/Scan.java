@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import tidemark.node.postgres.Pages;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.task.Task;
@@ -14,7 +15,7 @@ import tidemark.node.task.Task;
 /** One table on one side, read in pieces of its files, several at a time. */
 final class Scan {
   private static final long PAGES_PER_PIECE = 4096;
-  private static final String DEFINITION = Sql.template(Scan.class, "definition.sql", Map.of());
+  private static final String DEFINITION = Sql.load(Scan.class, "definition.sql");
 
   /**
    * Where a side has a table's rows.
@@ -104,17 +105,15 @@ final class Scan {
   private void read(String select, String rest, Session.RowReader<?> taker) throws Exception {
     List<Task> pieces = new ArrayList<>();
     for (String relation : place.relations()) {
-      long pages = side.inSnapshot(session -> pages(session, relation));
+      long pages = side.inSnapshot(session -> Pages.countOf(session, relation));
       for (long page = 0; page < pages; page += PAGES_PER_PIECE) {
         String query =
-            ("SELECT %s FROM (SELECT %s FROM ONLY %s"
-                    + " WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)' AND %s) r %s")
+            "SELECT %s FROM (SELECT %s FROM ONLY %s WHERE %s AND %s) r %s"
                 .formatted(
                     select,
                     place.columns(),
                     relation,
-                    page,
-                    page + PAGES_PER_PIECE,
+                    Pages.between(page, page + PAGES_PER_PIECE),
                     place.condition(),
                     rest);
         pieces.add(() -> side.inSnapshot(session -> each(session, query, taker)));
@@ -135,14 +134,5 @@ final class Scan {
       }
     }
     return true;
-  }
-
-  private static long pages(Session session, String relation) throws SQLException {
-    return session
-        .first(
-            "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::int",
-            row -> row.getLong(1),
-            relation)
-        .orElseThrow();
   }
 }

@@ -79,11 +79,8 @@ final class Side {
         }
       }
     } catch (SQLException e) {
-      throw new SQLException("reading " + name + " failed: " + reason(e), e.getSQLState(), e);
+      throw new SQLException(
+          "reading " + name + " failed: " + Database.firstLine(e), e.getSQLState(), e);
     }
-  }
-
-  static String reason(SQLException failure) {
-    return String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
   }
 }

@@ -2,7 +2,6 @@ package tidemark.node.apply.write;
 
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
@@ -15,7 +14,7 @@ import tidemark.node.task.Scope;
 public final class Backends {
   public static final String BLOCKED = "blocked by a lock held by ";
 
-  private static final String BLOCKERS = Sql.template(Backends.class, "blockers.sql", Map.of());
+  private static final String BLOCKERS = Sql.load(Backends.class, "blockers.sql");
 
   private final Session session;
   private final Barriers barriers;
@@ -49,6 +48,6 @@ public final class Backends {
 
   /** Fails if the server has restarted, which may have taken back the latest commits. */
   public void ping() throws SQLException {
-    session.call("SELECT");
+    session.ping();
   }
 }

@@ -3,7 +3,6 @@ package tidemark.node.promote.convert;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tidemark.node.postgres.Session;
@@ -69,7 +68,7 @@ public final class Conversion {
       }
     }
     add(Stage.REFRESH);
-    steps.add(Phase.TIDY, "Tidemark's schemas", Sql.template(getClass(), "tidy.sql", Map.of()));
+    steps.add(Phase.TIDY, "Tidemark's schemas", Sql.load(getClass(), "tidy.sql"));
     if (role != Role.SHARD) {
       reportWhatCannotBe();
     }

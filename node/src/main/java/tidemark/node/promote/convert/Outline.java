@@ -37,7 +37,7 @@ public final class Outline {
     definitions.all(Relation.class).forEach(relation -> leftOut.put(relation.owner(), relation));
     for (Parent parent : catalog.parents()) {
       if (leftOut.containsKey(parent.id()) && catalog.table(parent.id()).isEmpty()) {
-        keep(parent.id(), qualified(parent), declared(parent.columns()));
+        keep(parent.id(), Sql.name(parent), declared(parent.columns()));
       }
     }
     for (Table table : catalog.tables()) {
@@ -114,10 +114,6 @@ public final class Outline {
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  private static String qualified(Parent parent) {
-    return Sql.name(parent.schema()) + "." + Sql.name(parent.name());
-  }
-
   /** The definitions of one kind, but for those of tables that are left out. */
   public <T extends Item> List<T> all(Class<T> kind) {
     return definitions.all(kind).stream().filter(i -> !leftOut.containsKey(i.owner())).toList();
@@ -136,7 +132,7 @@ public final class Outline {
   List<String> incompleteParents() {
     return catalog.parents().stream()
         .filter(parent -> !kept.containsKey(parent.id()))
-        .map(Outline::qualified)
+        .map(Sql::name)
         .toList();
   }
 

@@ -25,7 +25,7 @@ public record SequenceReading(Lsn lsn, Map<Integer, Value> values) {
    * Reads the sequences themselves: {@code pg_sequences} hides one that has just been restarted.
    */
   public SequenceReading next(Session source) throws SQLException {
-    Lsn now = Lsn.parse(source.text("SELECT pg_current_wal_lsn()::text"));
+    Lsn now = source.lsn("SELECT pg_current_wal_lsn()::text");
     List<String> queries =
         source.texts(
             """

@@ -69,7 +69,7 @@ public final class Collector {
   public void run(Supplier<Bounds> allowed) throws SQLException, InterruptedException {
     Revisions.Entry revision = revisions.latest();
     // A snapshot may have begun to wait before this collector's first round.
-    recent.add(new Lsn(Long.parseLong(session.text("SELECT collected FROM tidemark_data.shard"))));
+    recent.add(new Lsn(session.number("SELECT collected FROM tidemark_data.shard")));
     for (List<?> last = List.of(); ; ) {
       long started = System.nanoTime();
       Lsn consistent = new Installation(session).consistent().orElse(Lsn.ZERO);

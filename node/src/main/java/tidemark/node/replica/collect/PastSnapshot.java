@@ -66,18 +66,16 @@ public final class PastSnapshot {
             "it stands at %s, short of %s; see \"tidemark status\"".formatted(now, lsn), "55000");
       }
     }
-    String begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
-    holder.execute(begin);
+    holder.execute(Sql.BEGIN_SNAPSHOT);
     Window window = window();
     holder.call("SELECT pg_advisory_unlock_shared(?)", LOCK);
     if (!lsn.covers(window.collected()) || !window.consistent().covers(lsn)) {
       throw new SQLException("it no longer has its rows as they were at " + lsn, "40001");
     }
-    String name = Sql.literal(holder.text("SELECT pg_export_snapshot()"));
+    String name = holder.text("SELECT pg_export_snapshot()");
     Revisions revisions = new Revisions(holder);
     Revisions.Entry then = revisions.at(lsn);
-    return new Taken(
-        begin + "; SET TRANSACTION SNAPSHOT " + name, then.catalog(), revisions.touchedSince(then));
+    return new Taken(Sql.beginIn(name), then.catalog(), revisions.touchedSince(then));
   }
 
   /** The relations that hold the versions of a table's rows. */

@@ -244,7 +244,7 @@ public record HeadLayout(
   }
 
   private static String guard() {
-    return Sql.template(HeadLayout.class, "shard-guard.sql", Map.of());
+    return Sql.load(HeadLayout.class, "shard-guard.sql");
   }
 
   private String remote(Layout layout, int channel) {

@@ -50,15 +50,14 @@ public final class HeadSession {
     session = new Database("head", uri).open(scope, "head", timeouts);
     session.execute(
         "SET client_min_messages = error; BEGIN; SELECT pg_advisory_xact_lock(hashtext('tidemark head'))");
-    if (!session.holds("SELECT to_regclass('tidemark_data.head') IS NOT NULL")
-        && new Installation(session).contents().isEmpty()) {
+    if (!session.has("tidemark_data.head") && new Installation(session).contents().isEmpty()) {
       session.impatient(SILENCE).execute(layout.install());
     }
     session.impatient(silence).execute("COMMIT");
     Promoted.refuse(session, uri, false);
     // A gate that is lost in the middle of a transaction must not keep its successor waiting.
     session.execute("SET idle_in_transaction_session_timeout = " + silence.toMillis());
-    if (!session.holds("SELECT to_regclass('tidemark_data.head') IS NOT NULL")
+    if (!session.has("tidemark_data.head")
         || !session.holds("SELECT replicator = ? FROM tidemark_data.head", layout.replicator())) {
       throw new ProblemException(
           "the head at " + uri + " is not empty",
@@ -148,7 +147,7 @@ public final class HeadSession {
   }
 
   public void ping() throws SQLException {
-    session.call("SELECT");
+    session.ping();
   }
 
   public void standBy(long activeEpoch) throws SQLException {

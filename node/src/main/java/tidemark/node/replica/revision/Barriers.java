@@ -36,6 +36,8 @@ public final class Barriers {
   private static final int DEFINITIONS_KEPT = 100;
   private static final int TABLES_NAMED = 3;
 
+  private static final String MEETING = Sql.load(Barriers.class, "meeting.sql");
+
   public static final String ARRIVE =
       "INSERT INTO tidemark_data.arrival VALUES (?, ?) ON CONFLICT (channel) DO UPDATE SET barrier = excluded.barrier";
 
@@ -97,8 +99,7 @@ public final class Barriers {
   }
 
   private static Stage.Meeting lookUp(Session session, long barrier) throws SQLException {
-    return Stage.Meeting.valueOf(
-        session.text(Sql.template(Barriers.class, "meeting.sql", Map.of()), barrier));
+    return Stage.Meeting.valueOf(session.text(MEETING, barrier));
   }
 
   /** Runs in the transaction of a worker that has proved that it is no zombie. */
@@ -206,7 +207,7 @@ public final class Barriers {
     Problem problem =
         new Problem(
             "the replica cannot follow " + command,
-            failure.getMessage().lines().findFirst().orElse(""),
+            Database.firstLine(failure),
             hint + " Tidemark then goes on by itself.");
     return new SQLException(problem.toString(), failure.getSQLState(), failure);
   }

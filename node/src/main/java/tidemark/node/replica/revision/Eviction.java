@@ -55,12 +55,12 @@ public final class Eviction {
     List<String> views = new ArrayList<>();
     for (Parent parent : difference.before().parents()) {
       if (relations.contains(parent.id())) {
-        views.add(Sql.name(parent.schema()) + "." + Sql.name(parent.name()));
+        views.add(Sql.name(parent));
       }
     }
     List<String> ended =
         session.texts(
-            Sql.template(Eviction.class, "evict.sql", Map.of()),
+            Sql.load(Eviction.class, "evict.sql"),
             ids.toArray(String[]::new),
             views.toArray(String[]::new));
     if (!ended.isEmpty()) {

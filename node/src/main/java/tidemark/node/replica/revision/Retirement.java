@@ -110,7 +110,7 @@ public record Retirement(Lsn since, long number) {
     record Drop(int table, String column, String statement) {}
     List<Drop> drops =
         session.list(
-            Sql.template(Retirement.class, "retired.sql", Map.of()),
+            Sql.load(Retirement.class, "retired.sql"),
             row -> new Drop((int) row.getLong(1), row.getString(2), row.getString(3)),
             bound.bits());
     Set<Integer> inUse = new HashSet<>();

@@ -40,7 +40,7 @@ record ParentView(Parent parent, Catalog catalog) {
             "schema",
             Sql.name(parent.schema()),
             "view",
-            Sql.name(parent.schema()) + "." + Sql.name(parent.name()),
+            Sql.name(parent),
             "columns",
             names.stream().map(Sql::name).collect(Collectors.joining(", ")),
             "versions",

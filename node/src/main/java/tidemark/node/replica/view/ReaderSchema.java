@@ -9,7 +9,7 @@ public final class ReaderSchema {
 
   /** The functions by which a view refuses to answer, and {@code fan-out.sql}. */
   public static String functions(boolean onHead) {
-    return Sql.template(ReaderSchema.class, "readable.sql", Map.of())
+    return Sql.load(ReaderSchema.class, "readable.sql")
         + Sql.template(
             ReaderSchema.class, "fan-out.sql", Map.of("operator_cost", onHead ? "1" : "0.0025"));
   }
@@ -22,6 +22,6 @@ public final class ReaderSchema {
 
   /** How a reader waits for an LSN. */
   public static String waiting() {
-    return Sql.template(ReaderSchema.class, "wait.sql", Map.of());
+    return Sql.load(ReaderSchema.class, "wait.sql");
   }
 }

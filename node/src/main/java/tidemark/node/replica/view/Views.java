@@ -86,7 +86,7 @@ public final class Views {
     List<String> script = new ArrayList<>();
     for (Map.Entry<String, Boolean> old :
         session.list(
-            Sql.template(Views.class, "old-views.sql", Map.of()),
+            Sql.load(Views.class, "old-views.sql"),
             row -> Map.entry(row.getString(1), row.getBoolean(2)),
             (Object) after.values().stream().map(View::qualified).toArray(String[]::new))) {
       script.add(old.getValue() ? suspension(session, old.getKey()) : drop(old.getKey()));
@@ -106,7 +106,7 @@ public final class Views {
   }
 
   private static String suspension(Session session, String view) throws SQLException {
-    return session.text(Sql.template(Views.class, "suspend.sql", Map.of()), view);
+    return session.text(Sql.load(Views.class, "suspend.sql"), view);
   }
 
   /** Frees the old names, and the columns that are about to change. */
@@ -124,7 +124,7 @@ public final class Views {
       if (next.isPresent()) {
         grants.addAll(
             session.texts(
-                Sql.template(Views.class, "privileges.sql", Map.of()),
+                Sql.load(Views.class, "privileges.sql"),
                 next.get().qualified(),
                 next.get().columns().stream().map(Shown::name).toArray(String[]::new),
                 old.qualified()));

@@ -133,7 +133,7 @@ public final class Footprint {
 
   /** All footprints in the database, whoever made them, and however little is left of them. */
   public static List<Found> find(Session session) throws SQLException {
-    String query = Sql.template(Footprint.class, "footprint.sql", Map.of());
+    String query = Sql.load(Footprint.class, "footprint.sql");
     List<Found> found = new ArrayList<>();
     for (Matcher name : all(session)) {
       found.addAll(

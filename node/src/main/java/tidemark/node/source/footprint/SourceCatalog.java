@@ -77,7 +77,7 @@ public final class SourceCatalog {
 
   /** All that the source has beside its rows, as JSON. Only a promotion needs it. */
   public static String definitions(Session session) throws SQLException {
-    return session.text(Sql.template(SourceCatalog.class, "definitions.sql", Map.of()));
+    return session.text(Sql.load(SourceCatalog.class, "definitions.sql"));
   }
 
   /** The body of the function that describes what a DDL command has changed. */
