@@ -14,15 +14,13 @@ import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Fragment;
 import tidemark.core.log.LargeValue;
 import tidemark.core.log.Tuple;
+import tidemark.node.postgres.CopyText;
 import tidemark.node.source.Source;
 
 /** Takes rows in {@code COPY} text format, and passes them on as tuples, some at a time. */
 final class RowParser implements Source.Rows {
   /** What a tuple takes on the heap beside its bytes, roughly. */
   private static final int ROW_OVERHEAD_BYTES = 64;
-
-  private static final String ESCAPES = "bfnrtv";
-  private static final String ESCAPED = "\b\f\n\r\t\013";
 
   interface Taker {
     void take(Load piece) throws IOException;
@@ -91,7 +89,7 @@ final class RowParser implements Source.Rows {
         continue;
       }
       boolean isNull = end - start == 2 && bytes[start] == '\\' && bytes[start + 1] == 'N';
-      int length = unescape(bytes, start, end);
+      int length = CopyText.unescape(bytes, start, end);
       if (length >= LargeValue.LEAST_BYTES) {
         large.put(column, new Large(new LargeValue(UUID.randomUUID().toString(), length), start));
       }
@@ -104,15 +102,5 @@ final class RowParser implements Source.Rows {
       start = end + 1;
     }
     return Tuple.read(new ByteReader("a copied row", out.toArray()));
-  }
-
-  /** In place, since there may be no room for a second copy. Returns the new length. */
-  private static int unescape(byte[] bytes, int from, int to) {
-    int next = from;
-    for (int i = from; i < to; i++) {
-      int escape = bytes[i] == '\\' ? ESCAPES.indexOf(bytes[++i]) : -1;
-      bytes[next++] = escape < 0 ? bytes[i] : (byte) ESCAPED.charAt(escape);
-    }
-    return next - from;
   }
 }

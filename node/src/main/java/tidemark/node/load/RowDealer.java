@@ -1,7 +1,5 @@
 package tidemark.node.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -15,14 +13,13 @@ import tidemark.core.log.Tuple;
 import tidemark.core.routing.PartitionHash;
 import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
+import tidemark.node.postgres.CopyText;
 import tidemark.node.source.Source;
 
 /**
  * Takes the rows of a piece, and passes each, with its tag, to the shards that hold its channel.
  */
 final class RowDealer implements Source.Rows {
-  private static final String ESCAPES = "bfnrtv";
-  private static final String ESCAPED = "\b\f\n\r\t\013";
 
   private final Router.Route route;
   private final Pieces.Name piece;
@@ -85,7 +82,7 @@ final class RowDealer implements Source.Rows {
     for (int next = 0, column = 0, start = from, i = from; next < hashed.length; i++) {
       if (i == to || bytes[i] == '\t') {
         if (column == hashed[next]) {
-          values.set(column, Optional.of(unescape(new String(bytes, start, i - start, UTF_8))));
+          values.set(column, Optional.of(CopyText.text(bytes, start, i)));
           next++;
         }
         column++;
@@ -93,21 +90,5 @@ final class RowDealer implements Source.Rows {
       }
     }
     return route.channel(Tuple.of(values));
-  }
-
-  private static String unescape(String field) {
-    if (field.indexOf('\\') < 0) {
-      return field;
-    }
-    StringBuilder text = new StringBuilder();
-    for (int i = 0; i < field.length(); i++) {
-      char next = field.charAt(i);
-      if (next == '\\') {
-        next = field.charAt(++i);
-        next = ESCAPES.indexOf(next) < 0 ? next : ESCAPED.charAt(ESCAPES.indexOf(next));
-      }
-      text.append(next);
-    }
-    return text.toString();
   }
 }

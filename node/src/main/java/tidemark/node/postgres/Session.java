@@ -1,5 +1,6 @@
 package tidemark.node.postgres;
 
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -12,7 +13,9 @@ import java.util.Objects;
 import java.util.Optional;
 import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
+import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
+import org.postgresql.copy.CopyOut;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
@@ -23,6 +26,12 @@ public record Session(Connection connection) {
   @FunctionalInterface
   public interface RowReader<T> {
     T read(ResultSet row) throws SQLException;
+  }
+
+  /** Takes one row of a {@code COPY}, with the newline that ends it. */
+  @FunctionalInterface
+  public interface RowTaker {
+    void take(byte[] row) throws IOException;
   }
 
   /** Reads a row that begins with an LSN and its time, as {@code tidemark.consistent} does. */
@@ -109,6 +118,29 @@ public record Session(Connection connection) {
 
   public CopyManager copy() throws SQLException {
     return connection.unwrap(PGConnection.class).getCopyAPI();
+  }
+
+  /** Runs a {@code COPY ... FROM STDIN} whose rows are the first {@code length} bytes. */
+  public void copyIn(String statement, byte[] rows, int length) throws SQLException {
+    CopyIn copy = copy().copyIn(statement);
+    copy.writeToCopy(rows, 0, length);
+    copy.endCopy();
+  }
+
+  /** Runs a {@code COPY ... TO STDOUT}. */
+  public void copyOut(String statement, RowTaker taker) throws IOException, SQLException {
+    CopyOut copy = copy().copyOut(statement);
+    while (passRow(copy, taker)) {
+      // A call for each, so that a huge row is let go before the next is read.
+    }
+  }
+
+  private static boolean passRow(CopyOut copy, RowTaker taker) throws IOException, SQLException {
+    byte[] row = copy.readFromCopy();
+    if (row != null) {
+      taker.take(row);
+    }
+    return row != null;
   }
 
   public int backendPid() throws SQLException {

@@ -1,13 +1,11 @@
 package tidemark.node.rebuild;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.postgresql.copy.CopyOut;
 import tidemark.core.schema.Table;
 import tidemark.node.load.Loader;
 import tidemark.node.postgres.Pages;
@@ -109,21 +107,10 @@ public final class PeerSnapshot {
             .formatted(piece.columns(), piece.table(), piece.condition());
     RowRoom room = RowRoom.reserve(session, piece.table(), piece.condition());
     try (room) {
-      CopyOut copy = session.copy().copyOut(query);
-      while (passRow(copy, load.rows())) {
-        // A call for each, so that a huge row is let go before the next is read.
-      }
+      session.copyOut(query, load.rows()::write);
     }
     idle.add(session);
     return load.finish();
-  }
-
-  private static boolean passRow(CopyOut from, OutputStream to) throws IOException, SQLException {
-    byte[] row = from.readFromCopy();
-    if (row != null) {
-      to.write(row);
-    }
-    return row != null;
   }
 
   /**

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.postgresql.copy.CopyOut;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
@@ -176,21 +175,13 @@ final class PostgresSnapshot implements Source.Snapshot {
         session -> {
           RowRoom room = RowRoom.reserve(session, Sql.name(table), pages.condition(piece));
           try (room) {
-            CopyOut copy = session.copy().copyOut(query);
-            while (passRow(copy, pages, rows)) {
-              // A call for each, so that a huge row is let go before the next is read.
-            }
+            session.copyOut(query, row -> passOn(row, pages, rows));
           }
         });
   }
 
   /** A row ends in a tab, "(page,item)" and a newline. */
-  private static boolean passRow(CopyOut copy, Pages pages, Source.Rows rows)
-      throws IOException, SQLException {
-    byte[] row = copy.readFromCopy();
-    if (row == null) {
-      return false;
-    }
+  private static void passOn(byte[] row, Pages pages, Source.Rows rows) throws IOException {
     int at = row.length - 3;
     int item = 0;
     for (int unit = 1; row[at] != ','; unit *= 10) {
@@ -201,7 +192,6 @@ final class PostgresSnapshot implements Source.Snapshot {
       page += (row[at] - '0') * unit;
     }
     rows.take(pages.place(page, item), row, 0, at - 1);
-    return true;
   }
 
   /**

@@ -2,11 +2,11 @@ package tidemark.node.apply.write;
 
 import java.sql.SQLException;
 import java.util.List;
-import org.postgresql.copy.CopyIn;
 import tidemark.core.apply.Writes;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Tuple;
 import tidemark.core.schema.Table;
+import tidemark.node.postgres.CopyText;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.layout.Layout;
 
@@ -27,7 +27,7 @@ final class BulkInsert {
       Tuple row = version.row();
       for (int column = 0; column < row.columns(); column++) {
         if (row.hasValue(column)) {
-          escape(row.array(), row.from(column), row.to(column), out);
+          CopyText.escape(row.array(), row.from(column), row.to(column), out);
         } else {
           out.int8('\\').int8('N');
         }
@@ -44,27 +44,6 @@ final class BulkInsert {
   }
 
   void run(Session session) throws SQLException {
-    CopyIn copy = session.copy().copyIn(statement);
-    copy.writeToCopy(rows, 0, rows.length);
-    copy.endCopy();
-  }
-
-  private static void escape(byte[] bytes, int from, int to, ByteWriter out) {
-    int run = from;
-    for (int i = from; i < to; i++) {
-      int escaped =
-          switch (bytes[i]) {
-            case '\\' -> '\\';
-            case '\t' -> 't';
-            case '\n' -> 'n';
-            case '\r' -> 'r';
-            default -> 0;
-          };
-      if (escaped != 0) {
-        out.bytes(bytes, run, i - run).int8('\\').int8(escaped);
-        run = i + 1;
-      }
-    }
-    out.bytes(bytes, run, to - run);
+    session.copyIn(statement, rows, rows.length);
   }
 }

@@ -3,7 +3,6 @@ package tidemark.node.apply.write;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
-import org.postgresql.copy.CopyIn;
 import tidemark.core.apply.Writes;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.layout.Layout;
@@ -54,9 +53,7 @@ record BulkUndo(String statement, byte[] rows) {
 
   private void copy(Session session) throws SQLException {
     if (rows.length > 0) {
-      CopyIn copy = session.copy().copyIn(statement);
-      copy.writeToCopy(rows, 0, toCsv(rows));
-      copy.endCopy();
+      session.copyIn(statement, rows, toCsv(rows));
     }
   }
 
