@@ -203,8 +203,7 @@ final class Attempt {
   private void checkNotRolledBack(Scope parent, Config config, List<Offset> ends) {
     try (Scope scope = parent.own(new Scope())) {
       List<Long> taken =
-          new Installation(new Database("replica", config.replica()).open(scope, "check"))
-              .framesTaken();
+          new Installation(Database.replica(config.replica()).open(scope, "check")).framesTaken();
       if (!taken.isEmpty()
           && channels().anyMatch(i -> taken.get(share.queue(i)) > ends.get(i).frames())) {
         throw new ProblemException(

@@ -159,7 +159,7 @@ final class Lineage {
 
   private Optional<Extent> extent(Scope scope, Copy copy) {
     try {
-      return Extent.read(new Database("replica", copy.uri()).open(scope, "check"), setup.id());
+      return Extent.read(Database.replica(copy.uri()).open(scope, "check"), setup.id());
     } catch (SQLException e) {
       return Optional.empty(); // The queues can fill while a copy is away.
     }

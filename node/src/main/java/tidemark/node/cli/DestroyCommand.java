@@ -143,7 +143,7 @@ final class DestroyCommand implements Callable<Integer> {
     if (!(config.source() instanceof DatabaseUri uri)) {
       return Optional.empty();
     }
-    Session session = new Database("source", uri).open(scope, "destroy");
+    Session session = Database.source(uri).open(scope, "destroy");
     return Optional.of(Removal.plan(session, ours(scope, config), keepGrants));
   }
 
@@ -160,7 +160,7 @@ final class DestroyCommand implements Callable<Integer> {
 
   private static Optional<String> replicatorOf(Scope scope, Copy copy) {
     try {
-      Session replica = new Database("replica", copy.uri()).open(scope, "destroy");
+      Session replica = Database.replica(copy.uri()).open(scope, "destroy");
       return new Installation(replica).stored().map(Installation.Stored::id);
     } catch (SQLException e) {
       return Optional.empty(); // A replica that is gone is a common reason to be here.

@@ -88,7 +88,7 @@ final class ResyncCommand implements Callable<Integer> {
             "",
             "Wait for the first copy; see \"tidemark status\".");
     for (Copy copy : config.copies()) {
-      Database database = new Database("replica", copy.uri());
+      Database database = Database.replica(copy.uri());
       try (Scope scope = new Scope()) {
         Optional<T> answer = question.ask(database.open(scope, "resync"));
         if (answer.isPresent()) {

@@ -88,7 +88,7 @@ final class WaitCommand implements Callable<Integer> {
     if (!(config.source() instanceof DatabaseUri uri)) {
       throw new ConfigException("a generator's log has no present end", "", "Give --lsn.");
     }
-    Database source = new Database("source", uri);
+    Database source = Database.source(uri);
     try (Scope scope = new Scope()) {
       return source.open(scope, "wait").lsn("SELECT pg_current_wal_insert_lsn()::text");
     } catch (SQLException e) {

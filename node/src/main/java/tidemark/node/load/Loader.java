@@ -272,7 +272,7 @@ public final class Loader {
   private Session beginFenced() throws SQLException {
     Session session = idle.poll();
     if (session == null) {
-      session = new Database("replica", copy.uri()).open(scope, "load");
+      session = Database.replica(copy.uri()).open(scope, "load");
       session.execute(
           "SET maintenance_work_mem = '256MB'; SET max_parallel_workers_per_gather = 0");
     }

@@ -111,7 +111,7 @@ public final class Arrival {
   }
 
   private void keepAsking(Scope parent, DatabaseUri uri) throws InterruptedException {
-    Database database = new Database("replica", uri);
+    Database database = Database.replica(uri);
     AtomicReference<Scope> current = new AtomicReference<>(new Scope());
     parent.own(() -> current.get().close());
     for (; ; Thread.sleep(RETRY_MILLIS)) {

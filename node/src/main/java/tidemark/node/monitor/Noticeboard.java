@@ -54,7 +54,7 @@ public final class Noticeboard {
 
   public Noticeboard(Scope scope, Site site, DatabaseUri server) throws SQLException {
     head = !site.heads().isEmpty();
-    session = new Database("replica", server).open(scope, "report").impatient(SILENCE);
+    session = Database.replica(server).open(scope, "report").impatient(SILENCE);
     session.execute("SET synchronous_commit = off; SET lock_timeout = '200ms'");
   }
 
@@ -83,7 +83,7 @@ public final class Noticeboard {
   }
 
   public static Trace trace(Scope scope, DatabaseUri server) throws SQLException {
-    Session session = new Database("replica", server).open(scope, "status").impatient(SILENCE);
+    Session session = Database.replica(server).open(scope, "status").impatient(SILENCE);
     boolean promoted = Promoted.isSo(session);
     if (promoted || !session.has("tidemark.status")) {
       Optional<Lsn> lsn = promoted ? Optional.empty() : new Installation(session).consistent();

@@ -5,6 +5,7 @@ import java.net.UnknownHostException;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import tidemark.core.Problem;
@@ -13,11 +14,26 @@ import tidemark.node.task.Scope;
 
 /** Opens sessions that all spell values alike, whatever the server's defaults are. */
 public final class Database {
-  /** Values travel as text, so both sides must agree on every setting that shapes text. */
+  /**
+   * Values travel as text, so all who write or read that text must agree on the settings that shape
+   * it: our sessions, and the functions that we install on either side.
+   */
+  private static final List<String> SPELLING =
+      List.of(
+          "SET DateStyle = ISO",
+          "SET IntervalStyle = postgres",
+          "SET TimeZone = UTC",
+          "SET extra_float_digits = 3",
+          "SET bytea_output = hex",
+          "SET lc_monetary = 'C'");
+
+  /** The same, as the clauses of a {@code CREATE FUNCTION}. */
+  public static final String SPELLING_CLAUSES = String.join(" ", SPELLING);
+
+  /** Nothing that the server's or the role's defaults say may change what our statements do. */
   private static final String SESSION =
       """
-      SET search_path = pg_catalog; SET DateStyle = ISO; SET IntervalStyle = postgres;
-      SET TimeZone = UTC; SET extra_float_digits = 3; SET bytea_output = hex; SET lc_monetary = 'C';
+      SET search_path = pg_catalog; %s;
       SET xmloption = content; SET array_nulls = on; SET standard_conforming_strings = on;
       SET quote_all_identifiers = off; SET row_security = off; SET jit = off;
       SET statement_timeout = 0; SET lock_timeout = 0; SET idle_session_timeout = 0;
@@ -25,17 +41,26 @@ public final class Database {
       SET default_transaction_isolation = 'read committed'; SET synchronous_commit = on;
       SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3;
       SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'
-      """;
+      """
+          .formatted(String.join("; ", SPELLING));
 
   private static final int OLDEST_VERSION = 15;
 
   private final String role;
   private final DatabaseUri uri;
 
-  /** {@code role} is what messages call it: the source or the replica. */
+  /** {@code role} is what messages call it. */
   public Database(String role, DatabaseUri uri) {
     this.role = role;
     this.uri = uri;
+  }
+
+  public static Database source(DatabaseUri uri) {
+    return new Database("source", uri);
+  }
+
+  public static Database replica(DatabaseUri uri) {
+    return new Database("replica", uri);
   }
 
   /** A session in autocommit, shown in {@code pg_stat_activity} as "tidemark PURPOSE". */

@@ -27,7 +27,7 @@ final class OldSource {
 
   OldSource(Scope scope, DatabaseUri uri) {
     database = Sql.name(uri.database());
-    Database source = new Database("source", uri);
+    Database source = Database.source(uri);
     try {
       session = source.open(scope, "promote");
     } catch (SQLException e) {

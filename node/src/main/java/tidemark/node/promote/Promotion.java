@@ -31,7 +31,7 @@ public final class Promotion {
 
   /** A lone server, or a head and the copies that it reads. */
   public static List<DatabaseUri> serversBehind(DatabaseUri front) {
-    Database database = new Database("replica", front);
+    Database database = Database.replica(front);
     try (Scope scope = new Scope()) {
       List<DatabaseUri> servers = new ArrayList<>(List.of(front));
       servers.addAll(HeadSteps.shardsOf(database.open(scope, "check")));

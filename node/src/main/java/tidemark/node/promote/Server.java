@@ -62,7 +62,7 @@ final class Server {
     this.session = session;
     this.place = place;
     this.progress = progress;
-    second = new Database("replica", uri).open(scope, "promote");
+    second = Database.replica(uri).open(scope, "promote");
     overseer = new Overseer(second, session.backendPid(), progress);
     scope.spawn("overseer", overseer::run);
   }
@@ -70,8 +70,7 @@ final class Server {
   /** Empty if Tidemark has made nothing of the database. */
   static Optional<Server> open(Scope scope, DatabaseUri uri, Progress progress)
       throws SQLException {
-    Session session =
-        new Database("replica", uri).open(scope, "promote", UNPREPARED).impatient(SILENCE);
+    Session session = Database.replica(uri).open(scope, "promote", UNPREPARED).impatient(SILENCE);
     // So that a long statement does not outlive us, and keep the next promotion waiting.
     session.execute(
         "SET client_min_messages = error; DO $$ BEGIN SET client_connection_check_interval = '1s';"

@@ -47,7 +47,7 @@ final class Survivors {
             try {
               Server.open(scope, uri, progress).ifPresent(server -> found.put(uri, server));
             } catch (SQLException e) {
-              failed.put(uri, new Database("replica", uri).cannotUse(e));
+              failed.put(uri, Database.replica(uri).cannotUse(e));
             }
           });
     }

@@ -234,6 +234,6 @@ public final class Rebuild {
   }
 
   private static Installation open(Scope scope, Copy copy) throws SQLException {
-    return new Installation(new Database("replica", copy.uri()).open(scope, "setup"));
+    return new Installation(Database.replica(copy.uri()).open(scope, "setup"));
   }
 }

@@ -310,6 +310,8 @@ public final class Installation {
         Map.of(
             "format",
             Integer.toString(Format.LAYOUT.written()),
+            "spelling",
+            Database.SPELLING_CLAUSES,
             "readable",
             ReaderSchema.functions(false),
             "status",

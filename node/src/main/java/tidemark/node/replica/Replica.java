@@ -39,7 +39,7 @@ public final class Replica {
   public Replica(Config config, Copy copy, long queues) {
     this.copy = copy;
     this.queues = queues;
-    database = new Database("replica", copy.uri());
+    database = Database.replica(copy.uri());
     onlyCopy = config.copies().size() == 1;
     onlySite = config.sites().size() == 1;
   }

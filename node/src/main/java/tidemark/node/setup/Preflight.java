@@ -60,7 +60,7 @@ public final class Preflight {
     if (earlier.isSameDatabase(now)) {
       return;
     }
-    Database replica = new Database("replica", now);
+    Database replica = Database.replica(now);
     try (Scope scope = new Scope()) {
       if (new Installation(replica.open(scope, "check")).stored().isEmpty()) {
         throw new ConfigException(

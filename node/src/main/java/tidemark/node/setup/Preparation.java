@@ -51,7 +51,7 @@ public final class Preparation {
     this.config = config;
     this.source = source;
     this.notes = notes;
-    replica = new Database("replica", config.replica());
+    replica = Database.replica(config.replica());
   }
 
   static Planner planner(Config config) {
@@ -100,7 +100,7 @@ public final class Preparation {
       Installation target =
           targets.isEmpty()
               ? installation
-              : new Installation(new Database("replica", copy.uri()).open(scope, "setup"));
+              : new Installation(Database.replica(copy.uri()).open(scope, "setup"));
       Optional<Installation.Stored> found = target.stored();
       if (targets.isEmpty() && found.flatMap(Installation.Stored::setup).isPresent()) {
         throw new DeposedException("capture"); // Another attempt has finished meanwhile.
@@ -148,7 +148,7 @@ public final class Preparation {
     List<Copy> copies = firstCopies(config);
     for (int shard = 1; found.isEmpty() && shard < copies.size(); shard++) {
       found =
-          new Installation(new Database("replica", copies.get(shard).uri()).open(scope, "setup"))
+          new Installation(Database.replica(copies.get(shard).uri()).open(scope, "setup"))
               .stored()
               .filter(stored -> stored.setup().isEmpty());
     }
@@ -179,8 +179,7 @@ public final class Preparation {
     List<Target> targets = new ArrayList<>();
     Lsn consistent = Lsn.MAX;
     for (Copy copy : firstCopies(config)) {
-      Installation each =
-          new Installation(new Database("replica", copy.uri()).open(scope, "setup"));
+      Installation each = new Installation(Database.replica(copy.uri()).open(scope, "setup"));
       Installation.Stored whole =
           each.stored()
               .filter(found -> found.id().equals(stored.id()) && found.setup().isPresent())

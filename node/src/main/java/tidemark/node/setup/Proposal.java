@@ -43,7 +43,7 @@ public record Proposal(boolean inForce, Plan plan, Catalog catalog, List<Script>
   private static Optional<Proposal> inForceOn(Copy copy) {
     try (Scope scope = new Scope()) {
       Installation installation =
-          new Installation(new Database("replica", copy.uri()).open(scope, "plan"));
+          new Installation(Database.replica(copy.uri()).open(scope, "plan"));
       Optional<Setup> setup = Setup.on(installation);
       if (setup.isEmpty()) {
         return Optional.empty();

@@ -24,7 +24,7 @@ public final class Reservation {
   public static void take(Scope scope, DatabaseUri replica, boolean resuming) {
     try {
       boolean taken =
-          new Database("replica", replica)
+          Database.replica(replica)
               .open(scope, "run")
               .holds("SELECT pg_try_advisory_lock(?)", LOCK);
       if (!taken && !resuming) {

@@ -32,7 +32,7 @@ final class PostgresSource implements Source {
   private final Backlogs backlogs;
 
   PostgresSource(DatabaseUri uri, Config config) {
-    database = new Database("source", uri);
+    database = Database.source(uri);
     catalog = new SourceCatalog(config.selection());
     replica = config.replica();
     backlogs = new Backlogs(config.decoders());

@@ -51,7 +51,7 @@ final class Freeze {
     if (waiting.isEmpty()) {
       throw noCopy();
     }
-    Database database = new Database("source", uri);
+    Database database = Database.source(uri);
     Export export;
     try {
       for (Source.Slot slot :
@@ -113,7 +113,7 @@ final class Freeze {
   }
 
   private static Database database(Copy copy) {
-    return new Database("replica", copy.uri());
+    return Database.replica(copy.uri());
   }
 
   /** Side by side. A copy that fails is left out from then on. */

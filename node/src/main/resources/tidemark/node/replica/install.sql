@@ -138,8 +138,7 @@ END $$;
 -- Indexes the rows of a keyless table by their text, which every type has. The settings make it the
 -- same for whoever rebuilds such an index.
 CREATE FUNCTION tidemark_data.digest(record) RETURNS int8 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE
-  SET DateStyle = ISO SET IntervalStyle = postgres SET TimeZone = UTC SET extra_float_digits = 3 SET bytea_output = hex
-  SET lc_monetary = 'C' SET search_path = pg_catalog SET quote_all_identifiers = off AS $$
+  {spelling} SET search_path = pg_catalog SET quote_all_identifiers = off AS $$
 BEGIN
   RETURN hashtextextended($1::text COLLATE "C", 0);
 END $$;

@@ -73,7 +73,7 @@ public final class Handovers implements AutoCloseable {
   private Optional<Tuple> fetch(Copy copy, long handover, Session own) {
     try {
       if (!sessions.containsKey(copy)) {
-        sessions.put(copy, new Database("replica", copy.uri()).open(scope, "handover", IMPATIENT));
+        sessions.put(copy, Database.replica(copy.uri()).open(scope, "handover", IMPATIENT));
       }
       Optional<Tuple> row = read(sessions.get(copy), handover);
       for (int column = 0; column < row.map(Tuple::columns).orElse(0); column++) {

@@ -115,6 +115,7 @@ public final class Footprint {
   static String script(String name, String purpose, SourceCatalog catalog) {
     Map<String, String> named = Map.of("name", name);
     Map<String, String> values = new HashMap<>(named);
+    values.put("spelling", Database.SPELLING_CLAUSES);
     values.put("purpose", Sql.literal(purpose));
     values.put("report", Sql.literal(catalog.report(name)));
     for (String function :

@@ -34,8 +34,7 @@ CREATE FUNCTION {name}.announce(text, json) RETURNS pg_lsn LANGUAGE plpgsql SECU
 -- Values and names must come out as in Tidemark's own sessions, whatever the caller has set.
 CREATE FUNCTION {name}.report(text, oid[], oid[], text, json) RETURNS pg_lsn LANGUAGE plpgsql SECURITY DEFINER
   SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on SET quote_all_identifiers = off
-  SET DateStyle = ISO SET IntervalStyle = postgres SET TimeZone = UTC SET extra_float_digits = 3 SET bytea_output = hex
-  SET lc_monetary = 'C' SET plan_cache_mode = force_generic_plan SET client_min_messages = error
+  {spelling} SET plan_cache_mode = force_generic_plan SET client_min_messages = error
   AS {report};
 
 CREATE FUNCTION {name}.recopy(oid, int8) RETURNS pg_lsn LANGUAGE plpgsql SECURITY DEFINER
