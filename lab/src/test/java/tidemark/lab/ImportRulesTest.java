@@ -98,6 +98,11 @@ class ImportRulesTest {
   }
 
   @Test
+  void nodesPackagesHaveNoCycles() {
+    slices().matching("tidemark.node.(**)").should().beFreeOfCycles().check(ALL);
+  }
+
+  @Test
   void theRuleOfPurityCatchesWhatItIsMeantTo() {
     for (Class<?> impure : Set.of(ReadsAClock.class, NamesAClock.class, OpensAFile.class)) {
       JavaClasses imported = new ClassFileImporter().importClasses(impure);

@@ -45,7 +45,7 @@ final class FeedLinks {
     for (; ; Thread.sleep(PAUSE_MILLIS)) {
       Set<Channel> fed = ConcurrentHashMap.newKeySet();
       try (Scope scope = new Scope()) {
-        scope.runAll("feed", 1, List.of(() -> listen(scope, capture, fed)));
+        scope.runAside("feed", () -> listen(scope, capture, fed));
       } catch (InterruptedException e) {
         throw e;
       } catch (Exception e) {

@@ -13,12 +13,12 @@ import tidemark.core.apply.Batch;
 import tidemark.core.apply.Progress;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Offset;
+import tidemark.node.Complaint;
 import tidemark.node.apply.write.ApplySession;
 import tidemark.node.apply.write.Backends;
 import tidemark.node.cluster.QueueEnd;
 import tidemark.node.postgres.Database;
 import tidemark.node.replica.Position;
-import tidemark.node.task.Complaint;
 import tidemark.node.task.Retry;
 
 /** A thread and a connection: takes some channels, reads their frames, and commits one batch. */

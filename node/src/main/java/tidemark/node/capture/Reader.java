@@ -15,12 +15,12 @@ import tidemark.core.log.Lsn;
 import tidemark.core.source.Event;
 import tidemark.core.source.Fragmenter;
 import tidemark.core.source.PgOutput;
+import tidemark.node.Complaint;
 import tidemark.node.cluster.Notes;
 import tidemark.node.config.ConfigException;
 import tidemark.node.postgres.Database;
 import tidemark.node.setup.Setup;
 import tidemark.node.source.Source;
-import tidemark.node.task.Complaint;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 

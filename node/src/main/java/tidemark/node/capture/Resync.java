@@ -19,12 +19,12 @@ import tidemark.core.revision.Notice;
 import tidemark.core.revision.Revision;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.node.Complaint;
 import tidemark.node.cluster.Notes;
 import tidemark.node.config.Config;
 import tidemark.node.postgres.Database;
 import tidemark.node.source.Recopying;
 import tidemark.node.source.Source;
-import tidemark.node.task.Complaint;
 import tidemark.node.task.Scope;
 
 /**
@@ -74,7 +74,7 @@ final class Resync {
         continue;
       }
       try (Scope scope = new Scope()) {
-        scope.runAll("resync", 1, List.of(() -> round(scope)));
+        scope.runAside("resync", () -> round(scope));
       } finally {
         pacer.withdrawPieces();
       }

@@ -64,7 +64,7 @@ final class PromoteCommand implements Callable<Integer> {
             .map(this::servers)
             .orElseGet(() -> Promotion.serversBehind(Arguments.replica(replica.get())));
     try (Scope scope = new Scope()) {
-      scope.runAll("promote", 1, List.of(() -> promote(scope, config, servers)));
+      scope.runAside("promote", () -> promote(scope, config, servers));
       return 0;
     } catch (SQLException e) {
       throw new ProblemException(
@@ -111,7 +111,7 @@ final class PromoteCommand implements Callable<Integer> {
                   sourceLost
                       ? drain.toGate()
                       : drain.everything(scope, (DatabaseUri) config.source()));
-      scope.runAll("drain", 1, List.of(task));
+      scope.runAside("drain", task);
       return basis.get();
     }
   }

@@ -11,9 +11,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
 import tidemark.core.log.VersionException;
+import tidemark.node.Complaint;
 import tidemark.node.config.Member;
 import tidemark.node.security.Lobby;
-import tidemark.node.task.Complaint;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
@@ -59,7 +59,7 @@ public final class Switchboard {
           () -> {
             try (Scope scope = new Scope()) {
               scope.own(socket);
-              scope.runAll("link", 1, List.of(() -> serve(scope, socket)));
+              scope.runAside("link", () -> serve(scope, socket));
             } catch (IOException | ProblemException e) {
               LOG.debug("a link has ended", e); // A node reconnects; a stranger is turned away.
             } finally {

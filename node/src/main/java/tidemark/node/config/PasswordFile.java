@@ -9,7 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
-import tidemark.node.task.Complaint;
+import tidemark.node.Complaint;
 
 /**
  * libpq's {@code .pgpass}. It is read for each connection, so a password can change at any time.

@@ -5,9 +5,9 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.node.Complaint;
 import tidemark.node.monitor.Status;
 import tidemark.node.monitor.StatusText;
-import tidemark.node.task.Complaint;
 
 /**
  * Leaves in the log what a site that fell far behind was waiting for, and when it caught up: the

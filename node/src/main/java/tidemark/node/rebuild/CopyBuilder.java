@@ -69,7 +69,7 @@ public final class CopyBuilder {
       Optional<Lack> lack = state.isEmpty() || stuck ? lack(state) : Optional.empty();
       if (lack.isPresent()) {
         try (Scope scope = new Scope()) {
-          scope.runAll("build", 1, List.of(() -> build(scope, lack.get())));
+          scope.runAside("build", () -> build(scope, lack.get()));
         }
       }
     }

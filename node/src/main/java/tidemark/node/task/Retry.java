@@ -2,13 +2,13 @@ package tidemark.node.task;
 
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
+import tidemark.node.Complaint;
 import tidemark.node.config.ConfigException;
 
 /** Runs something until it works, saying once, not each time, why it does not. */
@@ -45,7 +45,7 @@ public final class Retry {
       long started = System.nanoTime();
       try (Scope scope = new Scope()) {
         // On a thread of its own: an interrupt here then closes the sockets that it is blocked on.
-        scope.runAll(subject, 1, List.of(() -> attempt.run(scope)));
+        scope.runAside(subject, () -> attempt.run(scope));
         return;
       } catch (InterruptedException | ConfigException e) {
         throw e;

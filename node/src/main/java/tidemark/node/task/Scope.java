@@ -109,6 +109,14 @@ public final class Scope implements AutoCloseable {
     throw failure.get();
   }
 
+  /**
+   * Runs one task on a thread of this scope, and returns when it is done. Unlike a plain call, the
+   * wait ends at an interrupt or when the scope fails, even if the task is blocked on a socket.
+   */
+  public void runAside(String name, Task task) throws Exception {
+    runAll(name, 1, List.of(task));
+  }
+
   /** Runs the tasks on some threads of this scope, and returns when all are done. */
   public void runAll(String name, int parallelism, List<Task> tasks) throws Exception {
     ConcurrentLinkedQueue<Task> waiting = new ConcurrentLinkedQueue<>(tasks);

@@ -13,8 +13,8 @@ import org.apache.zookeeper.server.quorum.SyncedLearnerTracker;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.node.Complaint;
 import tidemark.node.security.GuardedPeer;
-import tidemark.node.task.Complaint;
 
 /**
  * A ZooKeeper member that takes its disk to be old or empty until it has caught up with a leader

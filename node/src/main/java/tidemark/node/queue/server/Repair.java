@@ -15,9 +15,9 @@ import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.node.Complaint;
 import tidemark.node.queue.Ensembles;
 import tidemark.node.queue.Ledgers;
-import tidemark.node.task.Complaint;
 import tidemark.node.task.Retry;
 
 /**

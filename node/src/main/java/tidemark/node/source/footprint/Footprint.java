@@ -10,11 +10,11 @@ import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
+import tidemark.node.Complaint;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
-import tidemark.node.task.Complaint;
 
 /**
  * All that Tidemark puts on a source: a slot, a publication, and a schema with the function of four

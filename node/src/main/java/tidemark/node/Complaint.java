@@ -1,4 +1,4 @@
-package tidemark.node.task;
+package tidemark.node;
 
 import java.time.Duration;
 import java.util.HashMap;
