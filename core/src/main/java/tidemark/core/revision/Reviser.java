@@ -17,10 +17,10 @@ import tidemark.core.schema.Naming;
 import tidemark.core.schema.Parent;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.Type;
+import tidemark.core.schema.TypeOid;
 
 /** Works out the catalog that follows from one revision. */
 final class Reviser {
-  private static final int TEXT = 25;
 
   private final Catalog before;
   private final Map<Integer, Table> tables = new LinkedHashMap<>();
@@ -197,7 +197,7 @@ final class Reviser {
     UnaryOperator<Table.Column> asText =
         column ->
             unusable.test(column.typeOid())
-                ? new Table.Column(column.number(), column.name(), TEXT, -1, "text")
+                ? new Table.Column(column.number(), column.name(), TypeOid.TEXT, -1, "text")
                 : column;
     tables.computeIfPresent(
         relation, (id, table) -> table.bare(table.columns().stream().map(asText).toList()));

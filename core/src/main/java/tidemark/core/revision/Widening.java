@@ -1,18 +1,19 @@
 package tidemark.core.revision;
 
+import static tidemark.core.schema.TypeOid.FLOAT4;
+import static tidemark.core.schema.TypeOid.FLOAT8;
+import static tidemark.core.schema.TypeOid.INT2;
+import static tidemark.core.schema.TypeOid.INT4;
+import static tidemark.core.schema.TypeOid.INT8;
+import static tidemark.core.schema.TypeOid.NUMERIC;
+import static tidemark.core.schema.TypeOid.TEXT;
+import static tidemark.core.schema.TypeOid.VARCHAR;
+
 import java.util.Map;
 import tidemark.core.schema.Table;
 
 /** The casts that lose nothing and depend on no setting, so that the replica can repeat them. */
 final class Widening {
-  private static final int INT2 = 21;
-  private static final int INT4 = 23;
-  private static final int INT8 = 20;
-  private static final int NUMERIC = 1700;
-  private static final int FLOAT4 = 700;
-  private static final int FLOAT8 = 701;
-  private static final int VARCHAR = 1043;
-  private static final int TEXT = 25;
 
   private static final int UNLIMITED = -1;
   private static final Map<Integer, Integer> DIGITS = Map.of(INT2, 5, INT4, 10, INT8, 19);

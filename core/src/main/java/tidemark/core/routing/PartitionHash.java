@@ -7,6 +7,7 @@ import java.util.Set;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Tuple;
 import tidemark.core.schema.Table;
+import tidemark.core.schema.TypeOid;
 
 /**
  * The hash that {@code PARTITION BY HASH} would give a row's key, so that a PostgreSQL server can
@@ -16,9 +17,8 @@ import tidemark.core.schema.Table;
  * and {@code 1.00} are one numeric key, and must not end up on two channels.
  */
 public final class PartitionHash {
-  private static final Set<Integer> INTEGERS = Set.of(20, 21, 23);
-  private static final Set<Integer> TEXTS = Set.of(25, 1043);
-  private static final int UUID_OID = 2950;
+  private static final Set<Integer> INTEGERS = Set.of(TypeOid.INT2, TypeOid.INT4, TypeOid.INT8);
+  private static final Set<Integer> TEXTS = Set.of(TypeOid.TEXT, TypeOid.VARCHAR);
 
   private final int[] positions;
   private final int[] types;
@@ -68,7 +68,7 @@ public final class PartitionHash {
               int type = column.typeOid();
               // A collation of the column's own may hold "a" and "A" to be equal.
               boolean plainText = TEXTS.contains(type) && !column.type().contains(" COLLATE ");
-              return INTEGERS.contains(type) || plainText || type == UUID_OID;
+              return INTEGERS.contains(type) || plainText || type == TypeOid.UUID;
             })
         .toArray();
   }
@@ -88,7 +88,7 @@ public final class PartitionHash {
       return Lookup3.ofBytes(row.array(), row.from(position), row.to(position));
     }
     try {
-      if (type == UUID_OID) {
+      if (type == TypeOid.UUID) {
         byte[] bytes = HexFormat.of().parseHex(row.text(position).replace("-", ""));
         return Lookup3.ofBytes(bytes, 0, bytes.length);
       }

@@ -1,5 +1,6 @@
 package tidemark.core.schema;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -93,11 +94,11 @@ public record Table(
     return false;
   }
 
-  /** Those of its columns' types that are not built into PostgreSQL, whose OIDs end at 16383. */
+  /** Those of the columns' types that are not built into PostgreSQL. */
   public static Set<Integer> ownTypes(List<Column> columns) {
     return columns.stream()
         .map(Column::typeOid)
-        .filter(oid -> oid >>> 14 != 0)
+        .filter(oid -> !TypeOid.isBuiltIn(oid))
         .collect(Collectors.toSet());
   }
 
@@ -111,6 +112,18 @@ public record Table(
   /** The name that operators see and write in the configuration. */
   public String qualifiedName() {
     return schema + "." + name;
+  }
+
+  /** Its {@link #id} as PostgreSQL prints an OID, which has no sign. */
+  public String oid() {
+    return Integer.toUnsignedString(id);
+  }
+
+  /** The names of all the columns that a reader sees, the generated ones too, in their order. */
+  public List<String> visibleColumns() {
+    List<String> names = new ArrayList<>(columns.stream().map(Column::name).toList());
+    computed.forEach(each -> names.add(each.place(), each.name()));
+    return names;
   }
 
   public Optional<Column> column(int number) {

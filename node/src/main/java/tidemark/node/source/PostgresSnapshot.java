@@ -87,7 +87,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   }
 
   private Storage storage(Session session, Table table) throws SQLException {
-    String oid = Integer.toUnsignedString(table.id());
+    String oid = table.oid();
     boolean published =
         session.holds(
             "SELECT true FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid"
@@ -233,9 +233,7 @@ final class PostgresSnapshot implements Source.Snapshot {
    */
   private void checkUnaltered(Table table) throws SQLException {
     synchronized (present) {
-      if (!present
-          .texts(STAMP, Integer.toUnsignedString(table.id()))
-          .contains(storage.get(table.id()).stamp())) {
+      if (!present.texts(STAMP, table.oid()).contains(storage.get(table.id()).stamp())) {
         throw new AlteredException(table);
       }
     }

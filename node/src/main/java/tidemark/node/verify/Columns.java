@@ -1,6 +1,5 @@
 package tidemark.node.verify;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -17,10 +16,9 @@ record Columns(List<String> all, List<String> key, Hash hash) {
   private static final int CHARACTERS_SHOWN = 200;
 
   static Columns of(Table table, Hash hash) {
-    List<String> all = new ArrayList<>(table.columns().stream().map(Table.Column::name).toList());
-    table.computed().forEach(computed -> all.add(computed.place(), computed.name()));
+
     List<String> key = table.identity().stream().map(i -> table.columns().get(i).name()).toList();
-    return new Columns(all, key, hash);
+    return new Columns(table.visibleColumns(), key, hash);
   }
 
   String list() {

@@ -124,8 +124,7 @@ final class Round {
   private void checkColumns(Table table, Columns columns) throws SQLException {
     String query =
         "SELECT attname FROM pg_attribute WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
-    List<String> names =
-        freeze.source().inSnapshot(each -> each.texts(query, Integer.toUnsignedString(table.id())));
+    List<String> names = freeze.source().inSnapshot(each -> each.texts(query, table.oid()));
     if (!names.equals(columns.all())) {
       throw new SQLException(
           "its columns are %s on the source, but %s on the replica"

@@ -49,7 +49,7 @@ public record IndexLayout(Layout layout) {
         .formatted(
             how,
             UUID.randomUUID().toString().substring(0, 8),
-            Integer.toUnsignedString(layout.table().id()),
+            layout.table().oid(),
             storage,
             definition);
   }

@@ -4,20 +4,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.core.schema.Table;
+import tidemark.core.schema.TypeOid;
 import tidemark.node.postgres.Sql;
 
 /** The names of one source table's objects on the replica, and the SQL for its storage. */
 public record Layout(Table table) {
-  /** The OIDs of bool, the integers and floats, dates and times, and uuid. */
-  private static final Set<Integer> FIXED_LENGTH =
-      Set.of(16, 20, 21, 23, 700, 701, 1082, 1083, 1114, 1184, 2950);
 
   public String versions() {
     return object("versions");
@@ -46,7 +43,7 @@ public record Layout(Table table) {
   /** The name of an object in {@code tidemark_data}: readable, unique, and safe without quotes. */
   public String name(String kind) {
     String plain = table.name().toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
-    String id = Integer.toUnsignedString(table.id());
+    String id = table.oid();
     return "%s_%s_%s".formatted(kind, plain.substring(0, Math.min(plain.length(), 36)), id);
   }
 
@@ -132,7 +129,7 @@ public record Layout(Table table) {
 
   /** Such a value is short, and the source never leaves it out of an update. */
   boolean hasFixedLength(int position) {
-    return FIXED_LENGTH.contains(table.columns().get(position).typeOid());
+    return TypeOid.hasFixedLength(table.columns().get(position).typeOid());
   }
 
   /** For a template: the names of the table's objects, by their kinds. */

@@ -12,6 +12,7 @@ import tidemark.core.log.ByteWriter;
 import tidemark.core.log.LargeValue;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
+import tidemark.core.schema.TypeOid;
 
 /**
  * A {@code text[]} parameter whose elements are row literals such as {@code ("1","a",)}. The array
@@ -21,7 +22,6 @@ import tidemark.core.log.Tuple;
  * <p>A literal with a large value is sent in segments, which the server joins with that value.
  */
 public final class RowArray extends PGobject implements PGBinaryObject {
-  private static final int TEXT_OID = 25;
   private static final int COUNT_AT = 12;
 
   private final transient ByteWriter out;
@@ -31,7 +31,9 @@ public final class RowArray extends PGobject implements PGBinaryObject {
   public RowArray(int expectedRows) {
     setType("text[]");
     out = new ByteWriter(20 + 128 * expectedRows);
-    out.int32(1).int32(0).int32(TEXT_OID).int32(0).int32(1);
+    // The header: one dimension, no nulls, the elements' type, their count so far, and the first
+    // index.
+    out.int32(1).int32(0).int32(TypeOid.TEXT).int32(0).int32(1);
   }
 
   /** The versions as the table's {@code write} type; SQL's null if there are none. */

@@ -28,7 +28,7 @@ public record ShardView(Table table) {
                 .hashString(new Layout(table).definitions(), UTF_8)
                 .toString()
                 .substring(0, 16),
-            Integer.toUnsignedString(table.id()));
+            table.oid());
   }
 
   /** It refuses heads that read below {@code since}, and all while the table is closed. */

@@ -1,7 +1,5 @@
 package tidemark.node.replica.view;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Sql;
@@ -36,9 +34,7 @@ public record TableView(Layout layout) {
   }
 
   private String view(String schema, String name, String versions, String shardGuard) {
-    Table table = layout.table();
-    List<String> names = new ArrayList<>(table.columns().stream().map(Table.Column::name).toList());
-    table.computed().forEach(computed -> names.add(computed.place(), computed.name()));
+
     return Sql.template(
         TableView.class,
         "view.sql",
@@ -48,7 +44,7 @@ public record TableView(Layout layout) {
             "view",
             name,
             "columns",
-            layout.shown(names),
+            layout.shown(layout.table().visibleColumns()),
             "versions",
             versions,
             "shard_guard",

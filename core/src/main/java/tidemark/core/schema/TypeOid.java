@@ -1,0 +1,42 @@
+package tidemark.core.schema;
+
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * The OIDs of the built-in types that Tidemark treats specially. No release of PostgreSQL changes
+ * them.
+ */
+public final class TypeOid {
+  public static final int BOOL = 16;
+  public static final int INT8 = 20;
+  public static final int INT2 = 21;
+  public static final int INT4 = 23;
+  public static final int TEXT = 25;
+  public static final int FLOAT4 = 700;
+  public static final int FLOAT8 = 701;
+  public static final int VARCHAR = 1043;
+  public static final int DATE = 1082;
+  public static final int TIME = 1083;
+  public static final int TIMESTAMP = 1114;
+  public static final int TIMESTAMPTZ = 1184;
+  public static final int NUMERIC = 1700;
+  public static final int UUID = 2950;
+
+  /** Whatever is created after {@code initdb} has this OID or a higher one. */
+  private static final int FIRST_NOT_BUILT_IN = 16384;
+
+  private static final Set<Integer> FIXED_LENGTH =
+      Set.of(BOOL, INT2, INT4, INT8, FLOAT4, FLOAT8, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, UUID);
+
+  private TypeOid() {}
+
+  public static boolean isBuiltIn(int oid) {
+    return Integer.compareUnsigned(oid, FIRST_NOT_BUILT_IN) < 0;
+  }
+
+  /** Whether it is one of the common types whose values are all equally long, and short. */
+  public static boolean hasFixedLength(int oid) {
+    return FIXED_LENGTH.contains(oid);
+  }
+}
