@@ -20,11 +20,11 @@ import tidemark.core.schema.Table;
 /** What one transaction on the replica writes. Several channels' workers may share one. */
 public final class Batch {
   /**
-   * A fragment to store before the writes.
+   * A fragment that goes ahead of its row, and so is stored before the writes.
    *
    * @param until it may go once this is published; {@link Lsn#MAX} if it waits to be {@link #spent}
    */
-  public record Kept(Fragment fragment, Lsn until) {}
+  public record Ahead(Fragment fragment, Lsn until) {}
 
   /** A stored row must be found, and its old version kept. */
   private static final int REPLACE_EFFORT = 3;
@@ -39,7 +39,7 @@ public final class Batch {
   private final Map<Integer, TableBatch> tables = new TreeMap<>();
 
   private final List<Stage.Step> steps = new ArrayList<>();
-  private final List<Kept> fragments = new ArrayList<>();
+  private final List<Ahead> fragments = new ArrayList<>();
   private final List<LargeValue> spent = new ArrayList<>();
   private Lsn newestCommit = Lsn.ZERO;
   private long effort;
@@ -63,7 +63,7 @@ public final class Batch {
       return;
     }
     if (change.kind() == Change.Kind.LOAD_FRAGMENT) {
-      fragments.add(new Kept(Fragment.of(change), Lsn.MAX));
+      fragments.add(new Ahead(Fragment.of(change), Lsn.MAX));
     } else if (change.kind() == Change.Kind.LOAD) {
       spent.addAll(change.row().largeValues());
       add(new Change(Change.Kind.INSERT, change.table(), 0, 0, change.row()), commit);
@@ -78,7 +78,7 @@ public final class Batch {
   /** Returns how many bytes the batch grew by beyond the change's own. */
   long add(Change change, Lsn commit) {
     if (change.kind() == Change.Kind.FRAGMENT) {
-      fragments.add(new Kept(Fragment.of(change), commit));
+      fragments.add(new Ahead(Fragment.of(change), commit));
       return 0;
     }
     Table table = byId.get(change.table());
@@ -99,7 +99,7 @@ public final class Batch {
     steps.add(step);
   }
 
-  public List<Kept> fragments() {
+  public List<Ahead> fragments() {
     return fragments;
   }
 

@@ -96,7 +96,10 @@ final class Inbox {
     return bodies.isEmpty();
   }
 
-  /** Numbers the item at the cursor: every item has more than one byte, so these only grow. */
+  /**
+   * A number for the item at the cursor. It grows from item to item, since every item takes more
+   * than a byte of the queue.
+   */
   long itemNumber() {
     return bodies.getFirst().start().bytes() + item;
   }

@@ -16,11 +16,18 @@ import tidemark.core.schema.Table;
 final class KeyedBatch implements TableBatch {
   /** What the batch has done to one key so far. */
   private static final class History {
+    /** Whether the replica had a row with this key before the batch. */
     final boolean stored;
+
+    /** The commits of the first change and of the last. */
     final Lsn first;
-    boolean exists;
-    Tuple row;
+
     Lsn last;
+
+    /** Whether there is a row now, and its values. */
+    boolean exists;
+
+    Tuple row;
 
     History(Change change, Lsn commit) {
       stored = change.kind() != Change.Kind.INSERT;
@@ -57,8 +64,10 @@ final class KeyedBatch implements TableBatch {
     if (history.exists && !history.last.equals(commit)) {
       passing.add(new Writes.Version(history.row, history.last, commit));
     } else if (history.stored && !history.last.equals(commit)) {
-      // Deleted earlier and now back, it is written as an update that ended at the delete. This
-      // version, which no LSN shows, names the key for whoever has to take back the insert alone.
+      // An earlier transaction of this batch deleted the row, and this one inserts it again. The
+      // two
+      // become one update. A promotion may have to take back the insert alone, and finds the key by
+      // this version in undo, which is current at no LSN.
       passing.add(new Writes.Version(change.row(), commit, commit));
     }
     history.exists = change.kind() != Change.Kind.DELETE;

@@ -25,6 +25,8 @@ public final class Worker {
 
   private final int channel;
   private final Inbox inbox;
+
+  // Its progress so far. Progress and its Cursor say what each field means.
   private Moment applied;
   private long ordinal;
   private Moment reach;
@@ -86,7 +88,7 @@ public final class Worker {
 
   /** Goes as far as it can without writing anything. All its batches must have committed. */
   public Reach coast(Clearance clearance) {
-    reach = reach.max(clear(clearance));
+    reach = reach.max(reachUnder(clearance));
     return new Reach(reach, applied.lsn());
   }
 
@@ -101,7 +103,7 @@ public final class Worker {
     while (!inbox.isEmpty() && room > 0 && step(batch, clearance, stage)) {
       // Each step finishes one item or one frame.
     }
-    reach = reach.max(clear(clearance));
+    reach = reach.max(reachUnder(clearance));
     Progress.Cursor cursor = new Progress.Cursor(inbox.frame(), inbox.item(), passed, attempt);
     return new Progress(applied, ordinal, reach, cursor);
   }
@@ -116,7 +118,7 @@ public final class Worker {
   }
 
   /** How far this channel is known to have nothing left to apply, within the gate. */
-  private Moment clear(Clearance clearance) {
+  private Moment reachUnder(Clearance clearance) {
     // Exactly the tail: a worker that is beyond it may be hearing of queues that were rolled back.
     Tail tail = clearance.tail();
     if (inbox.isEmpty()
@@ -194,11 +196,11 @@ public final class Worker {
       return true;
     }
     Change replay = part.changes().get(0);
-    Lsn snapshot = new Lsn(replay.handover());
+
     return !batch.catalog().isCopying(replay.table(), Long.parseLong(replay.row().text(0)))
         || applyChunks(
             Stage.deferredStream(replay.table()),
-            chunk -> chunk.deferredAfter(snapshot),
+            chunk -> chunk.deferredAfter(replay.snapshot()),
             part,
             batch,
             stage);
@@ -273,7 +275,7 @@ public final class Worker {
 
   /** Every channel has this barrier in a part under the same gate, so all will get here. */
   private void meet(Change barrier, Lsn commit, Batch batch, Stage stage) {
-    long name = barrier.handover();
+    long name = barrier.barrier();
     if (arrivedAt != name) {
       arrivedAt = name;
       batch.add(new Stage.Arrive(channel, name));

@@ -119,7 +119,7 @@ public final class Capture {
     } else if (event instanceof Event.Commit commit) {
       commit(commit);
     } else if (event instanceof Event.Abort abort) {
-      open.abort(abort.scope());
+      open.abort(abort.context());
     } else if (event instanceof Event.Keepalive keepalive) {
       read = read.max(new Moment(keepalive.lsn(), read.micros()));
     }

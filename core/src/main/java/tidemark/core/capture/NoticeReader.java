@@ -23,7 +23,10 @@ final class NoticeReader {
     this.subject = subject;
   }
 
-  /** Adds what only a committed transaction gets. Its last barrier has a name that no LSN has. */
+  /**
+   * Adds what a transaction gets only once it has committed. If it has made revisions, that
+   * includes a last barrier, whose name is negative so that no place in the log can have it too.
+   */
   void complete(Transaction committed, Lsn commit) {
     committed.prepare();
     if (!committed.draft().isEmpty()) {
@@ -33,7 +36,10 @@ final class NoticeReader {
 
   void truncate(Event.Truncate event, Transaction into) {
     raise(
-        new Revision.Truncate(event.tables()), event.scope().savepoint(), event.at().bits(), into);
+        new Revision.Truncate(event.tables()),
+        event.context().savepoint(),
+        event.at().bits(),
+        into);
   }
 
   void notice(Event.Notice event, Transaction into) {
@@ -51,8 +57,9 @@ final class NoticeReader {
   }
 
   /**
-   * The rows go into the part itself, never ahead in chunks. A position could then lie within them,
-   * and would mean nothing in queues that another attempt has rebuilt without them.
+   * Puts the rows of a piece into the part itself, never ahead in chunks. A worker could stop
+   * between two chunks, and that position would mean nothing to a later attempt, which does not
+   * have these rows.
    */
   private void load(Notice.Piece piece, Transaction into) {
     Load load = schema.offered().remove(piece);
@@ -90,7 +97,8 @@ final class NoticeReader {
   }
 
   /**
-   * Its last byte: where it ends, a TRUNCATE could begin, and would be taken for the same barrier.
+   * Names a barrier by the last byte of its notice. The byte after it could be the first of a
+   * TRUNCATE, whose barrier would then have the same name.
    */
   private static long nameOf(Event.Notice event) {
     return event.at().bits() - 1;

@@ -25,7 +25,7 @@ final class OpenTransactions {
 
   void add(Event.Content event) {
     Transaction transaction =
-        byXid.computeIfAbsent(event.scope().xid(), xid -> new Transaction(++lastStream, senders));
+        byXid.computeIfAbsent(event.context().xid(), xid -> new Transaction(++lastStream, senders));
     long before = transaction.heldBytes();
     splitter.split(event, transaction);
     heldBytes += transaction.heldBytes() - before;
@@ -38,10 +38,12 @@ final class OpenTransactions {
   }
 
   /** PostgreSQL may abort a transaction of which it has sent nothing. */
-  void abort(Event.Scope scope) {
+  void abort(Event.Context context) {
     Optional<Transaction> transaction =
-        scope.savepoint() == 0 ? remove(scope.xid()) : Optional.ofNullable(byXid.get(scope.xid()));
-    transaction.ifPresent(found -> found.rollBack(scope.savepoint()));
+        context.savepoint() == 0
+            ? remove(context.xid())
+            : Optional.ofNullable(byXid.get(context.xid()));
+    transaction.ifPresent(found -> found.rollBack(context.savepoint()));
   }
 
   Optional<Transaction> remove(int xid) {

@@ -12,6 +12,8 @@ import tidemark.core.log.Lsn;
 public final class Release {
   private final boolean queuesAreRedundant;
   private Lsn released = Lsn.ZERO;
+
+  /** An earlier gate, which is released once the consistent LSN has passed it. */
   private Lsn candidate = Lsn.ZERO;
 
   public Release(boolean queuesAreRedundant) {

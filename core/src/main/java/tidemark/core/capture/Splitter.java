@@ -36,7 +36,7 @@ final class Splitter {
       Router router = schema.routerOf(into);
       if (!router.catalog().isStale(relation.table())) {
         SchemaWatch.misfit(relation, router)
-            .ifPresent(problem -> into.obstruct(event.scope().savepoint(), problem));
+            .ifPresent(problem -> into.obstruct(event.context().savepoint(), problem));
       }
     }
   }
@@ -48,7 +48,7 @@ final class Splitter {
       return false;
     }
     Optional<Problem> misfit = SchemaWatch.misfit(event, router);
-    misfit.ifPresent(problem -> into.obstruct(event.scope().savepoint(), problem));
+    misfit.ifPresent(problem -> into.obstruct(event.context().savepoint(), problem));
     return misfit.isEmpty();
   }
 
@@ -71,7 +71,7 @@ final class Splitter {
           route.channel(row),
           ahead
               .fragment()
-              .asChange(Change.Kind.FRAGMENT, ahead.of().table(), ahead.scope().savepoint()));
+              .asChange(Change.Kind.FRAGMENT, ahead.of().table(), ahead.context().savepoint()));
       into.spill();
     }
   }
@@ -94,7 +94,7 @@ final class Splitter {
     Tuple before = update.before().orElse(update.row());
     Tuple after = update.row().filledFrom(before);
     if (table.isKeyless() && (update.before().isEmpty() || before.hasKept())) {
-      into.obstruct(update.scope().savepoint(), SchemaWatch.keyMissing(table));
+      into.obstruct(update.context().savepoint(), SchemaWatch.keyMissing(table));
       return;
     }
     if (update.before().isEmpty() || new Key(table, before).equals(new Key(table, after))) {
@@ -120,10 +120,10 @@ final class Splitter {
   private void add(Change.Kind kind, Event.Row event, long handover, Tuple row, Transaction into) {
     Router.Route route = route(event, into);
     if (!hasKey(route.table(), row)) {
-      into.obstruct(event.scope().savepoint(), SchemaWatch.keyMissing(route.table()));
+      into.obstruct(event.context().savepoint(), SchemaWatch.keyMissing(route.table()));
       return;
     }
-    Change change = new Change(kind, event.table(), event.scope().savepoint(), handover, row);
+    Change change = new Change(kind, event.table(), event.context().savepoint(), handover, row);
     into.add(route.channel(row), change);
   }
 

@@ -7,12 +7,10 @@ import java.util.List;
  *
  * @param savepoint 0 outside any savepoint; otherwise a number that is higher for one that was set
  *     later, so that a rollback to savepoint n undoes exactly the changes so far with n or more
- * @param handover the name that a {@code HAND_OVER} and its {@code TAKE_OVER} share: the place of
- *     their update in the source's log, which is the same whenever it is read again. Likewise the
- *     name of a {@code BARRIER}; for a {@code REPLAY}, the LSN at which the rows were copied; for a
- *     {@code FRAGMENT}, its offset; otherwise 0
+ * @param operand a number that some kinds need, and otherwise 0: see {@link #handover}, {@link
+ *     #barrier}, {@link #snapshot} and {@link #offset}
  */
-public record Change(Kind kind, int table, int savepoint, long handover, Tuple row) {
+public record Change(Kind kind, int table, int savepoint, long operand, Tuple row) {
   /** The ordinals are part of the frame format. */
   public enum Kind {
     INSERT,
@@ -38,16 +36,39 @@ public record Change(Kind kind, int table, int savepoint, long handover, Tuple r
 
   private static final List<Kind> KINDS = List.of(Kind.values());
 
+  /**
+   * The name that a {@code HAND_OVER} and its {@code TAKE_OVER} share. It is the place of their
+   * update in the source's log, and so the same whenever that is read again.
+   */
+  public long handover() {
+    return operand;
+  }
+
+  /** The name of a {@code BARRIER}, which likewise follows from its place in the log. */
+  public long barrier() {
+    return operand;
+  }
+
+  /** For a {@code REPLAY}, the LSN at which the table's rows were copied. */
+  public Lsn snapshot() {
+    return new Lsn(operand);
+  }
+
+  /** Where in its value a fragment begins. */
+  public int offset() {
+    return (int) operand;
+  }
+
   /** The insert that this {@code TAKE_OVER} is, given the row that was handed over. */
   public Change takenOver(Tuple handedOver) {
-    return new Change(Kind.INSERT, table, savepoint, handover, row.filledFrom(handedOver));
+    return new Change(Kind.INSERT, table, savepoint, operand, row.filledFrom(handedOver));
   }
 
   public static void writeAll(List<Change> changes, ByteWriter out) {
     out.varint(changes.size());
     for (Change change : changes) {
       out.int8(KINDS.indexOf(change.kind)).varint(Integer.toUnsignedLong(change.table));
-      change.row.writeTo(out.varint(change.savepoint).varint(change.handover));
+      change.row.writeTo(out.varint(change.savepoint).varint(change.operand));
     }
   }
 

@@ -26,6 +26,6 @@ public record Fragment(String name, int offset, byte[] bytes) {
       throw new CorruptException("a fragment", "It lacks its name or its bytes.");
     }
     byte[] bytes = Arrays.copyOfRange(row.array(), row.from(1), row.to(1));
-    return new Fragment(row.text(0), (int) change.handover(), bytes);
+    return new Fragment(row.text(0), change.offset(), bytes);
   }
 }

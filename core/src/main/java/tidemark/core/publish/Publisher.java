@@ -22,7 +22,10 @@ public final class Publisher {
     Arrays.fill(hints, Reach.NONE);
   }
 
-  /** A worker's latest word counts, even if it is lower. */
+  /**
+   * A worker's latest report counts even if it is lower, as it is after the replica has lost
+   * commits.
+   */
   public void hint(int channel, Reach reach) {
     hints[channel] = reach;
   }

@@ -8,9 +8,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 import tidemark.core.schema.Naming;
 
-/** Holds one DDL command's words against the renames that were committed before it. */
+/**
+ * Checks the names that one DDL command reports against the renames that were committed before it,
+ * which it may not have seen.
+ */
 final class Names {
-  /** Whoever misses an older one misses these too: they committed after it. */
+  /** So many are enough: a command that did not see an older rename did not see these either. */
   private static final int RENAMERS_KEPT = 16;
 
   private final Naming before;

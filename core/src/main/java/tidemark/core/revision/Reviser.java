@@ -85,7 +85,11 @@ final class Reviser {
     types.values().removeIf(type -> type.isIn(from));
   }
 
-  /** Gives the relations their schemas' names, and closes those to which it has brought a type. */
+  /**
+   * For a command that missed a rename: corrects the schemas of the relations that it describes,
+   * and closes those to which it has brought a type, since that type's description may be out of
+   * date.
+   */
   private void distrust(Revision.Ddl ddl, Names names) {
     Set<Integer> described = ddl.sight().homes().keySet();
     tables.replaceAll((id, table) -> table.in(names.schemaOf(id, table.schema())));
@@ -147,7 +151,10 @@ final class Reviser {
     closed.keySet().removeAll(gone);
   }
 
-  /** Two sessions can build indexes on one table at once, and neither sees the other's. */
+  /**
+   * The table as described, with what only the earlier description knows. Two sessions can build
+   * indexes on one table at once, and neither sees the other's.
+   */
   private static Table succeed(Table earlier, Table described, Revision.Ddl ddl) {
     Set<String> indexes = new LinkedHashSet<>();
     if (ddl.command().equals("CREATE INDEX")) {
@@ -192,7 +199,10 @@ final class Reviser {
     users.forEach(id -> strip(id, type -> broken.contains(type) && !types.containsKey(type)));
   }
 
-  /** Closes it. Until it is described again, a column of such a type is text. It holds no rows. */
+  /**
+   * Closes the relation. Until it is described again its columns of an unusable type count as text,
+   * which does no harm, since it holds no rows.
+   */
   private void strip(int relation, Predicate<Integer> unusable) {
     UnaryOperator<Table.Column> asText =
         column ->

@@ -20,6 +20,7 @@ public record Sight(
     Map<Integer, String> schemas,
     List<Integer> droppedSchemas) {
 
+  /** Whether the command could not see what that transaction did. */
   boolean misses(long other) {
     return other != transaction && (other >= horizon || open.contains(other));
   }

@@ -11,11 +11,11 @@ import tidemark.core.log.Tuple;
 /** Something that happened in the source's log. */
 public sealed interface Event {
   /** Where in a transaction something happened. See {@link Change#savepoint}. */
-  record Scope(int xid, int savepoint) {}
+  record Context(int xid, int savepoint) {}
 
   /** Something inside a transaction. */
   sealed interface Content extends Event {
-    Scope scope();
+    Context context();
   }
 
   /** A change to one row. */
@@ -25,16 +25,17 @@ public sealed interface Event {
     Tuple row();
   }
 
-  record Insert(Scope scope, int table, Tuple row) implements Row {}
+  record Insert(Context context, int table, Tuple row) implements Row {}
 
   /**
    * An update.
    *
    * @param before at least the old key; sent when the key changed, and sometimes when it did not
    */
-  record Update(Scope scope, int table, Lsn at, Optional<Tuple> before, Tuple row) implements Row {}
+  record Update(Context context, int table, Lsn at, Optional<Tuple> before, Tuple row)
+      implements Row {}
 
-  record Delete(Scope scope, int table, Tuple row) implements Row {}
+  record Delete(Context context, int table, Tuple row) implements Row {}
 
   /**
    * Part of a large value of a change that follows.
@@ -43,22 +44,22 @@ public sealed interface Event {
    */
   record Ahead(Row of, boolean old, Fragment fragment) implements Content {
     @Override
-    public Scope scope() {
-      return of.scope();
+    public Context context() {
+      return of.context();
     }
   }
 
-  record Truncate(Scope scope, Lsn at, List<Integer> tables) implements Content {}
+  record Truncate(Context context, Lsn at, List<Integer> tables) implements Content {}
 
   /** How the source sees a table, sent before its first change. */
-  record Relation(Scope scope, int table, String name, List<Attribute> attributes)
+  record Relation(Context context, int table, String name, List<Attribute> attributes)
       implements Content {}
 
   /** A column, as a {@link Relation} gives it. */
   record Attribute(String name, int typeOid, int typeModifier) {}
 
   /** A transactional {@code pg_logical_emit_message}. Only a signed one may be given to capture. */
-  record Notice(Scope scope, Lsn at, String prefix, String content) implements Content {
+  record Notice(Context context, Lsn at, String prefix, String content) implements Content {
     /**
      * Its text begins with that, because PostgreSQL streams a message under the id of the whole
      * transaction, and would not say that it has been rolled back.
@@ -79,7 +80,7 @@ public sealed interface Event {
   record Commit(int xid, Moment commit) implements Event {}
 
   /** The rollback of a savepoint, or with savepoint 0 of the whole transaction. */
-  record Abort(Scope scope) implements Event {}
+  record Abort(Context context) implements Event {}
 
   /** Every transaction that commits at or below {@code lsn} has been sent. */
   record Keepalive(Lsn lsn) implements Event {}

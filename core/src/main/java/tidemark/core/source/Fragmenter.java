@@ -37,11 +37,11 @@ public final class Fragmenter implements Iterator<Event> {
               .filter(old -> old.columns() == whole.row().columns())
               .map(row::filledFrom)
               .orElse(row);
-      change = new Event.Update(update.scope(), update.table(), update.at(), before, row);
+      change = new Event.Update(update.context(), update.table(), update.at(), before, row);
     } else if (whole instanceof Event.Insert) {
-      change = new Event.Insert(whole.scope(), whole.table(), row);
+      change = new Event.Insert(whole.context(), whole.table(), row);
     } else {
-      change = new Event.Delete(whole.scope(), whole.table(), row);
+      change = new Event.Delete(whole.context(), whole.table(), row);
       return;
     }
     inNewRow.addAll(row.largeValues());

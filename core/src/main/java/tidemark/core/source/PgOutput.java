@@ -98,7 +98,7 @@ public final class PgOutput {
       }
       case 'A' -> {
         move(State.BETWEEN, State.BETWEEN, in);
-        return Optional.of(new Event.Abort(scope(in.int32(), in.int32(), in)));
+        return Optional.of(new Event.Abort(context(in.int32(), in.int32(), in)));
       }
       case 'O', 'Y' -> in.skip(in.remaining()); // Origins and type names: the catalog has those.
       case 'M' -> {
@@ -112,13 +112,13 @@ public final class PgOutput {
   }
 
   private Event change(int tag, Lsn at, ByteReader in) {
-    Event.Scope scope = scope(in);
+    Event.Context context = context(in);
     return switch (tag) {
-      case 'I' -> insert(scope, in);
-      case 'U' -> update(scope, at, in);
-      case 'D' -> new Event.Delete(scope, in.int32(), tuple(in.int8(), "KO", in));
-      case 'T' -> truncate(scope, at, in);
-      case 'R' -> relation(scope, in);
+      case 'I' -> insert(context, in);
+      case 'U' -> update(context, at, in);
+      case 'D' -> new Event.Delete(context, in.int32(), tuple(in.int8(), "KO", in));
+      case 'T' -> truncate(context, at, in);
+      case 'R' -> relation(context, in);
       default -> throw in.corrupt("its tag is unknown: " + tag);
     };
   }
@@ -128,35 +128,35 @@ public final class PgOutput {
     return new Event.Commit(xid, new Moment(lsn(in), in.int64() + EPOCH_MICROS));
   }
 
-  private static Event insert(Event.Scope scope, ByteReader in) {
-    Event.Insert insert = new Event.Insert(scope, in.int32(), tuple(in.int8(), "N", in));
+  private static Event insert(Event.Context context, ByteReader in) {
+    Event.Insert insert = new Event.Insert(context, in.int32(), tuple(in.int8(), "N", in));
     if (insert.row().hasKept()) {
       throw in.corrupt("a new row has an unchanged column");
     }
     return insert;
   }
 
-  private static Event update(Event.Scope scope, Lsn at, ByteReader in) {
+  private static Event update(Event.Context context, Lsn at, ByteReader in) {
     int table = in.int32();
     int first = in.int8();
     if (first == 'N') {
-      return new Event.Update(scope, table, at, Optional.empty(), Tuple.read(in));
+      return new Event.Update(context, table, at, Optional.empty(), Tuple.read(in));
     }
     Tuple before = tuple(first, "KO", in);
-    return new Event.Update(scope, table, at, Optional.of(before), tuple(in.int8(), "N", in));
+    return new Event.Update(context, table, at, Optional.of(before), tuple(in.int8(), "N", in));
   }
 
-  private static Event truncate(Event.Scope scope, Lsn at, ByteReader in) {
+  private static Event truncate(Event.Context context, Lsn at, ByteReader in) {
     int count = in.int32();
     in.skip(1);
     List<Integer> tables = new ArrayList<>();
     while (tables.size() < count) {
       tables.add(in.int32());
     }
-    return new Event.Truncate(scope, at, tables);
+    return new Event.Truncate(context, at, tables);
   }
 
-  private static Event relation(Event.Scope scope, ByteReader in) {
+  private static Event relation(Event.Context context, ByteReader in) {
     int table = in.int32();
     String name = in.cString() + "." + in.cString();
     in.skip(1);
@@ -166,7 +166,7 @@ public final class PgOutput {
       in.skip(1);
       attributes.add(new Event.Attribute(in.cString(), in.int32(), in.int32()));
     }
-    return new Event.Relation(scope, table, name, attributes);
+    return new Event.Relation(context, table, name, attributes);
   }
 
   private Optional<Event> notice(ByteReader in) {
@@ -176,24 +176,24 @@ public final class PgOutput {
     String prefix = in.cString();
     String content = new String(in.bytes(in.int32()), UTF_8);
     return transactional && state != State.BETWEEN
-        ? Optional.of(new Event.Notice(scope(xid, subXid, in), at, prefix, content))
+        ? Optional.of(new Event.Notice(context(xid, subXid, in), at, prefix, content))
         : Optional.empty();
   }
 
-  private Event.Scope scope(ByteReader in) {
+  private Event.Context context(ByteReader in) {
     return switch (state) {
       case BETWEEN -> throw in.corrupt("a change lies outside any transaction");
-      case IN_COMMITTED -> new Event.Scope(xid, 0);
-      case IN_STREAM -> scope(xid, in.int32(), in);
+      case IN_COMMITTED -> new Event.Context(xid, 0);
+      case IN_STREAM -> context(xid, in.int32(), in);
     };
   }
 
   /** Subtransactions get their ids after their parent, so the difference orders them. */
-  private static Event.Scope scope(int xid, int subXid, ByteReader in) {
+  private static Event.Context context(int xid, int subXid, ByteReader in) {
     if (subXid - xid < 0) {
       throw in.corrupt("a subtransaction is older than its transaction");
     }
-    return new Event.Scope(xid, subXid - xid);
+    return new Event.Context(xid, subXid - xid);
   }
 
   private static Tuple tuple(int tag, String allowed, ByteReader in) {

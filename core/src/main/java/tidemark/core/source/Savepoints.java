@@ -26,18 +26,18 @@ public final class Savepoints {
   /** For each transaction, a bit for every id that the source has given out since its own. */
   private final Map<Integer, BitSet> streamed = new HashMap<>();
 
-  public void streamed(Event.Scope scope) {
-    if (scope.savepoint() > 0) {
-      streamed.computeIfAbsent(scope.xid(), xid -> new BitSet()).set(scope.savepoint());
+  public void streamed(Event.Context context) {
+    if (context.savepoint() > 0) {
+      streamed.computeIfAbsent(context.xid(), xid -> new BitSet()).set(context.savepoint());
     }
   }
 
   /** Savepoint 0 ends the transaction, whether it commits or not. */
-  public void ended(Event.Scope scope) {
+  public void ended(Event.Context context) {
     streamed.computeIfPresent(
-        scope.xid(),
+        context.xid(),
         (xid, live) -> {
-          live.clear(Math.min(scope.savepoint(), live.length()), live.length());
+          live.clear(Math.min(context.savepoint(), live.length()), live.length());
           return live.isEmpty() ? null : live;
         });
   }
@@ -47,7 +47,7 @@ public final class Savepoints {
   }
 
   /** The oldest that has been rolled back without a word, if any. It then counts as ended. */
-  public <E extends Exception> Optional<Event.Scope> findRolledBack(int xid, Fate<E> fate)
+  public <E extends Exception> Optional<Event.Context> findRolledBack(int xid, Fate<E> fate)
       throws E {
     BitSet live = streamed.get(xid);
     if (live == null || !fate.isRolledBack(xid + live.length() - 1)) {
@@ -62,7 +62,7 @@ public final class Savepoints {
         low = middle + 1;
       }
     }
-    Event.Scope oldest = new Event.Scope(xid, live.nextSetBit(low));
+    Event.Context oldest = new Event.Context(xid, live.nextSetBit(low));
     ended(oldest);
     return Optional.of(oldest);
   }

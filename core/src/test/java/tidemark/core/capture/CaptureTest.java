@@ -17,7 +17,7 @@ import tidemark.core.source.Event;
 class CaptureTest {
   private static final int CAP_BYTES = 1000;
   private static final Offset EMPTY = Offset.start(at(100));
-  private static final Event.Scope TRANSACTION = new Event.Scope(700, 0);
+  private static final Event.Context TRANSACTION = new Event.Context(700, 0);
 
   @Test
   void readsOnWhileTheCapIsFilledByPartsAboveTheGate() {
@@ -50,8 +50,8 @@ class CaptureTest {
     Capture capture = recover(EMPTY, EMPTY);
 
     capture.accept(new Event.Insert(TRANSACTION, 7, row("1", "a", "b")));
-    capture.accept(new Event.Abort(new Event.Scope(699, 0)));
-    capture.accept(new Event.Abort(new Event.Scope(698, 2)));
+    capture.accept(new Event.Abort(new Event.Context(699, 0)));
+    capture.accept(new Event.Abort(new Event.Context(698, 2)));
     capture.accept(new Event.Commit(TRANSACTION.xid(), at(200)));
 
     assertThat(capture.read()).isEqualTo(at(200));

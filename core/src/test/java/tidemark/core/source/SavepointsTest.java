@@ -12,15 +12,15 @@ class SavepointsTest {
     for (int xid : List.of(700, Integer.MAX_VALUE - 5, -7)) {
       for (int oldest : numbers) {
         Savepoints savepoints = new Savepoints();
-        numbers.forEach(number -> savepoints.streamed(new Event.Scope(xid, number)));
+        numbers.forEach(number -> savepoints.streamed(new Event.Context(xid, number)));
         Savepoints.Fate<RuntimeException> fate =
             subXid -> {
               assertThat(numbers).as("only its own are asked about").contains(subXid - xid);
               return subXid - xid >= oldest;
             };
-        assertThat(savepoints.findRolledBack(xid, fate)).contains(new Event.Scope(xid, oldest));
+        assertThat(savepoints.findRolledBack(xid, fate)).contains(new Event.Context(xid, oldest));
         assertThat(savepoints.findRolledBack(xid, fate)).isEmpty();
-        savepoints.ended(new Event.Scope(xid, 0));
+        savepoints.ended(new Event.Context(xid, 0));
         assertThat(savepoints.isEmpty()).isTrue();
       }
     }

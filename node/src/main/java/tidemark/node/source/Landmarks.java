@@ -18,7 +18,7 @@ public final class Landmarks {
   /** For each open transaction with a change, the oldest savepoint that has one. */
   private final Map<Integer, Integer> changed = new HashMap<>();
 
-  private Event.Scope lastChange = new Event.Scope(0, -1);
+  private Event.Context lastChange = new Event.Context(0, -1);
   private Moment counted;
   private Lsn after;
   private volatile Optional<Trail.Landmark> latest = Optional.empty();
@@ -33,16 +33,17 @@ public final class Landmarks {
   /** Returns the event as capture is to see it. For one thread only. */
   public Event see(Event event) {
     if (event instanceof Event.Content content) {
-      if (!content.scope().equals(lastChange) && !(content instanceof Event.Relation)) {
-        lastChange = content.scope();
+      if (!content.context().equals(lastChange) && !(content instanceof Event.Relation)) {
+        lastChange = content.context();
         changed.merge(lastChange.xid(), lastChange.savepoint(), Math::min);
       }
     } else if (event instanceof Event.Abort abort) {
-      lastChange = new Event.Scope(0, -1);
+      lastChange = new Event.Context(0, -1);
       changed.computeIfPresent(
-          abort.scope().xid(), (xid, oldest) -> oldest < abort.scope().savepoint() ? oldest : null);
+          abort.context().xid(),
+          (xid, oldest) -> oldest < abort.context().savepoint() ? oldest : null);
     } else if (event instanceof Event.Commit commit) {
-      lastChange = new Event.Scope(0, -1);
+      lastChange = new Event.Context(0, -1);
       return count(commit, changed.remove(commit.xid()) != null);
     }
     return event;

@@ -52,7 +52,8 @@ final class Rollbacks implements Source.Stream {
     held = Optional.empty();
     int tag = message.length > TAG_AT && message[0] == 'w' ? message[TAG_AT] : 0;
     if (tag == 'S' || tag == 'c') {
-      Optional<Event.Scope> silent = savepoints.findRolledBack(id(message, 0), this::isRolledBack);
+      Optional<Event.Context> silent =
+          savepoints.findRolledBack(id(message, 0), this::isRolledBack);
       if (silent.isPresent()) {
         held = Optional.of(message);
         return abort(silent.get(), message);
@@ -66,10 +67,10 @@ final class Rollbacks implements Source.Stream {
     switch (tag) {
       case 'S' -> blockStart = Optional.of(message);
       case 'E' -> blockStart = Optional.empty();
-      case 'c' -> ended(new Event.Scope(id(message, 0), 0));
-      case 'A' -> ended(scope(id(message, 0), id(message, 1)));
+      case 'c' -> ended(new Event.Context(id(message, 0), 0));
+      case 'A' -> ended(context(id(message, 0), id(message, 1)));
       case 'I', 'U', 'D', 'T', 'R' ->
-          blockStart.ifPresent(start -> savepoints.streamed(scope(id(start, 0), id(message, 0))));
+          blockStart.ifPresent(start -> savepoints.streamed(context(id(start, 0), id(message, 0))));
       case 'M' -> blockStart.ifPresent(start -> noteNotice(start, message));
       default -> {}
     }
@@ -81,12 +82,12 @@ final class Rollbacks implements Source.Stream {
     decoder.decode(start);
     if (decoder.decode(message).filter(walsender::admits).orElse(null)
         instanceof Event.Notice notice) {
-      savepoints.streamed(new Event.Scope(notice.scope().xid(), notice.savepoint()));
+      savepoints.streamed(new Event.Context(notice.context().xid(), notice.savepoint()));
     }
   }
 
-  private void ended(Event.Scope scope) {
-    savepoints.ended(scope);
+  private void ended(Event.Context context) {
+    savepoints.ended(context);
     if (savepoints.isEmpty()) {
       asking.ifPresent(Scope::close);
       asking = Optional.empty();
@@ -112,17 +113,17 @@ final class Rollbacks implements Source.Stream {
         .equals("aborted");
   }
 
-  private static byte[] abort(Event.Scope scope, byte[] before) {
+  private static byte[] abort(Event.Context context, byte[] before) {
     return ByteBuffer.allocate(TAG_AT + 9)
         .put(before, 0, TAG_AT)
         .put((byte) 'A')
-        .putInt(scope.xid())
-        .putInt(scope.xid() + scope.savepoint())
+        .putInt(context.xid())
+        .putInt(context.xid() + context.savepoint())
         .array();
   }
 
-  private static Event.Scope scope(int xid, int subXid) {
-    return new Event.Scope(xid, subXid - xid);
+  private static Event.Context context(int xid, int subXid) {
+    return new Event.Context(xid, subXid - xid);
   }
 
   private static int id(byte[] message, int nth) {

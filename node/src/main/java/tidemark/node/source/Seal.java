@@ -34,7 +34,7 @@ final class Seal {
         Hashing.sha256()
             .newHasher()
             .putBytes(secret)
-            .putBytes(Longs.toByteArray(Integer.toUnsignedLong(notice.scope().xid())))
+            .putBytes(Longs.toByteArray(Integer.toUnsignedLong(notice.context().xid())))
             .putString(notice.content(), UTF_8)
             .hash()
             .asBytes();

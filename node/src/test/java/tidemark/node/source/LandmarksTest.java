@@ -31,8 +31,8 @@ class LandmarksTest {
     change(1, 2);
     change(2, 0);
     change(2, 3);
-    landmarks.see(new Event.Abort(new Event.Scope(1, 1)));
-    landmarks.see(new Event.Abort(new Event.Scope(2, 3)));
+    landmarks.see(new Event.Abort(new Event.Context(1, 1)));
+    landmarks.see(new Event.Abort(new Event.Context(2, 3)));
     assertThat(commit(1, 20, 200)).isEqualTo(100);
     assertThat(commit(2, 30, 300)).isEqualTo(300);
   }
@@ -43,7 +43,7 @@ class LandmarksTest {
   }
 
   private void change(int xid, int savepoint) {
-    landmarks.see(new Event.Notice(new Event.Scope(xid, savepoint), Lsn.ZERO, "", ""));
+    landmarks.see(new Event.Notice(new Event.Context(xid, savepoint), Lsn.ZERO, "", ""));
   }
 
   private long commit(int xid, long lsn, long micros) {

@@ -41,14 +41,14 @@ final class Script {
 
   Script write(Batch batch) throws SQLException {
     List<BulkInsert> bulkInserts = new ArrayList<>();
-    for (Batch.Kept kept : batch.fragments()) {
-      Fragment fragment = kept.fragment();
+    for (Batch.Ahead ahead : batch.fragments()) {
+      Fragment fragment = ahead.fragment();
       add(
           Fragments.INSERT,
           fragment.name(),
           fragment.offset(),
           fragment.bytes(),
-          kept.until().bits());
+          ahead.until().bits());
     }
     ByteWriter insertedKeys = new ByteWriter(0);
     for (Writes writes : batch.writes()) {
