@@ -29,7 +29,6 @@ import tidemark.node.cluster.Message;
 import tidemark.node.cluster.QueueEnd;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
-import tidemark.node.postgres.Database;
 import tidemark.node.queue.Ledgers;
 import tidemark.node.queue.Parking;
 import tidemark.node.queue.QueueReader;
@@ -202,8 +201,7 @@ final class Attempt {
    */
   private void checkNotRolledBack(Scope parent, Config config, List<Offset> ends) {
     try (Scope scope = parent.own(new Scope())) {
-      List<Long> taken =
-          new Installation(Database.replica(config.replica()).open(scope, "check")).framesTaken();
+      List<Long> taken = Installation.open(scope, config.replica(), "check").framesTaken();
       if (!taken.isEmpty()
           && channels().anyMatch(i -> taken.get(share.queue(i)) > ends.get(i).frames())) {
         throw new ProblemException(

@@ -28,7 +28,6 @@ import tidemark.node.config.Copy;
 import tidemark.node.load.CopyMeter;
 import tidemark.node.load.InitialCopy;
 import tidemark.node.load.Loader;
-import tidemark.node.postgres.Database;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.Position;
 import tidemark.node.replica.Replica;
@@ -85,8 +84,9 @@ public final class Rebuild {
    * ask is then refused with an error to retry on, and not told that there is no such table.
    */
   public void holdPlace(Scope scope, Copy copy) throws Exception {
-    Installation target = open(scope, copy);
-    if (target.stored().isEmpty() && target.problems(config.apply().connections()).isEmpty()) {
+    Installation target = Installation.open(scope, copy.uri(), "setup");
+    if (target.stored().isEmpty()
+        && target.fitness().copyProblems(config.apply().connections()).isEmpty()) {
       Installation.Stored attempt = target.beginCopy(setup.id(), copy, Optional.empty());
       new Loader(scope, copy, attempt.attempt()).create(archive.at(Lsn.MAX), Lsn.ZERO, List.of());
     }
@@ -223,17 +223,13 @@ public final class Rebuild {
   }
 
   private Target begin(Scope scope, Copy copy) throws Exception {
-    Installation target = open(scope, copy);
+    Installation target = Installation.open(scope, copy.uri(), "setup");
     Optional<Installation.Stored> found = target.stored();
-    List<Problem> problems = target.problems(config.apply().connections());
+    List<Problem> problems = target.fitness().copyProblems(config.apply().connections());
     if (!problems.isEmpty()) {
       throw new ProblemException(problems);
     }
     leadership.confirm();
     return new Target(copy, target, target.beginCopy(setup.id(), copy, found));
-  }
-
-  private static Installation open(Scope scope, Copy copy) throws SQLException {
-    return new Installation(Database.replica(copy.uri()).open(scope, "setup"));
   }
 }

@@ -1,8 +1,6 @@
 package tidemark.node.replica;
 
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,27 +9,22 @@ import tidemark.core.ProblemException;
 import tidemark.core.apply.Progress;
 import tidemark.core.log.Format;
 import tidemark.core.log.Lsn;
-import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Table;
 import tidemark.node.config.Copy;
+import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
-import tidemark.node.replica.layout.Layout;
 import tidemark.node.replica.layout.RowArray;
 import tidemark.node.replica.view.ReaderSchema;
+import tidemark.node.task.Scope;
 
 /** Tidemark's own schemas on the replica, and the record there of who set them up. */
 public final class Installation {
-  /** The connections beside those of apply: publishing, collecting, watching, and some slack. */
-  private static final int OTHER_CONNECTIONS = 8;
-
-  private static final int NAMES_SHOWN = 5;
 
   /**
-   * An object that a shard has only while it has its tables. The head's connections name it in a
-   * setting, which the server checks as they open. So a shard that returns empty is, to readers,
-   * one that is still down, and not one that lacks a table.
+   * An object that a copy has only while it has its tables. A head's connections name it in a
+   * setting, so the server refuses them while it is missing. To readers, a shard that has come back
+   * empty is then one that is still down, which they retry, and not one that lacks their table.
    */
   public static final String DOOR = "tidemark_data.door";
 
@@ -52,8 +45,18 @@ public final class Installation {
     this.session = session;
   }
 
+  /** Connects to a copy, as "tidemark PURPOSE". */
+  public static Installation open(Scope scope, DatabaseUri copy, String purpose)
+      throws SQLException {
+    return new Installation(Database.replica(copy).open(scope, purpose));
+  }
+
   public Session session() {
     return session;
+  }
+
+  public Fitness fitness() {
+    return new Fitness(session);
   }
 
   static boolean exists(Session session) throws SQLException {
@@ -83,86 +86,10 @@ public final class Installation {
         row -> new Stored(row.getString(1), row.getInt(2), Optional.ofNullable(row.getString(3))));
   }
 
-  public List<Problem> problems(int applyConnections) throws SQLException {
-    List<Problem> problems =
-        new ArrayList<>(session.problems(sql("check.sql"), applyConnections + OTHER_CONNECTIONS));
-    if (!exists(session)) {
-      problems.addAll(notEmpty());
-    }
-    return problems;
-  }
-
-  public List<Problem> headProblems() throws SQLException {
-    List<Problem> problems = new ArrayList<>(session.problems(sql("check-head.sql")));
-    if (!session.has("tidemark_data.head")) {
-      problems.addAll(notEmpty());
-    }
-    return problems;
-  }
-
-  private List<Problem> notEmpty() throws SQLException {
-    List<String> contents = contents();
-    return contents.isEmpty()
-        ? List.of()
-        : List.of(
-            new Problem(
-                "the replica is not empty",
-                "It holds %s%s."
-                    .formatted(
-                        String.join(
-                            ", ", contents.subList(0, Math.min(contents.size(), NAMES_SHOWN))),
-                        contents.size() > NAMES_SHOWN ? " and more" : ""),
-                "Tidemark creates the tables itself. Give it a new database: CREATE DATABASE replica;"));
-  }
-
-  public List<Problem> encodingProblems(String ofSource) throws SQLException {
-    return session.problems(sql("check-encoding.sql"), ofSource);
-  }
-
-  /** Tries the columns' types in a transaction that is rolled back. */
-  public List<Problem> typeProblems(Catalog catalog) throws SQLException {
-    Map<String, String> trials = new LinkedHashMap<>();
-    catalog
-        .types()
-        .forEach(type -> trials.putIfAbsent(type.statement(), "the type " + type.name()));
-    for (Table table : catalog.tables()) {
-      for (Table.Column column : table.columns()) {
-        trials.putIfAbsent(
-            "CREATE TYPE pg_temp.trial AS (c %s); DROP TYPE pg_temp.trial".formatted(column.type()),
-            "column " + column.name() + " of " + table.qualifiedName());
-      }
-      for (Table.Computed computed : table.computed()) {
-        trials.put(
-            new Layout(table).trial(computed),
-            "generated column " + computed.name() + " of " + table.qualifiedName());
-      }
-    }
-    List<Problem> problems = new ArrayList<>();
-    session.execute("BEGIN");
-    for (Map.Entry<String, String> trial : trials.entrySet()) {
-      try {
-        session.execute("SAVEPOINT trial; " + trial.getKey() + "; RELEASE trial");
-      } catch (SQLException e) {
-        session.execute("ROLLBACK TO trial");
-        problems.add(
-            new Problem(
-                "the replica cannot hold " + trial.getValue(),
-                Database.firstLine(e),
-                "Install what is missing on the replica's server, or exclude the table."));
-      }
-    }
-    session.execute("ROLLBACK");
-    return problems;
-  }
-
   public boolean isBeingFed() throws SQLException {
     return session.holds(
         "SELECT count(*) > 0 FROM pg_stat_activity"
             + " WHERE datname = current_database() AND application_name = 'tidemark publish'");
-  }
-
-  public List<String> contents() throws SQLException {
-    return session.texts(sql("contents.sql"));
   }
 
   /**
@@ -300,13 +227,7 @@ public final class Installation {
   }
 
   public static String script() {
-    return sql("install.sql") + ReaderSchema.waiting();
-  }
-
-  private static String sql(String resource) {
-    return Sql.template(
-        Installation.class,
-        resource,
+    Map<String, String> values =
         Map.of(
             "format",
             Integer.toString(Format.LAYOUT.written()),
@@ -315,6 +236,7 @@ public final class Installation {
             "readable",
             ReaderSchema.functions(false),
             "status",
-            ReaderSchema.statusViews(false)));
+            ReaderSchema.statusViews(false));
+    return Sql.template(Installation.class, "install.sql", values) + ReaderSchema.waiting();
   }
 }

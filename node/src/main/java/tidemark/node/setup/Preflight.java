@@ -100,7 +100,7 @@ public final class Preflight {
       List<Problem> onReplica = problemsOf(installation);
       onReplica.forEach(found -> problems.add(about(config.copies().get(0), found)));
       if (catalog.isPresent() && onReplica.isEmpty() && stored.isEmpty()) {
-        problems.addAll(installation.typeProblems(catalog.get()));
+        problems.addAll(installation.fitness().typeProblems(catalog.get()));
       }
       Preparation.firstCopies(config).stream().skip(1).forEach(copy -> checkShard(scope, copy));
     } catch (SQLException e) {
@@ -110,9 +110,10 @@ public final class Preflight {
   }
 
   private List<Problem> problemsOf(Installation installation) throws SQLException {
-    List<Problem> found = new ArrayList<>(installation.problems(config.apply().connections()));
+    List<Problem> found =
+        new ArrayList<>(installation.fitness().copyProblems(config.apply().connections()));
     if (sourceEncoding.isPresent()) {
-      found.addAll(installation.encodingProblems(sourceEncoding.get()));
+      found.addAll(installation.fitness().encodingProblems(sourceEncoding.get()));
     }
     return found;
   }

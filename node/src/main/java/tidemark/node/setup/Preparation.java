@@ -98,9 +98,7 @@ public final class Preparation {
     Map<Shard, Loader> loaders = new LinkedHashMap<>();
     for (Copy copy : firstCopies(config)) {
       Installation target =
-          targets.isEmpty()
-              ? installation
-              : new Installation(Database.replica(copy.uri()).open(scope, "setup"));
+          targets.isEmpty() ? installation : Installation.open(scope, copy.uri(), "setup");
       Optional<Installation.Stored> found = target.stored();
       if (targets.isEmpty() && found.flatMap(Installation.Stored::setup).isPresent()) {
         throw new DeposedException("capture"); // Another attempt has finished meanwhile.
@@ -148,7 +146,7 @@ public final class Preparation {
     List<Copy> copies = firstCopies(config);
     for (int shard = 1; found.isEmpty() && shard < copies.size(); shard++) {
       found =
-          new Installation(Database.replica(copies.get(shard).uri()).open(scope, "setup"))
+          Installation.open(scope, copies.get(shard).uri(), "setup")
               .stored()
               .filter(stored -> stored.setup().isEmpty());
     }
@@ -179,7 +177,7 @@ public final class Preparation {
     List<Target> targets = new ArrayList<>();
     Lsn consistent = Lsn.MAX;
     for (Copy copy : firstCopies(config)) {
-      Installation each = new Installation(Database.replica(copy.uri()).open(scope, "setup"));
+      Installation each = Installation.open(scope, copy.uri(), "setup");
       Installation.Stored whole =
           each.stored()
               .filter(found -> found.id().equals(stored.id()) && found.setup().isPresent())

@@ -14,7 +14,6 @@ import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.Copy;
 import tidemark.node.config.Site;
-import tidemark.node.postgres.Database;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.head.HeadLayout;
 import tidemark.node.replica.revision.Revisions;
@@ -42,8 +41,7 @@ public record Proposal(boolean inForce, Plan plan, Catalog catalog, List<Script>
 
   private static Optional<Proposal> inForceOn(Copy copy) {
     try (Scope scope = new Scope()) {
-      Installation installation =
-          new Installation(Database.replica(copy.uri()).open(scope, "plan"));
+      Installation installation = Installation.open(scope, copy.uri(), "plan");
       Optional<Setup> setup = Setup.on(installation);
       if (setup.isEmpty()) {
         return Optional.empty();

@@ -17,6 +17,7 @@ import tidemark.node.config.Member;
 import tidemark.node.config.Site;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
+import tidemark.node.replica.Fitness;
 import tidemark.node.replica.Installation;
 import tidemark.node.security.CertificateFolder;
 import tidemark.node.source.Source;
@@ -98,7 +99,7 @@ public record Survey(
     }
 
     private void head(DatabaseUri uri, Session session) throws SQLException {
-      new Installation(session)
+      new Fitness(session)
           .headProblems()
           .forEach(found -> errors.add(found.about("the head at " + uri)));
     }
@@ -106,7 +107,7 @@ public record Survey(
     private void copy(Copy copy, Session session) throws SQLException {
       Installation installation = new Installation(session);
       setUp |= Setup.on(installation).isPresent();
-      for (Problem found : installation.problems(config.apply().connections())) {
+      for (Problem found : installation.fitness().copyProblems(config.apply().connections())) {
         errors.add(Preflight.about(copy, found));
       }
       if (!session.holds("SELECT current_setting('fsync')::bool")) {

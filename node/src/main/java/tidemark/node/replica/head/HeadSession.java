@@ -16,6 +16,7 @@ import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.replica.Fitness;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.Promoted;
 import tidemark.node.replica.layout.Difference;
@@ -50,7 +51,7 @@ public final class HeadSession {
     session = new Database("head", uri).open(scope, "head", timeouts);
     session.execute(
         "SET client_min_messages = error; BEGIN; SELECT pg_advisory_xact_lock(hashtext('tidemark head'))");
-    if (!session.has("tidemark_data.head") && new Installation(session).contents().isEmpty()) {
+    if (!session.has("tidemark_data.head") && new Fitness(session).contents().isEmpty()) {
       session.impatient(SILENCE).execute(layout.install());
     }
     session.impatient(silence).execute("COMMIT");
