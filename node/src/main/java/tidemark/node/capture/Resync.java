@@ -74,14 +74,14 @@ final class Resync {
         continue;
       }
       try (Scope scope = new Scope()) {
-        scope.runAside("resync", () -> round(scope));
+        scope.runAside("resync", () -> attendToClosed(scope));
       } finally {
         pacer.withdrawPieces();
       }
     }
   }
 
-  private void round(Scope scope) throws Exception {
+  private void attendToClosed(Scope scope) throws Exception {
     Recopying recopying = source.recopying(scope, slot).orElseThrow();
     if (pacer.lacksDefinitions()) {
       Thread.sleep(AFTER_A_FAILURE.toMillis() / 4); // More DDL is likely to follow.
@@ -103,24 +103,34 @@ final class Resync {
     awaitRead(begun);
     tokens.entrySet().removeIf(each -> !pacer.catalog().isCopying(each.getKey(), each.getValue()));
     if (!tokens.isEmpty()) {
-      notes.resync(
-          "about to copy tables again; that waits for the source's open transactions to end");
-      Source.Snapshot snapshot = source.snapshot(scope, slot);
-      for (Map.Entry<Integer, Long> each : tokens.entrySet()) {
-        try {
-          new Copying(recopying, each.getKey(), each.getValue()).run(snapshot);
-        } catch (SQLException e) {
-          failures.add(explain(catalog, each.getKey(), e));
-        } catch (Overtaken e) {
-          LOG.debug("{} changed while it was being copied again", catalog.nameOf(each.getKey()));
-        }
-      }
+      failures.addAll(copy(scope, recopying, catalog, tokens));
     }
     if (!failures.isEmpty()) {
       notes.resync(String.join("\n", failures));
       complaint.warn(failures.get(0));
       Thread.sleep(AFTER_A_FAILURE.toMillis());
     }
+  }
+
+  /** Copies the tables from one snapshot. Returns why each that stays closed does. */
+  private List<String> copy(
+      Scope scope, Recopying recopying, Catalog catalog, Map<Integer, Long> tokens)
+      throws Exception {
+    List<String> failures = new ArrayList<>();
+    notes.resync(
+        "about to copy tables again; that waits for the source's open transactions to end");
+    Source.Snapshot snapshot = source.snapshot(scope, slot);
+    for (Map.Entry<Integer, Long> each : tokens.entrySet()) {
+      try {
+        new Copying(recopying, each.getKey(), each.getValue()).run(snapshot);
+      } catch (SQLException e) {
+        failures.add(explain(catalog, each.getKey(), e));
+      } catch (Overtaken e) {
+        LOG.debug("{} changed while it was being copied again", catalog.nameOf(each.getKey()));
+      }
+    }
+
+    return failures;
   }
 
   private static String explain(Catalog catalog, int relation, SQLException failure)

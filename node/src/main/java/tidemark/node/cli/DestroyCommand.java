@@ -1,5 +1,6 @@
 package tidemark.node.cli;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -75,33 +76,7 @@ final class DestroyCommand implements Callable<Integer> {
       throw new ProblemException("Tidemark is running", "", "Stop it first.");
     }
     try (Scope scope = new Scope()) {
-      List<Path> paths =
-          config.members().stream().map(Member::dataDir).filter(Files::isDirectory).toList();
-      List<DataDir> folders = paths.stream().map(path -> scope.own(new DataDir(path))).toList();
-      Optional<Removal> removal = plan(scope, config);
-      Removed removed =
-          new Removed(
-              removal.map(Removal::objects).orElse(List.of()),
-              paths.stream().map(Path::toString).toList(),
-              config.existing().map(DestroyCommand::describe).orElse(List.of()),
-              removal.map(Removal::others).orElse(List.of()));
-      boolean any = show(removed);
-      if (any) {
-        consent.ask(
-            "Remove these? The replica cannot be resumed afterwards.", "nothing was removed");
-      }
-      if (removal.isPresent()) {
-        removal.get().carryOut();
-      }
-      if (config.existing().isPresent()) {
-        eraseExisting(scope, config);
-      }
-      // Last, so that this command can be repeated if the source fails it.
-      for (DataDir folder : folders) {
-        folder.clear();
-      }
-      System.out.println(
-          locator.json ? Json.write(removed) : any ? "Removed." : "Nothing to remove.");
+      destroy(scope, config);
       return 0;
     } catch (SQLException e) {
       Problem cause = Source.of(config).cannotUse(e);
@@ -109,6 +84,36 @@ final class DestroyCommand implements Callable<Integer> {
       throw new ProblemException(
           cause.message(), cause.detail(), cause.hint() + (Database.isAway(e) ? gone : ""));
     }
+  }
+
+  private void destroy(Scope scope, Config config)
+      throws IOException, SQLException, InterruptedException {
+    List<Path> paths =
+        config.members().stream().map(Member::dataDir).filter(Files::isDirectory).toList();
+    List<DataDir> folders = paths.stream().map(path -> scope.own(new DataDir(path))).toList();
+    Optional<Removal> removal = plan(scope, config);
+    Removed removed =
+        new Removed(
+            removal.map(Removal::objects).orElse(List.of()),
+            paths.stream().map(Path::toString).toList(),
+            config.existing().map(DestroyCommand::describe).orElse(List.of()),
+            removal.map(Removal::others).orElse(List.of()));
+    boolean any = show(removed);
+    if (any) {
+      consent.ask("Remove these? The replica cannot be resumed afterwards.", "nothing was removed");
+    }
+    if (removal.isPresent()) {
+      removal.get().carryOut();
+    }
+    if (config.existing().isPresent()) {
+      eraseExisting(scope, config);
+    }
+    // Last, so that this command can be repeated if the source fails it.
+    for (DataDir folder : folders) {
+      folder.clear();
+    }
+    System.out.println(
+        locator.json ? Json.write(removed) : any ? "Removed." : "Nothing to remove.");
   }
 
   private static List<String> describe(Existing existing) {

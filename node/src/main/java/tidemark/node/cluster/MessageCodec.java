@@ -34,10 +34,7 @@ final class MessageCodec {
     } else if (message instanceof Message.PauseAnswer answer) {
       out.int8('Z').int64(answer.at().bits()).text(answer.refusal());
     } else if (message instanceof Message.Marks marks) {
-      marks.read().writeTo(out.int8('M'));
-      marks.vouched().writeTo(out);
-      out.list(marks.ends(), MessageCodec::write).list(marks.troubles(), MessageCodec::write);
-      out.text(marks.throttle());
+      write(marks, out.int8('M'));
     } else if (message instanceof Message.Durable durable) {
       out.int8('D').int64(durable.consistent().bits());
       out.list(durable.frames(), (frames, to) -> to.varint(frames)).varint(durable.bytes());
@@ -70,13 +67,7 @@ final class MessageCodec {
           case 'S' -> new Message.StatusAnswer(in.text());
           case 'z' -> new Message.PauseRequest(in.flag());
           case 'Z' -> new Message.PauseAnswer(new Lsn(in.int64()), in.text());
-          case 'M' ->
-              new Message.Marks(
-                  Moment.read(in),
-                  Moment.read(in),
-                  in.list(MessageCodec::end),
-                  troubles(in),
-                  in.text());
+          case 'M' -> marks(in);
           case 'D' ->
               new Message.Durable(new Lsn(in.int64()), in.list(ByteReader::varint), in.varint());
           case 'C' -> new Message.Clearances(in.list(MessageCodec::cleared));
@@ -88,6 +79,18 @@ final class MessageCodec {
         };
     in.expectSeal();
     return message;
+  }
+
+  private static void write(Message.Marks marks, ByteWriter out) {
+    marks.read().writeTo(out);
+    marks.vouched().writeTo(out);
+    out.list(marks.ends(), MessageCodec::write).list(marks.troubles(), MessageCodec::write);
+    out.text(marks.throttle());
+  }
+
+  private static Message.Marks marks(ByteReader in) {
+    return new Message.Marks(
+        Moment.read(in), Moment.read(in), in.list(MessageCodec::end), troubles(in), in.text());
   }
 
   private static void write(Message.End end, ByteWriter out) {

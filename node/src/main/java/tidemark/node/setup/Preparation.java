@@ -15,7 +15,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
-import tidemark.core.log.Format;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Plan;
 import tidemark.core.routing.Planner;
@@ -69,7 +68,7 @@ public final class Preparation {
 
   public Setup prepare(Scope parent, Coordinator coordinator, Leadership leadership)
       throws Exception {
-    Optional<Setup> known = coordinator.read(Setup.PATH, Setup.class);
+    Optional<Setup> known = Setup.read(coordinator);
     if (known.isPresent()) {
       return known.get().checkFits(config);
     }
@@ -83,16 +82,15 @@ public final class Preparation {
           installation.stored().filter(s -> s.setup().isPresent());
       Setup setup =
           whole.isPresent() ? adopt(scope, installation, whole.get()) : copy(scope, installation);
-      leadership.create(Setup.PATH, setup);
+      setup.store(leadership);
       return setup;
     }
   }
 
   private Setup copy(Scope scope, Installation installation) throws Exception {
-    byte[] random = new byte[6];
-    new SecureRandom().nextBytes(random);
+
     Optional<Installation.Stored> earlier = earlierAttempt(scope, installation);
-    String id = earlier.map(Installation.Stored::id).orElse(HexFormat.of().formatHex(random));
+    String id = earlier.map(Installation.Stored::id).orElseGet(Preparation::newId);
     int attempt = earlier.map(Installation.Stored::attempt).orElse(0) + 1;
     List<Target> targets = new ArrayList<>();
     Map<Shard, Loader> loaders = new LinkedHashMap<>();
@@ -117,23 +115,17 @@ public final class Preparation {
     Catalog catalog =
         new InitialCopy(snapshot, new Router(snapshot.catalog(), plan), loaders, notes::copying)
             .run(scope, Lsn.ZERO, InitialCopy.connections(config));
-    Setup setup =
-        new Setup(
-                Format.STATE.written(),
-                id,
-                snapshot.slot(),
-                catalog,
-                config.selection(),
-                config.shards(),
-                config.captures(),
-                List.of(plan),
-                0,
-                Lsn.ZERO)
-            .withNewQueues(snapshot.lsn(), catalog);
+    Setup setup = Setup.first(id, snapshot.slot(), catalog, plan, config);
     for (Target target : targets) {
       target.attach(setup);
     }
     return setup;
+  }
+
+  private static String newId() {
+    byte[] random = new byte[6];
+    new SecureRandom().nextBytes(random);
+    return HexFormat.of().formatHex(random);
   }
 
   /**
@@ -190,14 +182,7 @@ public final class Preparation {
       targets.add(new Target(copy.shard(), each, whole));
       consistent = consistent.min(each.consistent().orElseThrow());
     }
-    if (!consistent.covers(released)) {
-      throw new ProblemException(
-          "the queues are gone, and held changes that the replica has not",
-          "The replica is at %s, but the source has released its log up to %s."
-              .formatted(consistent, released),
-          "Bring the queue and coordination nodes' folders back, or run \"tidemark destroy\" and"
-              + " start again with an empty replica.");
-    }
+    checkNothingLost(consistent, released);
     LOG.info("found a replica at {} but no queues; rebuilding them from the source", consistent);
     // The slot can trail the oldest catalog that is left, whose commit is as good a place to begin.
     Revisions.Entry revision = new Revisions(installation.session()).at(released);
@@ -206,6 +191,17 @@ public final class Preparation {
       target.attach(setup);
     }
     return setup;
+  }
+
+  private static void checkNothingLost(Lsn consistent, Lsn released) {
+    if (!consistent.covers(released)) {
+      throw new ProblemException(
+          "the queues are gone, and held changes that the replica has not",
+          "The replica is at %s, but the source has released its log up to %s."
+              .formatted(consistent, released),
+          "Bring the queue and coordination nodes' folders back, or run \"tidemark destroy\" and"
+              + " start again with an empty replica.");
+    }
   }
 
   /** A copy that is being prepared, and the attempt that may do so. */

@@ -14,6 +14,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.Leadership;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.Selection;
@@ -42,7 +43,7 @@ public record Setup(
     List<Plan> plans,
     long queues,
     Lsn start) {
-  static final String PATH = "/setup";
+  private static final String PATH = "/setup";
 
   public Setup {
     captures = Math.max(1, captures); // Not stored before there could be several.
@@ -51,6 +52,30 @@ public record Setup(
 
   public static Setup await(Coordinator coordinator) throws Exception {
     return coordinator.await(PATH, Setup.class);
+  }
+
+  /** After a first copy. The queues begin where the plan does, at the snapshot that was copied. */
+  static Setup first(String id, Source.Slot slot, Catalog catalog, Plan plan, Config config) {
+    return new Setup(
+        Format.STATE.written(),
+        id,
+        slot,
+        catalog,
+        config.selection(),
+        config.shards(),
+        config.captures(),
+        List.of(plan),
+        new SecureRandom().nextLong(),
+        plan.since());
+  }
+
+  /** Empty until the first copy is whole. */
+  static Optional<Setup> read(Coordinator coordinator) throws Exception {
+    return coordinator.read(PATH, Setup.class);
+  }
+
+  void store(Leadership capture) throws Exception {
+    capture.create(PATH, this);
   }
 
   /** The one that a copy holds, from when its first copy is whole. */
@@ -99,47 +124,34 @@ public record Setup(
 
   /** The plan decides what each queue holds, so the configuration cannot change it afterwards. */
   List<Problem> conflictsWith(Config config) {
-    String hint =
-        "Change it back, or run \"tidemark destroy\" and start again with an empty replica.";
     List<Problem> problems = new ArrayList<>();
     if (config.channels().orElse(channels()) != channels()) {
-      problems.add(
-          new Problem(
-              "the number of channels cannot change",
-              "The replica was set up with " + channels() + ".",
-              hint));
+      problems.add(conflict("the number of channels", "The replica was set up with " + channels()));
     }
     if (config.shards() != shards && config.shards() != 1) {
-      problems.add(
-          new Problem(
-              "the number of shards cannot change",
-              "The replica was set up with " + shards + ".",
-              hint));
+      problems.add(conflict("the number of shards", "The replica was set up with " + shards));
     }
     if (config.captures() != captures) {
-      problems.add(
-          new Problem(
-              "the number of captures cannot change",
-              "The replica was set up with " + captures + ".",
-              hint));
+      problems.add(conflict("the number of captures", "The replica was set up with " + captures));
     }
     if (!config.selection().equals(selection)) {
-      problems.add(
-          new Problem(
-              "the selection of tables cannot change",
-              "The replica was set up with " + selection + ".",
-              hint));
+      problems.add(conflict("the selection of tables", "The replica was set up with " + selection));
     }
     for (Table table : catalog.tables()) {
       List<Integer> stored = plan().slicesOf(table);
       if (!config.plan().getOrDefault(table.qualifiedName(), stored).equals(stored)) {
         problems.add(
-            new Problem(
-                "the plan for " + table.qualifiedName() + " cannot change",
-                "It was set up on channels " + stored + ".",
-                hint));
+            conflict(
+                "the plan for " + table.qualifiedName(), "It was set up on channels " + stored));
       }
     }
     return problems;
+  }
+
+  private static Problem conflict(String what, String asItWas) {
+    return new Problem(
+        what + " cannot change",
+        asItWas + ".",
+        "Change it back, or run \"tidemark destroy\" and start again with an empty replica.");
   }
 }

@@ -72,7 +72,7 @@ final class GeneratorSource implements Source {
   @Override
   public Snapshot snapshot(Scope scope, String replicator, int attempt) throws IOException {
     Description start = describe(scope);
-    return snapshot(start, start.released());
+    return new Generated(start, start.released());
   }
 
   @Override
@@ -82,77 +82,10 @@ final class GeneratorSource implements Source {
     while (true) {
       Lsn present = ask(scope, 'P');
       if (!present.equals(Lsn.ZERO)) {
-        return snapshot(now, present);
+        return new Generated(now, present);
       }
       Thread.sleep(POLL_MILLIS);
     }
-  }
-
-  private Snapshot snapshot(Description start, Lsn lsn) {
-    return new Snapshot() {
-      @Override
-      public Slot slot() {
-        return new Slot(start.system(), "generator");
-      }
-
-      @Override
-      public Lsn lsn() {
-        return lsn;
-      }
-
-      @Override
-      public Catalog catalog() {
-        return start.catalog();
-      }
-
-      @Override
-      public int pieces(Table table) {
-        return PIECES;
-      }
-
-      @Override
-      public long size(Table table, int piece) {
-        return 1;
-      }
-
-      /** Its rows have no places, so they are of use only at the very same LSN. */
-      @Override
-      public String stamp(Table table) {
-        return start.system() + "/" + lsn;
-      }
-
-      @Override
-      public long horizon() {
-        return NO_HORIZON;
-      }
-
-      @Override
-      public boolean follows(long horizon) {
-        return true;
-      }
-
-      @Override
-      public BitSet unchanged(Table table, int piece, long horizon) {
-        return new BitSet();
-      }
-
-      @Override
-      public void read(Table table, int piece, long horizon, Rows taker) throws IOException {
-        ByteWriter request = new ByteWriter(24).int8('C').int64(lsn().bits()).int32(table.id());
-        try (Scope copying = new Scope()) {
-          Exchange exchange = new Exchange(copying, request.int32(piece).int32(PIECES));
-          exchange.socket.setSoTimeout(COPY_SILENCE_MILLIS);
-          for (byte[] rows = exchange.next(); rows.length > 0; rows = exchange.next()) {
-            for (int from = 0, i = 0; i < rows.length; i++) {
-              if (rows[i] == '\n') {
-                taker.take(0, rows, from, i);
-                from = i + 1;
-              }
-            }
-          }
-        }
-      }
-    };
   }
 
   @Override
@@ -180,7 +113,7 @@ final class GeneratorSource implements Source {
       public Stream from(Lsn lsn) throws IOException {
         SlotProblems.checkNotAhead(released, lsn);
         ByteWriter request = new ByteWriter(9).int8(limit.length == 0 ? 'S' : 'H');
-        return new Exchange(scope, request.int64(lsn.bits()).bytes(limit, 0, limit.length));
+        return new Call(scope, request.int64(lsn.bits()).bytes(limit, 0, limit.length));
       }
     };
   }
@@ -206,26 +139,24 @@ final class GeneratorSource implements Source {
 
   private Lsn ask(Scope scope, char request) throws IOException {
     try (Scope asking = scope.own(new Scope())) {
-      return new Lsn(new Exchange(asking, new ByteWriter(1).int8(request)).in.readLong());
+      return new Lsn(new Call(asking, new ByteWriter(1).int8(request)).in.readLong());
     }
   }
 
   private Description describe(Scope scope) throws IOException {
-    Exchange exchange = new Exchange(scope, new ByteWriter(1).int8('D'));
-    try (exchange.socket) {
+    Call call = new Call(scope, new ByteWriter(1).int8('D'));
+    try (call.socket) {
       return new Description(
-          exchange.text(),
-          new Lsn(exchange.in.readLong()),
-          Json.read(exchange.text(), Catalog.class));
+          call.text(), new Lsn(call.in.readLong()), Json.read(call.text(), Catalog.class));
     }
   }
 
   /** One request and its answer. */
-  private final class Exchange implements Stream {
+  private final class Call implements Stream {
     final Socket socket;
     final DataInputStream in;
 
-    Exchange(Scope scope, ByteWriter request) throws IOException {
+    Call(Scope scope, ByteWriter request) throws IOException {
       socket = scope.own(new Socket());
       socket.connect(new InetSocketAddress(uri.host(), uri.port()), SILENCE_MILLIS);
       socket.setSoTimeout(SILENCE_MILLIS);
@@ -256,6 +187,80 @@ final class GeneratorSource implements Source {
 
     String text() throws IOException {
       return new String(next(), UTF_8);
+    }
+  }
+
+  /** The generator's rows at an LSN, which it works out when they are asked for. */
+  private final class Generated implements Snapshot {
+    private final Description start;
+    private final Lsn lsn;
+
+    Generated(Description start, Lsn lsn) {
+      this.start = start;
+      this.lsn = lsn;
+    }
+
+    @Override
+    public Slot slot() {
+      return new Slot(start.system(), "generator");
+    }
+
+    @Override
+    public Lsn lsn() {
+      return lsn;
+    }
+
+    @Override
+    public Catalog catalog() {
+      return start.catalog();
+    }
+
+    @Override
+    public int pieces(Table table) {
+      return PIECES;
+    }
+
+    @Override
+    public long size(Table table, int piece) {
+      return 1;
+    }
+
+    /** Its rows have no places, so they are of use only at the very same LSN. */
+    @Override
+    public String stamp(Table table) {
+      return start.system() + "/" + lsn;
+    }
+
+    @Override
+    public long horizon() {
+      return NO_HORIZON;
+    }
+
+    @Override
+    public boolean follows(long horizon) {
+      return true;
+    }
+
+    @Override
+    public BitSet unchanged(Table table, int piece, long horizon) {
+      return new BitSet();
+    }
+
+    @Override
+    public void read(Table table, int piece, long horizon, Rows taker) throws IOException {
+      ByteWriter request = new ByteWriter(24).int8('C').int64(lsn().bits()).int32(table.id());
+      try (Scope copying = new Scope()) {
+        Call call = new Call(copying, request.int32(piece).int32(PIECES));
+        call.socket.setSoTimeout(COPY_SILENCE_MILLIS);
+        for (byte[] rows = call.next(); rows.length > 0; rows = call.next()) {
+          for (int from = 0, i = 0; i < rows.length; i++) {
+            if (rows[i] == '\n') {
+              taker.take(0, rows, from, i);
+              from = i + 1;
+            }
+          }
+        }
+      }
     }
   }
 }

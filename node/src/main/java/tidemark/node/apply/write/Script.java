@@ -9,6 +9,7 @@ import tidemark.core.apply.Stage;
 import tidemark.core.apply.Writes;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Fragment;
+import tidemark.core.log.Item;
 import tidemark.core.log.Key;
 import tidemark.core.log.Lsn;
 import tidemark.node.postgres.Session;
@@ -20,6 +21,21 @@ import tidemark.node.replica.revision.Barriers;
 
 /** A batch as SQL: one transaction, sent in one round trip unless it has many rows. */
 final class Script {
+  private static final String PUT =
+      "INSERT INTO tidemark_data.stage VALUES (?, ?, ?, ?, DEFAULT, ?)";
+  private static final String REMOVE_STREAM =
+      "DELETE FROM tidemark_data.stage WHERE channel = ? AND stream = ?";
+  private static final String ROLL_BACK =
+      "UPDATE tidemark_data.stage SET rolled_back = ? WHERE channel = ? AND stream = ?"
+          + " AND newest_savepoint >= ? AND rolled_back > ?";
+
+  /** The deferred streams have negative numbers, and stay. */
+  private static final String CLEAR =
+      "DELETE FROM tidemark_data.stage WHERE channel = ? AND stream > 0";
+
+  private static final String DEFER =
+      "INSERT INTO tidemark_data.stage SELECT ?, ?, coalesce(max(number), 0) + 1, 0, 2147483647, ?"
+          + " FROM tidemark_data.stage WHERE channel = ? AND stream = ?";
 
   private final Barriers barriers;
   private final StringBuilder sql = new StringBuilder("BEGIN; ");
@@ -99,51 +115,34 @@ final class Script {
 
   private void addStep(Stage.Step step) {
     if (step instanceof Stage.Put put) {
+      Item.Chunk chunk = put.chunk();
       add(
-          "INSERT INTO tidemark_data.stage VALUES (?, ?, ?, ?, DEFAULT, ?)",
+          PUT,
           put.channel(),
-          put.chunk().stream(),
+          chunk.stream(),
           put.number(),
-          put.chunk().newestSavepoint(),
-          put.chunk().encoded());
+          chunk.newestSavepoint(),
+          chunk.encoded());
     } else if (step instanceof Stage.RollBack back && back.savepoint() == 0) {
-      add(
-          "DELETE FROM tidemark_data.stage WHERE channel = ? AND stream = ?",
-          back.channel(),
-          back.stream());
+      add(REMOVE_STREAM, back.channel(), back.stream());
     } else if (step instanceof Stage.RollBack back) {
-      add(
-          "UPDATE tidemark_data.stage SET rolled_back = ? WHERE channel = ? AND stream = ?"
-              + " AND newest_savepoint >= ? AND rolled_back > ?",
-          back.savepoint(),
-          back.channel(),
-          back.stream(),
-          back.savepoint(),
-          back.savepoint());
+      int savepoint = back.savepoint();
+      add(ROLL_BACK, savepoint, back.channel(), back.stream(), savepoint, savepoint);
     } else if (step instanceof Stage.Remove remove) {
-      add(
-          "DELETE FROM tidemark_data.stage WHERE channel = ? AND stream = ? AND number = ?",
-          remove.channel(),
-          remove.stream(),
-          remove.number());
+      add(REMOVE_STREAM + " AND number = ?", remove.channel(), remove.stream(), remove.number());
     } else if (step instanceof Stage.Clear clear) {
-      add("DELETE FROM tidemark_data.stage WHERE channel = ? AND stream > 0", clear.channel());
+      add(CLEAR, clear.channel());
     } else if (step instanceof Stage.Defer defer) {
-      add(
-          "INSERT INTO tidemark_data.stage SELECT ?, ?, coalesce(max(number), 0) + 1, 0, 2147483647, ? FROM tidemark_data.stage WHERE channel = ? AND stream = ?",
-          defer.channel(),
-          defer.stream(),
-          defer.encoded(),
-          defer.channel(),
-          defer.stream());
+      add(DEFER, defer.channel(), defer.stream(), defer.encoded(), defer.channel(), defer.stream());
     } else if (step instanceof Stage.Arrive arrive) {
       add(Barriers.ARRIVE, arrive.channel(), arrive.barrier());
     } else if (step instanceof Stage.HandOver hand) {
+      RowArray key = RowArray.of(List.of(new Writes.Version(hand.key(), Lsn.ZERO, Lsn.MAX)));
       add(
           new Layout(hand.table()).routines().handOver(),
           hand.handover(),
           hand.commit().bits(),
-          RowArray.of(List.of(new Writes.Version(hand.key(), Lsn.ZERO, Lsn.MAX))));
+          key);
     }
   }
 

@@ -27,11 +27,14 @@ public final class CoordinationServer {
   private static final long WATCH_MILLIS = 2000;
   private static final long PURGE_MILLIS = 30_000;
 
+  /** Where in the role's folder ZooKeeper keeps its snapshots and logs. */
+  private static final String FILES = "data/version-2";
+
   private CoordinationServer() {}
 
   public static void start(Scope scope, Config config, Member self) throws Exception {
     Path folder = Files.createDirectories(self.dataDir().resolve("coordination"));
-    Path files = Files.createDirectories(folder.resolve("data").resolve("version-2"));
+    Path files = Files.createDirectories(folder.resolve(FILES));
     Properties settings = new Properties();
     settings.put("dataDir", files.getParent().toString());
     CoordinationDoor.configure(settings, self);
@@ -57,23 +60,29 @@ public final class CoordinationServer {
       System.setProperty(FastLeaderElection.MAX_NOTIFICATION_INTERVAL, "800");
       GuardedPeer.start(scope, settings, WaryPeer::new);
     } else {
-      CountDownLatch started = new CountDownLatch(1);
-      scope.keep(
-          new Retry("coordination"),
-          run -> {
-            run.own(
-                    ZooKeeperServerEmbedded.builder()
-                        .baseDir(folder)
-                        .configuration(settings)
-                        .exitHandler(ExitHandler.LOG_ONLY)
-                        .build())
-                .start(Duration.ofMinutes(1).toMillis());
-            syncSnapshots(files);
-            started.countDown();
-            watch(new InetSocketAddress(self.host(), self.coordinationPort()));
-          });
-      started.await();
+      startAlone(scope, settings, folder, self);
     }
+  }
+
+  /** Returns once it listens. */
+  private static void startAlone(Scope scope, Properties settings, Path folder, Member self)
+      throws InterruptedException {
+    CountDownLatch started = new CountDownLatch(1);
+    scope.keep(
+        new Retry("coordination"),
+        run -> {
+          run.own(
+                  ZooKeeperServerEmbedded.builder()
+                      .baseDir(folder)
+                      .configuration(settings)
+                      .exitHandler(ExitHandler.LOG_ONLY)
+                      .build())
+              .start(Duration.ofMinutes(1).toMillis());
+          syncSnapshots(folder.resolve(FILES));
+          started.countDown();
+          watch(new InetSocketAddress(self.host(), self.coordinationPort()));
+        });
+    started.await();
   }
 
   /** ZooKeeper's own purge prints each file's name to standard output. */

@@ -32,11 +32,7 @@ record Storage(Session session, Spread spread) implements Home {
     Map<String, Stored> columns = stored(table);
     for (Column column : relation.columns()) {
       Optional<Stored> stored = Optional.ofNullable(columns.get(column.unquoted()));
-      if (stored.isPresent() && !isOfType(column, stored.get())) {
-        steps.note(
-            "Column %s.%s keeps the type %s, which it was given above the final LSN."
-                .formatted(relation.name(), column.name(), stored.get().type()));
-      }
+      noteWidening(relation, column, stored, steps);
       if (column.generated().isEmpty()) {
         continue;
       }
@@ -59,6 +55,16 @@ record Storage(Session session, Spread spread) implements Home {
     }
     spread.keepRowsOnShard(table).ifPresent(sql::add);
     return String.join(";\n", sql);
+  }
+
+  /** A widening above the final LSN is not taken back, since that would take a scan. */
+  private void noteWidening(Relation relation, Column column, Optional<Stored> stored, Steps steps)
+      throws SQLException {
+    if (stored.isPresent() && !isOfType(column, stored.get())) {
+      steps.note(
+          "Column %s.%s keeps the type %s, which it was given above the final LSN."
+              .formatted(relation.name(), column.name(), stored.get().type()));
+    }
   }
 
   @Override

@@ -54,34 +54,7 @@ final class EmbeddedBookie {
             settings, BookieResources.createDiskChecker(settings), NO_STATISTICS);
     storage.open(settings, records, folders, allocator);
     scope.own(storage::close);
-    bookie =
-        new BookieImpl(
-            settings,
-            register,
-            storage,
-            folders.getDiskChecker(),
-            folders,
-            folders,
-            NO_STATISTICS,
-            allocator,
-            this::address) {
-          private boolean started;
-
-          /** The server starts it once more. */
-          @Override
-          public synchronized void start() {
-            if (!started) {
-              started = true;
-              super.start();
-            }
-          }
-
-          /** One that has failed to start would otherwise leave its threads running. */
-          @Override
-          public boolean isRunning() {
-            return closing || super.isRunning();
-          }
-        };
+    bookie = new OwnedBookie(register);
     scope.own(this::close);
   }
 
@@ -131,5 +104,38 @@ final class EmbeddedBookie {
             List.of(),
             List.of());
     return new BookieServiceInfo(Map.of(), List.of(endpoint));
+  }
+
+  /** Takes the rest of what it needs from the fields above, so it is made after them. */
+  private final class OwnedBookie extends BookieImpl {
+    private boolean started;
+
+    OwnedBookie(RegistrationManager register) throws Exception {
+      super(
+          settings,
+          register,
+          storage,
+          folders.getDiskChecker(),
+          folders,
+          folders,
+          NO_STATISTICS,
+          EmbeddedBookie.this.allocator,
+          EmbeddedBookie.this::address);
+    }
+
+    /** The server starts it once more. */
+    @Override
+    public synchronized void start() {
+      if (!started) {
+        started = true;
+        super.start();
+      }
+    }
+
+    /** One that has failed to start would otherwise leave its threads running. */
+    @Override
+    public boolean isRunning() {
+      return closing || super.isRunning();
+    }
   }
 }
