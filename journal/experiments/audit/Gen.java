@@ -48,10 +48,10 @@ public class Gen {
       tt = new A(),
       tk = new A(),
       ta = new A();
-  static A[] head = {new A(), new A(), new A()};
+  static A[] head = {new A(), new A(), new A(), new A(), new A()};
   static long nv = 1;
-  static volatile long ntx = 1, off;
-  static long[] top = new long[3];
+  static volatile long ntx = 1, off, batch, batchSeen;
+  static long[] top = new long[5];
   static MessageDigest MD = md();
 
   static MessageDigest md() {
@@ -66,10 +66,18 @@ public class Gen {
     return ByteBuffer.wrap(m.digest(s.getBytes())).getInt() & 0xffffffffL;
   }
 
-  static long add(int t, String[] f, long lsn) {
+  /** A row as its table, its key and its value, which is -1 once it is deleted. */
+  static long[] row(int t, String[] f) {
     long k = t == 1 ? Long.parseLong(f[0]) * 2 + Long.parseLong(f[1]) : Long.parseLong(f[0]);
+    if (f[1] == null) return new long[] {t, k, -1};
+    return new long[] {t, k, Long.parseLong(f[t == 1 ? 2 : 1]) << 32 | h(MD, String.join("|", f))};
+  }
+
+  static long add(long[] row, long lsn) {
+    int t = (int) row[0];
+    long k = row[1];
     vl.set(nv, lsn);
-    vv.set(nv, Long.parseLong(f[t == 1 ? 2 : 1]) << 32 | h(MD, String.join("|", f)));
+    vv.set(nv, row[2]);
     vp.set(nv, head[t].get(k));
     head[t].set(k, nv++);
     top[t] = Math.max(top[t], k);
@@ -125,33 +133,43 @@ public class Gen {
     try {
       var in = ask(port, B('S').putLong(from));
       long lsn = 0, acc = 0;
+      boolean streamed = false;
+      var open = new ArrayList<long[]>();
       while (true) {
         ByteBuffer b = ByteBuffer.wrap(block(in));
         if (b.get() != 'w') continue;
         b.position(25);
         byte t = b.get();
         if (t == 'B') lsn = b.getLong() + 48;
-        else if (t == 'C') {
-          b.get();
-          b.getLong();
-          if (b.getLong() != lsn) throw new Error("end");
+        else if (t == 'S' || t == 'E') streamed = t == 'S';
+        else if (t == 'C' || t == 'c') {
+          b.position(b.position() + (t == 'c' ? 13 : 9));
+          long end = b.getLong();
+          if (t == 'c') {
+            for (long[] row : open) add(row, end);
+            open.clear();
+            batch = ntx;
+          } else if (end != lsn) throw new Error("end");
+          lsn = end;
           tl.set(ntx, lsn);
           tt.set(ntx, b.getLong() + 946684800000000L);
           tk.set(ntx, top[1] / 2 << 32 | top[2]);
           ta.set(ntx, acc);
           ntx++;
-        } else if (t == 'I' || t == 'U') {
+        } else if (t == 'I' || t == 'U' || t == 'D') {
+          if (streamed) b.getInt();
           int r = b.getInt() - 16384;
           b.get();
           String[] f = new String[b.getShort()];
           for (int i = 0; i < f.length; i++) {
-            b.get();
+            if (b.get() == 'n') continue;
             int n = b.getInt();
             f[i] = new String(b.array(), b.position(), n);
             b.position(b.position() + n);
           }
-          long k = add(r, f, lsn);
-          if (r == 0) acc = k;
+          if (streamed) open.add(row(r, f));
+          else if (r == 0) acc = add(row(r, f), lsn);
+          else add(row(r, f), lsn);
         } else if (t != 'R') throw new Error("type " + (char) t);
       }
     } catch (IOException e) {
@@ -159,14 +177,16 @@ public class Gen {
     }
   }
 
-  static final String[] T = {"accounts", "postings", "holds"},
-      K = {"id", "transfer_id", "transfer_id"},
-      N = {"balance", "account_id", "account_id"},
+  static final String[] T = {"accounts", "postings", "holds", "statements", "branches"},
+      K = {"id", "transfer_id", "transfer_id", "id", "id"},
+      N = {"balance", "account_id", "account_id", "account_id", "value"},
       ROW =
           {
             "concat_ws('|',id,balance,held,postings,currency,updated_at)",
             "concat_ws('|',transfer_id,leg,account_id,amount,memo,created_at)",
-            "concat_ws('|',transfer_id,account_id,amount,expires_at)"
+            "concat_ws('|',transfer_id,account_id,amount,expires_at)",
+            "concat_ws('|',id,account_id,amount,closed_at)",
+            "concat_ws('|',id,value,payload)"
           };
 
   static String agg(int t, boolean full) {
@@ -274,6 +294,8 @@ public class Gen {
                       .toArray()));
           q.add(new Q(1, false, Math.max(0, p - 50), p + 6000, null));
           q.add(new Q(2, false, Math.max(0, o - 50), o + 6000, null));
+          q.add(new Q(3, true, 0, 0, R.longs(60, 0, top[3] + 1).distinct().toArray()));
+          q.add(new Q(4, false, 0, top[4], null));
         }
         if (kind == 4) {
           long[] e = {1000000, p, o};
@@ -331,8 +353,9 @@ public class Gen {
           long l = lsn(a.get(0));
           high.accumulateAndGet(l, Math::max);
           if (l < floor) wrong("BACKWARD " + id);
-          for (int w = 0; w < 500 && ntx > 1 && tl.get(ntx - 1) < l; w++) nap(10);
+          for (int w = 0; w < 3000 && ntx > 1 && tl.get(ntx - 1) < l; w++) nap(10);
           long j = idx(l);
+          if (batch > 0 && j >= batch && batchSeen == 0) batchSeen = t1;
           if (j > 0 && tt.get(j) + off > t1 + 50000) wrong("FUTURE " + id);
           for (int x = 0; x < q.size(); x++) {
             String w = q.get(x).want(l);
@@ -401,6 +424,8 @@ public class Gen {
     seenAt = new PrintStream(d + "/seen");
     ticks = new PrintStream(d + "/ticks");
     var out = new PrintStream(d + "/status");
+    String scheme = System.getProperty("javax.net.ssl.keyStore") == null ? "http://" : "https://";
+    javax.net.ssl.HttpsURLConnection.setDefaultHostnameVerifier((name, session) -> true);
     for (String h : System.getProperty("pages").split(","))
       go(
           () -> {
@@ -408,7 +433,7 @@ public class Gen {
               String path = n % 4 == 0 ? "/status" : "/readyz?lag=2s";
               long t0 = now();
               try {
-                var u = (HttpURLConnection) URI.create("http://" + h + path).toURL().openConnection();
+                var u = (HttpURLConnection) URI.create(scheme + h + path).toURL().openConnection();
                 u.setConnectTimeout(1000);
                 u.setReadTimeout(5000);
                 int code = u.getResponseCode();
@@ -448,9 +473,11 @@ public class Gen {
     block(in);
     long first = in.readLong();
     tl.set(0, first);
-    in = ask(twin, B('C').putLong(first).putInt(16384).putInt(0).putInt(1));
-    for (byte[] b; (b = block(in)).length > 0; )
-      for (String l : new String(b).split("\n")) add(0, l.split("\t"), 0);
+    for (int t : new int[] {0, 3, 4}) {
+      in = ask(twin, B('C').putLong(first).putInt(16384 + t).putInt(0).putInt(1));
+      for (byte[] b; (b = block(in)).length > 0; )
+        for (String l : new String(b).split("\n")) add(row(t, l.split("\t")), 0);
+    }
     go(() -> follow(twin, first));
     for (boolean up = false; !up; nap(300))
       for (String h : H)
@@ -517,7 +544,6 @@ public class Gen {
               + "\n");
       rd.flush();
       nap(500);
-      if (Files.deleteIfExists(Path.of(d, "load")) && false) break;
       if (Files.deleteIfExists(Path.of(d, "stop"))) {
         stopped = true;
         long end = steer(main, "STOP", "end");
@@ -528,7 +554,9 @@ public class Gen {
         for (int i = 0; i < 600 && high.get() < end; i++) nap(100);
         nap(1000);
         o.println("end " + end + " seen " + high + " tx " + idx(end));
-        String[][] got = new String[C.length][3];
+        if (batch > 0)
+          o.printf("batch committed %tT, seen %tT%n", (tt.get(batch) + off) / 1000, batchSeen / 1000);
+        String[][] got = new String[C.length][T.length];
         List<Thread> ts = new ArrayList<>();
         for (int i = 0; i < C.length; i++) {
           int k = i;
@@ -545,7 +573,7 @@ public class Gen {
                         }
                         nap(100);
                       }
-                      for (int j = 0; j < 3; j++) {
+                      for (int j = 0; j < T.length; j++) {
                         var r =
                             c.createStatement()
                                 .executeQuery(
@@ -565,11 +593,11 @@ public class Gen {
           t.start();
           ts.add(t);
         }
-        String[] want = new String[3];
-        for (int j = 0; j < 3; j++) want[j] = new Q(j, true, 0, top[j], null).want(end);
+        String[] want = new String[T.length];
+        for (int j = 0; j < T.length; j++) want[j] = new Q(j, true, 0, top[j], null).want(end);
         for (Thread t : ts) t.join();
         for (int side = 0; side < 2; side++)
-          for (int j = 0; j < 3; j++) {
+          for (int j = 0; j < T.length; j++) {
             long n = 0, s = 0;
             for (int i = side; i < C.length; i += 2)
               if (got[i][j] != null) {

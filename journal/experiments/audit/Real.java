@@ -3,12 +3,13 @@ import java.sql.*;
 import java.util.*;
 import java.util.concurrent.*;
 
-/** Records only; real.py judges. args: dir source heads | dir - head lsn */
+/** Records only; real.py judges. args: dir source heads | file - head lsn */
 public class Real extends Gen {
   static PrintStream tx;
   static final long BIG = 1000000000L;
 
   static final int PACE = Integer.getInteger("pace", 16);
+  static final String FAR = System.getProperty("far", "");
   static volatile boolean calm;
   static String[] heads;
   static Connection[] own = new Connection[36];
@@ -89,7 +90,8 @@ public class Real extends Gen {
         try (var st = c.createStatement()) {
           var r = st.executeQuery("select step(" + w + "," + (n + 1) + ")");
           r.next();
-          tx.println("L " + w + " " + (n + 1) + " " + lsn(r.getString(1)));
+          lo = lsn(r.getString(1));
+          tx.println("L " + w + " " + (n + 1) + " " + lo);
           st.execute("commit;begin;select pg_current_wal_insert_lsn()");
           while (!st.getMoreResults())
             ;
@@ -98,7 +100,7 @@ public class Real extends Gen {
           n++;
           tx.println("H " + w + " " + n + " " + lsn(r.getString(1)) + " " + now());
           long own = lsn(r.getString(1));
-          if (w > 31 || n % 8 == 0) ticks.println(own + " " + now());
+          if (w > 31 || n % 8 == 0) ticks.println(lo + " " + now());
           c.commit();
           if (w > 33) await(w, n, own);
         }
@@ -187,7 +189,7 @@ public class Real extends Gen {
         for (int i = 1; i <= q.size(); i++) a.add(r.getString(i));
       }
     }
-    if (seenAt != null)
+    if (seenAt != null && !host.equals(FAR))
       seenAt.println(t0 + " " + now() + " " + lsn(a.get(0)) + " " + (kind.equals("probe") ? 1 : 0));
     rd.println(t0 + "|" + now() + "|" + host + "|" + kind + "|" + w + "|" + String.join("|", a));
   }
@@ -236,10 +238,10 @@ public class Real extends Gen {
     String[] H = x[2].split(",");
     bad = System.err;
     if (x[1].equals("-")) {
-      rd = new PrintStream(d + "/promoted");
+      rd = new PrintStream(d);
       try (var c = con(H[0], 100)) {
         for (int w = 0; w < 36; w++) read(c, H[0], "parts", w, false, x[3]);
-        for (String k : List.of("shape", "rates")) read(c, H[0], k, 0, false, x[3]);
+        for (String k : List.of("shape", "rates", "probe")) read(c, H[0], k, 0, false, x[3]);
       }
       return;
     }
@@ -261,6 +263,9 @@ public class Real extends Gen {
           int a = i;
           go(() -> reader(k, rr, a, H));
         }
+    if (!FAR.isEmpty())
+      for (String k : List.of("parts", "shape", "extra", "fan", "big"))
+        go(() -> reader(k, k.equals("parts"), 0, new String[] {FAR}));
     for (; ; nap(100)) {
       calm = new File(d, "calm").exists();
       stopped = new File(d, "stop").exists();

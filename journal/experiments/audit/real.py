@@ -1,5 +1,5 @@
 import sys,os,collections,bisect,time
-d=sys.argv[1]; BIG=int(sys.argv[2]); longest=[0]; lo={};hi={};when=[]
+d=sys.argv[1]; BIG=int(sys.argv[2]); FAR=sys.argv[3:]; longest=[0]; lo={};hi={};when=[]
 for l in open(d+'/tx'):
   p=l.split()
   if len(p)<4 or l[-1]!='\n': continue
@@ -9,6 +9,7 @@ for l in open(d+'/tx'):
     hi.setdefault(k,int(p[3]))
     if len(p)>4: when.append((int(p[3]),int(p[4])))
 when.sort()
+HUGE=[int(l) for l in open(d+'/huge')] if os.path.exists(d+'/huge') else []
 def L(s): a,b=s.split('/'); return int(a,16)<<32|int(b,16)
 S=lambda a,b:(b*(b+1)-max(a,0)*(max(a,0)+1))//2
 bad=[];R=[];cnt=collections.Counter();at={}
@@ -27,26 +28,33 @@ def judge(l):
   quiet=f'{sum(v//97*97 for v in s)},{sum(v//1999*1999 for v in s[:32]+s[33:])+m//3*3},10'; holds=f'{sum(min(v,20) for v in s)},{sum(S(v-20,v) for v in s)}'; g=s[33]
   if k=='probe': want=[quiet]
   if k=='fan': want=[f'1800,{sum(S(0,v) for v in s)}',holds]
-  if k=='big': c=BIG//2*(0 if g==0 else 20 if g==6 else 1); want=[f'{BIG},{BIG*g}',f'{c},{c*g}']
+  if k=='big': c=BIG//2*(0 if g==0 else 50 if g in HUGE else 1); want=[f'{BIG},{BIG*g}',f'{c},{c*g}']
   if k=='long': want=[holds,quiet,f'2000,{2000*g}',p[6]]*4; longest[0]=max(longest[0],(t1-t0)/1e6)
   if own and (n<int(own[0]) or x<int(own[1])): bad.append(('OWN WRITE',l))
   if a!=want: bad.append(('WRONG',want,l))
-  return t0,t1,x,k,s
+  return t0,t1,x,k,s,h in FAR
 for l in open(d+'/rd'):
   if l[-1]=='\n': r=judge(l); r and R.append(r)
-E=sorted(R,key=lambda r:r[1]); T=[r[1] for r in E]; M=[];m=0
-for r in E: m=max(m,r[2]); M.append(m)
-for r in R:
-  i=bisect.bisect_left(T,r[0])
-  if i and M[i-1]>r[2]: bad.append(('BACKWARD',r[:4]))
+# Each site moves forward by itself.
+top={}
+for far in (True,False):
+  E=sorted((r for r in R if r[5]==far),key=lambda r:r[1]); T=[r[1] for r in E]; M=[];m=0
+  for r in E: m=max(m,r[2]); M.append(m)
+  for r in E:
+    i=bisect.bisect_left(T,r[0])
+    if i and M[i-1]>r[2]: bad.append(('BACKWARD',r[:4]))
+  top[far]=m
 hm=lambda t:time.strftime('%H:%M:%S',time.gmtime(t/1e6))
 print('tx',len(when),'over',(when[-1][1]-when[0][1])//10**6,'s; ddl tx',max(n for w,n in hi if w==32),'large tx',max(n for w,n in hi if w==33),'longest snapshot',longest[0],'reads',len(R),dict(cnt),'seen to',E[-1][4][32],hm(T[-1]))
-if os.path.exists(d+'/promoted'):
-  r=[judge(l) for l in open(d+'/promoted')]
-  if r: print('promoted reads',len(r),'final>=highest seen',r[0][2]>=m,'acknowledged but left out',sum(1 for w,n in hi if n>r[0][4][w]))
+print('reads at the second site',sum(r[5] for r in R))
+for g in HUGE: print('batch committed',*[hm(t) for x,t in when if x==hi.get((33,g))][:1],'seen',*[hm(r[1]) for r in E if r[4][33]>=g][:1])
+for how in ('planned','lost'):
+  r=[judge(l) for l in open(f'{d}/{how}')] if os.path.exists(f'{d}/{how}') else []
+  if r and r[0][2]<top[r[0][5]]: bad.append(('PROMOTED BELOW A READ',how))
+  if r: print('promotion',how,'reads',len(r),*(['acknowledged but above the final LSN',sum(1 for w,n in hi if n>r[0][4][w])] if how=='lost' else []))
 # The table "extra" may be denied only if it was missing at some LSN that the read could have had.
 for p in (l.split(' ',5) for l in open(d+'/err')):
-  if len(p)>5 and p[3]=='42P01' and 'extra' in p[5]:
+  if len(p)>5 and p[3]=='42P01' and 'extra' in p[5] and p[2] not in FAR:
     t1=int(p[0])*1000+1000; t0=t1-int(p[4])*1000-2000; i=bisect.bisect_left(T,t0); before=max((r[4][32] for r in E[max(0,i-50):i]),default=0)
     j=bisect.bisect_left(T,t1); after=next((r[4][32] for r in E[j:j+5000] if r[0]>t1),before+9)
     if all(3<=v%10<=5 for v in range(before,after+2)): cnt['denied']+=1; cnt['denied']<4 and print('DENIED',' '.join(p).strip())

@@ -7,6 +7,7 @@ create table notes(gen bigint);
 create table rates(id int primary key, v bigint);
 create table quiet(w int primary key, n bigint);
 create table rare(w int primary key, n bigint);
+create unlogged table huge(n bigint);
 create table never(id int primary key);
 create table big(id int primary key, gen bigint, pad text);
 create table bulk(id bigint primary key, gen bigint, pad text);
@@ -39,7 +40,7 @@ declare b bigint:=me*1000000000::bigint; begin
   update big set gen=n where id%2=0;
   begin update big set gen=-1 where id%10=0; insert into bulk values(-1,-1); raise division_by_zero; exception when division_by_zero then null; end;
   delete from bulk;
-  insert into bulk select n*10000000+g,n,md5(g::text) from generate_series(1,(select count(*) from big)/2*case n when 6 then 20 else 1 end) g;
+  insert into bulk select n*10000000+g,n,md5(g::text) from generate_series(1,(select count(*) from big)/2*case when n in (table huge) then 50 else 1 end) g;
   update big set gen=n where id%2=1;
  end if;
  if n%97=0 then update quiet set n=step.n where w=me; end if;

@@ -35,7 +35,7 @@ for (t,n),(u,_) in zip(cells,cells[1:]+[(PT[-1],'')]):
   if not w or n=='end': continue
   j=([j for a,j in S if t-3e6<a<t and j.get('nodes')] or [{}])[-1]; why=C((j.get('waiting_for') or {}).get('cause') for a,j in S if t<a<u); why.pop(None,0)
   lead=[x['name'] for x in j.get('nodes',[]) if x.get('leads')]+[x['name'][-3:] for x in j.get('copies',[]) if x.get('read')]+[str(x.get('head'))[-16:] for x in j.get('sites',[])]
-  print(hm(t),f'{n:22} lag {max(lag[i] for i in w):5.2f} no answer {max(PT[i+1]-PT[i] for i in w)/1e6:5.2f}',*(lead if '-v' in sys.argv else []),*why)
+  print(hm(t),f'{n:22} lag {max(lag[i] for i in w):5.2f} no answer {max(PT[i+1]-PT[i] for i in w)/1e6:5.2f}',*(lead if '-v' in sys.argv else []),*why,f'queued {max([(j.get("queues") or {}).get("bytes") or 0 for a,j in S if t<a<u],default=0)>>20} MB')
 for l in lines('pauses'):
   t0,t1,j=l.split(' ',2); j=json.loads(j); got=C(r[2] for r in seen if float(t0)*1e6<r[0] and r[1]<float(t1)*1e6)
   print('pause',j,'reads',sum(got.values()),'at another LSN',sum(v for k,v in got.items() if k!=L(j['lsn'])))
