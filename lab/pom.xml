@@ -35,6 +35,12 @@
       <version>4.4.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <version>1.14.5</version>
+      <scope>test</scope>
+    </dependency>
     <!-- Drives the system's Chromium. It must neither fetch a browser nor change the product's Guava. -->
     <dependency>
       <groupId>org.seleniumhq.selenium</groupId>

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import tidemark.lab.rig.Child;
+import tidemark.lab.rig.Jvm;
 import tidemark.lab.rig.Scratch;
 import tidemark.node.Json;
 
@@ -23,8 +24,7 @@ public record LabRun(Scratch scratch, Path temporary, Child process) implements 
     Path temporary = Files.createDirectory(scratch.folder().resolve("tmp"));
     Files.setPosixFilePermissions(temporary, PosixFilePermissions.fromString("rwxr-xr-x"));
     List<String> command = new ArrayList<>(List.of("env", "TIDEMARK_TMPDIR=" + temporary));
-    command.addAll(
-        Child.javaCommand(List.of(), Lab.class.getName(), List.of(commandLine.split(" "))));
+    command.addAll(Jvm.command(List.of(), Lab.class.getName(), List.of(commandLine.split(" "))));
     return new LabRun(scratch, temporary, Child.start(scratch, "lab", command));
   }
 

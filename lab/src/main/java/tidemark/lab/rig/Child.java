@@ -2,16 +2,11 @@ package tidemark.lab.rig;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.ProblemException;
 
@@ -46,39 +41,9 @@ public final class Child {
     return new Child(scratch, name, command, Signals.USUAL);
   }
 
-  /** Starts a class of this program's class path, with a node's JVM options and heap. */
+  /** Starts a class of this program's class path that is not expected to live long. */
   public static Child java(Scratch scratch, String name, String mainClass, List<String> arguments) {
-    return start(scratch, name, javaCommand(List.of(), mainClass, arguments));
-  }
-
-  /** The command of {@link #java}. {@code options} come last, so they win over the usual ones. */
-  public static List<String> javaCommand(
-      List<String> options, String mainClass, List<String> arguments) {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(nodeOptions());
-    command.add("-Xmx512m");
-    command.addAll(options);
-    command.addAll(List.of("-cp", absoluteClassPath(), mainClass));
-    command.addAll(arguments);
-    return command;
-  }
-
-  private static List<String> nodeOptions() {
-    try (InputStream file = Child.class.getResourceAsStream("/tidemark/node/jvm.options")) {
-      return new String(file.readAllBytes(), UTF_8)
-          .lines()
-          .filter(line -> !line.isBlank() && !line.startsWith("#"))
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static String absoluteClassPath() {
-    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-        .map(entry -> Path.of(entry).toAbsolutePath().toString())
-        .collect(Collectors.joining(File.pathSeparator));
+    return start(scratch, name, Jvm.command(Jvm.shortLived(), mainClass, arguments));
   }
 
   public String name() {

@@ -21,7 +21,7 @@ public final class GeneratorProcess implements AutoCloseable {
     GeneratorServer.prepare(folder, workload);
     String address = "127.0.0.1:" + scratch.reservePorts();
     List<String> arguments = List.of("generator", "--data-dir=" + folder, "--listen=" + address);
-    List<String> command = Child.javaCommand(List.of("-Xmx2g"), "tidemark.lab.Lab", arguments);
+    List<String> command = Jvm.command(List.of("-Xmx2g"), "tidemark.lab.Lab", arguments);
     process = Child.start(scratch, "generator", command);
     Wait.until(PATIENCE, () -> !process.isAlive() || process.log().contains("generator://"));
     process.requireAlive();

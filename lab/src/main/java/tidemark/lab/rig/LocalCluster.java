@@ -136,7 +136,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     for (Shape.Node node : shape.nodes()) {
       String mainClass = wanted.mainClasses.getOrDefault(node.name(), MAIN_CLASS);
-      List<String> command = Child.javaCommand(wanted.jvmOptions, mainClass, arguments(node));
+      List<String> command = Jvm.command(wanted.jvmOptions, mainClass, arguments(node));
       nodes.put(node.name(), Child.start(scratch, node.name(), command));
     }
   }

@@ -13,6 +13,7 @@ import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.server.Main;
 import org.apache.zookeeper.server.ZooKeeperServerMain;
 import tidemark.lab.rig.Child;
+import tidemark.lab.rig.Jvm;
 import tidemark.lab.rig.Scratch;
 import tidemark.node.security.Authority;
 import tidemark.node.security.CertificateFolder;
@@ -128,9 +129,7 @@ final class StockServers implements AutoCloseable {
     List<String> arguments = new ArrayList<>(options);
     arguments.add(file.toString());
     return Child.start(
-        scratch,
-        name,
-        Child.javaCommand(List.of("-XX:TieredStopAtLevel=1"), main.getName(), arguments));
+        scratch, name, Jvm.command(List.of("-XX:TieredStopAtLevel=1"), main.getName(), arguments));
   }
 
   @Override

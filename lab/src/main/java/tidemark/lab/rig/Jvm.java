@@ -1,0 +1,93 @@
+package tidemark.lab.rig;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The command line for another JVM: this program's class path, and a node's options and heap. */
+public final class Jvm {
+  /**
+   * The system property that names an archive of classes, made from {@link #jars}. A JVM that maps
+   * it need not load and verify them. Only the tests set it, so it changes no measurement.
+   */
+  public static final String ARCHIVE = "tidemark.class-archive";
+
+  private Jvm() {}
+
+  /** {@code options} come last, so they win over the usual ones. */
+  public static List<String> command(
+      List<String> options, String mainClass, List<String> arguments) {
+    List<String> command = new ArrayList<>(List.of(program()));
+    command.addAll(nodeOptions());
+    command.add("-Xmx512m");
+    archive()
+        .ifPresent(
+            file ->
+                command.addAll(
+                    List.of(
+                        "-XX:SharedArchiveFile=" + file,
+                        "-Xlog:cds*=off",
+                        "-D" + ARCHIVE + "=" + file)));
+    command.addAll(options);
+    command.addAll(List.of("-cp", classPath(), mainClass));
+    command.addAll(arguments);
+    return command;
+  }
+
+  /** Where start-up is all that counts, the optimizing compiler would cost more than it gains. */
+  static List<String> shortLived() {
+    return archive().isPresent() ? List.of("-XX:TieredStopAtLevel=1") : List.of();
+  }
+
+  public static String program() {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  }
+
+  /** The class path without its folders, which an archive cannot cover. */
+  public static String jars() {
+    return entries().filter(Jvm::isJar).collect(Collectors.joining(File.pathSeparator));
+  }
+
+  /** An archive is used only if its jars come first. */
+  private static String classPath() {
+    Stream<String> entries =
+        archive().isPresent()
+            ? entries().sorted(Comparator.comparing(entry -> !isJar(entry)))
+            : entries();
+    return entries.collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private static Stream<String> entries() {
+    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString());
+  }
+
+  private static boolean isJar(String entry) {
+    return entry.endsWith(".jar");
+  }
+
+  private static Optional<String> archive() {
+    return Optional.ofNullable(System.getProperty(ARCHIVE));
+  }
+
+  private static List<String> nodeOptions() {
+    try (InputStream file = Jvm.class.getResourceAsStream("/tidemark/node/jvm.options")) {
+      return new String(file.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> !line.isBlank() && !line.startsWith("#"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
