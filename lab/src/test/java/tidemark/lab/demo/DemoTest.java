@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidemark.lab.LabRun;
+import tidemark.lab.StartsEarly;
 
+@StartsEarly
 class DemoTest {
   @Test
   void replicatesTheBankAndEndsWithJson() throws IOException {

@@ -5,8 +5,10 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import tidemark.lab.StartsEarly;
 
 /** Apply is down in these, so the frames are needed, and exist nowhere but in the queues. */
+@StartsEarly
 class EmptyDiskTest {
   private static final String FILLED = "queue: this node has caught up, fetching [1-9]";
 

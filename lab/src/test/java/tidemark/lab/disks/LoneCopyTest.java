@@ -10,8 +10,10 @@ import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
+import tidemark.lab.StartsEarly;
 
 /** One copy of the queues, with nothing to catch up from but the source. */
+@StartsEarly
 class LoneCopyTest {
   @Test
   void anOldOrEmptyQueueIsRefusedAndTheHintLeadsOn() throws Exception {

@@ -3,11 +3,13 @@ package tidemark.lab.disks;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import tidemark.lab.StartsEarly;
 
 /**
  * The worst case for an old disk: of three nodes, one has missed some writes, one has forgotten
  * them, and the only one that still has them is the last to come back. All start from a crash.
  */
+@StartsEarly
 class OldDiskTest {
   @Test
   void aQueueNodeWithAnOldDiskDoesNotDenyAcknowledgedFrames() throws IOException {

@@ -28,7 +28,7 @@ class ScenarioTest {
   private static final String ONLY = System.getProperty("scenario.only", ".*");
 
   /** A small run mostly waits, so even two cores have room for two, or for one with shards. */
-  private static final int AT_ONCE = Math.max(2, CORES / 3);
+  private static final int AT_ONCE = Math.max(2, CORES / 2);
 
   private static final ExecutorService RUNS = Executors.newFixedThreadPool(AT_ONCE);
   private static final Semaphore ROOM = new Semaphore(AT_ONCE, true);

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import tidemark.lab.StartsEarly;
 import tidemark.lab.bank.Bank;
 import tidemark.lab.bank.BankLoad;
 import tidemark.lab.checker.CheckReport;
@@ -37,6 +38,7 @@ import tidemark.node.source.footprint.Delegation;
 import tidemark.node.task.Scope;
 
 /** The roles of {@code docs/security.md}, on a server that asks them for TLS and SCRAM. */
+@StartsEarly
 class DatabaseAccessTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final String SECRET = "xyzzy-s3cret";

@@ -1,5 +1,7 @@
 package tidemark.lab.security;
 
+import tidemark.lab.StartsEarly;
+
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -32,6 +34,7 @@ import tidemark.node.security.Authority;
 import tidemark.node.security.CertificateFolder;
 
 /** A cluster under the bank's load and the checker's eye, with strangers at every port. */
+@StartsEarly
 class StrangersTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Shape SHAPE = Shape.parse("3xcoordination,queue+capture+gate+apply");

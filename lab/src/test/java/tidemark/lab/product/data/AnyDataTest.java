@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.lab.StartsEarly;
 import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Schemas;
@@ -21,6 +22,7 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 
 /** The awkward parts of real databases, between versions, on one server and on shards. */
+@StartsEarly
 class AnyDataTest {
   private static final List<Story> STORIES =
       Stream.of("keyless", "identities", "partitions", "generated", "keys", "large")

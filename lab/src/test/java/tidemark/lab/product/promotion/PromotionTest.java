@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.core.log.Lsn;
+import tidemark.lab.StartsEarly;
 import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
@@ -39,6 +40,7 @@ import tidemark.node.promote.Report;
 import tidemark.node.task.Scope;
 
 /** A promoted replica is the source as of the final LSN, and can take its place. */
+@StartsEarly
 class PromotionTest {
   private static final String SEQUENCES =
       "SELECT sequencename, last_value FROM pg_sequences WHERE schemaname = 'public' ORDER BY 1";

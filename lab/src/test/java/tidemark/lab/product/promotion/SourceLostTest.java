@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.log.Lsn;
+import tidemark.lab.StartsEarly;
 import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Schemas;
@@ -37,6 +38,7 @@ import tidemark.node.postgres.Sql;
 import tidemark.node.promote.Report;
 
 /** With the source lost, the replica is promoted as of what it or the queues have. */
+@StartsEarly
 class SourceLostTest {
   private static final String BIG =
       """

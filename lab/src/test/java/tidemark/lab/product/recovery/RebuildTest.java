@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.log.Lsn;
+import tidemark.lab.StartsEarly;
 import tidemark.lab.checker.CheckReport;
 import tidemark.lab.checker.Checker;
 import tidemark.lab.generator.GeneratorSource;
@@ -35,6 +36,7 @@ import tidemark.lab.rig.Site;
 import tidemark.lab.workload.Workload;
 
 /** A copy that has no peer left is filled from the source again, while the load goes on. */
+@StartsEarly
 class RebuildTest {
   /** The batch is still open, and partly staged, when the copy is lost. */
   private static final String WITH_A_BATCH =

@@ -17,6 +17,7 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.lab.StartsEarly;
 import tidemark.lab.product.fixture.Commands;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
@@ -29,6 +30,7 @@ import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Wait;
 
 /** Whatever is stopped, and whenever, replication resumes with nothing lost or doubled. */
+@StartsEarly
 class RestartTest {
   @SideBySide
   @ParameterizedTest

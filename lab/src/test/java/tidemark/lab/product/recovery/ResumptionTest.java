@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.lab.StartsEarly;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
@@ -32,6 +33,7 @@ import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
 
 /** A first copy that is cut short goes on where it was, though the source has not stood still. */
+@StartsEarly
 class ResumptionTest {
   private static final int ROWS = 40_000;
 

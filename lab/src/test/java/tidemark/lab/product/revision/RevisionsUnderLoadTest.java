@@ -14,6 +14,7 @@ import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.lab.StartsEarly;
 import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
@@ -27,6 +28,7 @@ import tidemark.lab.rig.Wait;
  * Revisions of every weight come in among transfers, while nodes are killed. Each transaction keeps
  * the books balanced across its revision, so a reader that saw one apart from the other would know.
  */
+@StartsEarly
 class RevisionsUnderLoadTest {
 
   private static final List<String> REVISIONS =

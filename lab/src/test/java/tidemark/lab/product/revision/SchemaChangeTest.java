@@ -19,6 +19,7 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.lab.StartsEarly;
 import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Schemas;
@@ -29,6 +30,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 
 /** Schema changes take effect at their own LSN. */
+@StartsEarly
 class SchemaChangeTest {
 
   private static final List<String> MEDDLING =

@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.lab.StartsEarly;
 import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.SideBySide;
@@ -20,6 +21,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Postgres.Version;
 
 /** A standby takes the source's place. It is followed only if its log continues ours. */
+@StartsEarly
 class SourceFailoverTest {
 
   @SideBySide
