@@ -22,7 +22,6 @@ import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
 import tidemark.lab.workload.Readers;
 import tidemark.node.config.Config;
-import tidemark.node.config.ConfigFile;
 import tidemark.node.monitor.Status;
 import tidemark.node.monitor.StatusClient;
 
@@ -119,7 +118,7 @@ final class Demo {
 
   private Outcome watch(
       Bank bank, LocalCluster cluster, Checker checker, Site replica, Duration length) {
-    Config config = ConfigFile.read(Optional.of(cluster.configFile()), ConfigFile.Flags.NONE);
+    Config config = cluster.config();
     Auditor auditor = new Auditor(replica);
     screen.say(
         "Running %,.0f transfers a second over %d channels for %d s, after %d s to warm up.",

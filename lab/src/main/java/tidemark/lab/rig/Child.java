@@ -75,6 +75,13 @@ public final class Child {
     return process.exitValue();
   }
 
+  /** Waits for a command that has to succeed. */
+  void awaitSuccess(Duration patience) {
+    if (awaitExit(patience) != 0) {
+      throw failure("failed");
+    }
+  }
+
   /** Asks for a clean stop and returns the exit code. */
   public int stop() {
     resume();

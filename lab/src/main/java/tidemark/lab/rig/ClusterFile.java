@@ -1,5 +1,9 @@
 package tidemark.lab.rig;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -12,7 +16,18 @@ final class ClusterFile {
 
   private ClusterFile() {}
 
-  static String text(Map<String, String> settings) {
+  /** {@code own} wins over {@code settings}. */
+  static void write(Path file, Map<String, String> settings, Map<String, String> own) {
+    Map<String, String> all = new LinkedHashMap<>(settings);
+    all.putAll(own);
+    try {
+      Files.writeString(file, text(all));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String text(Map<String, String> settings) {
     Map<String, StringBuilder> tables = new LinkedHashMap<>();
     tables.put("", new StringBuilder());
     settings.forEach(

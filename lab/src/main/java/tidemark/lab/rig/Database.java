@@ -7,8 +7,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
 
 /** One database of a {@link Postgres}, reached as its superuser. */
 public record Database(int port, String name) {
@@ -62,6 +64,18 @@ public record Database(int port, String name) {
   /** The first of {@link #rows}. */
   public String value(String sql) {
     return rows(sql).get(0);
+  }
+
+  /** Of a replica. Empty while it refuses reads, or is away. */
+  Optional<Lsn> consistentLsn() {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery("SELECT tidemark.consistent_lsn()")) {
+      result.next();
+      return Optional.of(Lsn.parse(result.getString(1)));
+    } catch (SQLException refused) {
+      return Optional.empty();
+    }
   }
 
   private ProblemException failure(SQLException cause) {

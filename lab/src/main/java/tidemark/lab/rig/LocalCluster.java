@@ -1,15 +1,8 @@
 package tidemark.lab.rig;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +17,8 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 import tidemark.node.cli.Tidemark;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigFile;
 import tidemark.node.config.Member;
 
 /** Tidemark on this machine, each node a process of its own with its own folder. */
@@ -36,7 +31,7 @@ public final class LocalCluster implements AutoCloseable {
   private final List<Database> heads;
   private final Map<String, Child> nodes = new LinkedHashMap<>();
   private final Map<String, String> settings;
-  private final Map<String, Map<String, String>> views;
+  private final Map<String, Map<String, String>> ownSettings;
   private final Map<String, Integer> pages = new HashMap<>();
   private final AtomicInteger commands = new AtomicInteger();
 
@@ -45,7 +40,7 @@ public final class LocalCluster implements AutoCloseable {
     private final List<Database> heads;
     private final Map<String, String> settings = new LinkedHashMap<>();
     private final Map<String, String> mainClasses = new HashMap<>();
-    private final Map<String, Map<String, String>> views = new HashMap<>();
+    private final Map<String, Map<String, String>> ownSettings = new HashMap<>();
     private final List<String> jvmOptions = new ArrayList<>();
     private Shape shape = Shape.SMALL;
 
@@ -80,7 +75,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Sets something in one node's own copy of the cluster file, such as a detour to another. */
     public Builder setFor(String node, String name, String value) {
-      views.computeIfAbsent(node, unused -> new HashMap<>()).put(name, value);
+      ownSettings.computeIfAbsent(node, unused -> new HashMap<>()).put(name, value);
       return this;
     }
 
@@ -127,12 +122,13 @@ public final class LocalCluster implements AutoCloseable {
     this.scratch = scratch;
     shape = wanted.shape;
     heads = wanted.heads;
-    views = wanted.views;
+    ownSettings = wanted.ownSettings;
     settings = shape.equals(Shape.RUN) ? new LinkedHashMap<>() : members();
     settings.putAll(wanted.settings);
     writeConfigFile();
     if (settings.containsKey("tls.dir")) {
-      makeCertificates();
+      Child.java(scratch, "certs", MAIN_CLASS, List.of("certs", "--config=" + configFile()))
+          .awaitSuccess(COMMAND_PATIENCE);
     }
     for (Shape.Node node : shape.nodes()) {
       String mainClass = wanted.mainClasses.getOrDefault(node.name(), MAIN_CLASS);
@@ -148,24 +144,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void writeConfigFile() {
-    try {
-      Files.writeString(configFile(), ClusterFile.text(settings));
-      for (String node : views.keySet()) {
-        Map<String, String> view = new LinkedHashMap<>(settings);
-        view.putAll(views.get(node));
-        Files.writeString(configFile(node), ClusterFile.text(view));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private void makeCertificates() {
-    Child certs =
-        Child.java(scratch, "certs", MAIN_CLASS, List.of("certs", "--config=" + configFile()));
-    if (certs.awaitExit(COMMAND_PATIENCE) != 0) {
-      throw certs.failure("failed");
-    }
+    ClusterFile.write(configFile(), settings, Map.of());
+    ownSettings.forEach((node, own) -> ClusterFile.write(configFile(node), settings, own));
   }
 
   private Map<String, String> members() {
@@ -209,12 +189,17 @@ public final class LocalCluster implements AutoCloseable {
     return URI.create(scheme + "://127.0.0.1:" + pages.get(node) + "/");
   }
 
+  /** The cluster file, as a node reads it. */
+  public Config config() {
+    return ConfigFile.read(Optional.of(configFile()), ConfigFile.Flags.NONE);
+  }
+
   public Path configFile() {
     return scratch.folder().resolve("cluster.toml");
   }
 
   private Path configFile(String node) {
-    return views.containsKey(node) ? scratch.folder().resolve(node + ".toml") : configFile();
+    return ownSettings.containsKey(node) ? scratch.folder().resolve(node + ".toml") : configFile();
   }
 
   public Path dataFolder(String node) {
@@ -248,18 +233,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** What an outside reader sees now; empty while reads are refused. */
   public Optional<Lsn> consistentLsn() {
-    return heads.stream().flatMap(head -> consistentLsn(head).stream()).findFirst();
-  }
-
-  private static Optional<Lsn> consistentLsn(Database head) {
-    try (Connection connection = head.connect();
-        Statement statement = connection.createStatement();
-        ResultSet result = statement.executeQuery("SELECT tidemark.consistent_lsn()")) {
-      result.next();
-      return Optional.of(Lsn.parse(result.getString(1)));
-    } catch (SQLException refused) {
-      return Optional.empty();
-    }
+    return heads.stream().flatMap(head -> head.consistentLsn().stream()).findFirst();
   }
 
   /** Waits for the first whole state. Fails at once if a node ends meanwhile. */

@@ -38,8 +38,6 @@ public final class Postgres implements AutoCloseable {
 
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Duration FLUSH_DELAY = Duration.ofMillis(100);
-  private static final String NO_PID = "999999999";
-  private static final int STATUS_LINE = 7;
   private static final int SEGMENT_BYTES = 16 << 20;
 
   private final Scratch scratch;
@@ -116,11 +114,8 @@ public final class Postgres implements AutoCloseable {
             "--encoding=UTF8",
             "--locale=C",
             "--no-sync");
-    Child initdb =
-        new Child(scratch, "initdb", Host.unprivileged(command), new Child.Signals("INT", "TERM"));
-    if (initdb.awaitExit(PATIENCE) != 0) {
-      throw initdb.failure("failed");
-    }
+    new Child(scratch, "initdb", Host.unprivileged(command), new Child.Signals("INT", "TERM"))
+        .awaitSuccess(PATIENCE);
     configure(defaults());
     configure(settings);
   }
@@ -205,10 +200,7 @@ public final class Postgres implements AutoCloseable {
     String script = "echo \"CREATE DATABASE $2\" | \"$0/postgres\" --single -D \"$1\" postgres";
     List<String> command =
         List.of("sh", "-c", script, binaries.toString(), dataFolder().toString(), database);
-    Child single = Child.start(scratch, "single", Host.unprivileged(command));
-    if (single.awaitExit(PATIENCE) != 0) {
-      throw single.failure("failed");
-    }
+    Child.start(scratch, "single", Host.unprivileged(command)).awaitSuccess(PATIENCE);
   }
 
   /** Has it sleep before each flush of its log, or no longer. */
@@ -264,16 +256,9 @@ public final class Postgres implements AutoCloseable {
     awaitStatus("ready");
   }
 
-  /** A killed server's file names its pid, and none would start if another process had that now. */
   private void startAgain() {
     server.kill();
-    try {
-      if (Files.exists(pidFile())) {
-        Files.writeString(pidFile(), Files.readString(pidFile()).replaceFirst("^\\d+", NO_PID));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    pidFile().disown();
     server.restart();
   }
 
@@ -292,27 +277,15 @@ public final class Postgres implements AutoCloseable {
             PATIENCE,
             () -> {
               server.requireAlive();
-              return List.of(wanted).contains(status());
+              return List.of(wanted).contains(pidFile().statusOf(server.pid()));
             });
     if (!reached) {
       throw server.failure("did not start");
     }
   }
 
-  /** What {@code pg_ctl} waits on. A killed server leaves its file behind, hence the pid. */
-  private String status() {
-    try {
-      List<String> lines = Files.readAllLines(pidFile());
-      boolean current =
-          lines.size() > STATUS_LINE && lines.get(0).equals(Long.toString(server.pid()));
-      return current ? lines.get(STATUS_LINE).strip() : "";
-    } catch (IOException notYetWritten) {
-      return "";
-    }
-  }
-
-  private Path pidFile() {
-    return dataFolder().resolve("postmaster.pid");
+  private PidFile pidFile() {
+    return new PidFile(dataFolder().resolve("postmaster.pid"));
   }
 
   @Override
@@ -320,7 +293,7 @@ public final class Postgres implements AutoCloseable {
     try (scratch) {
       if (server.isAlive()) {
         server.resume();
-      } else if (Files.exists(pidFile()) && !Scratch.exiting()) {
+      } else if (pidFile().exists() && !Scratch.exiting()) {
         // Only its successor frees the shared memory of a killed server.
         startAgain();
         awaitStatus("starting", "ready");

@@ -17,7 +17,6 @@ import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.SmallDisk;
 import tidemark.node.config.Config;
-import tidemark.node.config.ConfigFile;
 import tidemark.node.config.Member;
 import tidemark.node.monitor.Status;
 import tidemark.node.monitor.StatusClient;
@@ -57,7 +56,7 @@ final class Stage implements AutoCloseable {
       disk.ifPresent(small -> closers.push(small::close));
       cluster = builder(staging).start();
       closers.push(cluster::close);
-      config = ConfigFile.read(Optional.of(cluster.configFile()), ConfigFile.Flags.NONE);
+      config = cluster.config();
       started.complete(config);
       config.members().forEach(member -> proxy.connect(member.name(), member.queuePort()));
     } catch (RuntimeException e) {

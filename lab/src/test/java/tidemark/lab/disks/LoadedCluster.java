@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.apache.commons.io.file.PathUtils;
@@ -25,7 +24,6 @@ import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Wait;
 import tidemark.lab.workload.Workload;
 import tidemark.node.config.Config;
-import tidemark.node.config.ConfigFile;
 import tidemark.node.task.Scope;
 
 /** A cluster under a light load, with the checker reading, and the means to swap its disks. */
@@ -66,7 +64,7 @@ final class LoadedCluster implements AutoCloseable {
   }
 
   Config config() {
-    return ConfigFile.read(Optional.of(cluster.configFile()), ConfigFile.Flags.NONE);
+    return cluster.config();
   }
 
   Child node(String name) {

@@ -1,7 +1,5 @@
 package tidemark.lab.security;
 
-import tidemark.lab.StartsEarly;
-
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -16,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.lab.StartsEarly;
 import tidemark.lab.bank.Bank;
 import tidemark.lab.bank.BankLoad;
 import tidemark.lab.checker.CheckReport;
@@ -28,7 +27,6 @@ import tidemark.lab.rig.Shape;
 import tidemark.lab.workload.Workload;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Config;
-import tidemark.node.config.ConfigFile;
 import tidemark.node.config.Member;
 import tidemark.node.security.Authority;
 import tidemark.node.security.CertificateFolder;
@@ -100,7 +98,7 @@ class StrangersTest {
               (tls ? wanted.set("tls.dir", "certs") : wanted).channels(4).start();
           Checker checker =
               Checker.start(replica.uri(), bank.truth(), Workload.load("bank").readers())) {
-        config = ConfigFile.read(Optional.of(cluster.configFile()), ConfigFile.Flags.NONE);
+        config = cluster.config();
         worker = config.member("queue1");
         cluster.awaitReadable(PATIENCE);
         bank.startLoad();
