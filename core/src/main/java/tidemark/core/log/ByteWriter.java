@@ -81,8 +81,27 @@ public final class ByteWriter {
 
   /** A number in decimal digits, as PostgreSQL reads it. */
   public ByteWriter decimal(long value) {
-    byte[] digits = Long.toString(value).getBytes(UTF_8);
-    return bytes(digits, 0, digits.length);
+    if (value < 0) {
+      byte[] text = Long.toString(value).getBytes(UTF_8);
+      return bytes(text, 0, text.length);
+    }
+    int count = 1;
+    for (long bound = 10; count < 19 && value >= bound; bound *= 10) {
+      count++;
+    }
+    return digits(value, count);
+  }
+
+  /** The last digits of a number that is not negative, with leading zeros. */
+  public ByteWriter digits(long value, int count) {
+    reserve(count);
+    long rest = value;
+    for (int i = size + count - 1; i >= size; i--) {
+      bytes[i] = (byte) ('0' + rest % 10);
+      rest /= 10;
+    }
+    size += count;
+    return this;
   }
 
   /** A count, then each element. */
@@ -105,6 +124,15 @@ public final class ByteWriter {
 
   public void copyTo(byte[] target, int offset) {
     System.arraycopy(bytes, 0, target, offset, size);
+  }
+
+  /** The buffer itself, of which the first {@link #size} bytes count until the next write. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  public void clear() {
+    size = 0;
   }
 
   public byte[] toArray() {

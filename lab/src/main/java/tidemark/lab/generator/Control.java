@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import tidemark.core.ProblemException;
+import tidemark.core.log.ByteWriter;
 import tidemark.lab.workload.Workload;
 import tidemark.node.Json;
 import tidemark.node.config.ConfigException;
@@ -39,9 +40,9 @@ final class Control {
     try (Socket socket = new Socket()) {
       socket.connect(address(uri), TIMEOUT_MILLIS);
       socket.setSoTimeout(TIMEOUT_MILLIS);
-      Bytes request = new Bytes().int8(REQUEST);
+      ByteWriter request = new ByteWriter(256).int8(REQUEST);
       Blocks.put(request, Json.write(new Command(action, amount)));
-      request.drainTo(socket.getOutputStream());
+      Blocks.send(request, socket.getOutputStream());
       DataInputStream in = new DataInputStream(socket.getInputStream());
       if (in.readByte() != 'K') {
         throw new ProblemException("the generator at " + uri + " refuses", Blocks.text(in), "");

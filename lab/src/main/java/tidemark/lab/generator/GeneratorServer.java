@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
+import tidemark.core.log.ByteWriter;
 import tidemark.core.routing.Plan;
 import tidemark.core.routing.Share;
 import tidemark.lab.workload.Workload;
@@ -121,7 +122,9 @@ public final class GeneratorServer implements AutoCloseable {
       try {
         answer(socket, in, socket.getOutputStream());
       } catch (ProblemException refusal) {
-        Blocks.put(new Bytes().int8('E'), refusal.getMessage()).drainTo(socket.getOutputStream());
+        Blocks.send(
+            Blocks.put(new ByteWriter(256).int8('E'), refusal.getMessage()),
+            socket.getOutputStream());
       }
     } catch (IOException e) {
       LOG.debug("a connection ended: {}", e.toString());
@@ -131,21 +134,21 @@ public final class GeneratorServer implements AutoCloseable {
   }
 
   private void answer(Socket socket, DataInputStream in, OutputStream out) throws IOException {
-    Bytes answer = new Bytes().int8('K');
+    ByteWriter answer = new ByteWriter(256).int8('K');
     int request = in.readUnsignedByte();
     switch (request) {
       case 'D' -> {
         Blocks.put(answer, log.identity()).int64(log.released());
-        Blocks.put(answer, Json.write(log.layout().catalog())).drainTo(out);
+        Blocks.send(Blocks.put(answer, Json.write(log.layout().catalog())), out);
       }
-      case 'N' -> answer.int64(log.end()).drainTo(out);
-      case 'P' -> answer.int64(log.present()).drainTo(out);
+      case 'N' -> Blocks.send(answer.int64(log.end()), out);
+      case 'P' -> Blocks.send(answer.int64(log.present()), out);
       case 'C' -> copy(in.readLong(), in.readInt(), in.readInt(), in.readInt(), out);
       case 'S' -> stream(in.readLong(), 0, Optional.empty(), socket, in);
       case 'H' -> streamShare(in.readLong(), socket, in);
       case Control.REQUEST -> {
         Control.Command command = Json.read(Blocks.text(in), Control.Command.class);
-        Blocks.put(answer, Json.write(log.obey(command))).drainTo(out);
+        Blocks.send(Blocks.put(answer, Json.write(log.obey(command))), out);
       }
       default -> throw new ProblemException("unknown request " + request, "", "");
     }
@@ -162,22 +165,22 @@ public final class GeneratorServer implements AutoCloseable {
     socket.write('K');
     TableModel table = modelAt(lsn).table(index);
     Rows rows = log.layout().rows().get(index);
-    Bytes out = new Bytes();
+    ByteWriter out = new ByteWriter(256);
     long end = table.extent() * (piece + 1) / pieces;
-    int block = out.beginBlock();
+    int block = Blocks.begin(out);
     for (long key = table.extent() * piece / pieces; key < end; key++) {
       if (table.stamp(key) != TableModel.ABSENT) {
         rows.writeRow(out, key, table.stamp(key), '\t');
         out.int8('\n');
       }
       if (out.size() >= COPY_BLOCK_BYTES) {
-        out.endBlock(block);
-        out.drainTo(socket);
-        block = out.beginBlock();
+        Blocks.end(out, block);
+        Blocks.send(out, socket);
+        block = Blocks.begin(out);
       }
     }
-    out.endBlock(block);
-    (out.size() > block ? out.int32(0) : out).drainTo(socket);
+    Blocks.end(out, block);
+    Blocks.send(out.size() > block ? out.int32(0) : out, socket);
   }
 
   /** All pieces of a copy share one model. It is never advanced, since they may be reading it. */

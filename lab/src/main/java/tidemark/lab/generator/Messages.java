@@ -2,8 +2,10 @@ package tidemark.lab.generator;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.Optional;
+import tidemark.core.log.ByteWriter;
 import tidemark.core.schema.Table;
 import tidemark.lab.checker.LoadedSource;
 
@@ -17,7 +19,7 @@ final class Messages implements Changes {
   private final Layout layout;
   private final Optional<Sieve> sieve;
   private final long bytesPerRow;
-  private final Bytes out = new Bytes();
+  private final ByteWriter out = new ByteWriter(256);
   private final BitSet described = new BitSet();
   private BitSet describedHere = described;
   private int streamedXid = NOT_STREAMING;
@@ -41,7 +43,7 @@ final class Messages implements Changes {
 
   void flush(OutputStream socket) throws IOException {
     writeLeftOut();
-    out.drainTo(socket);
+    Blocks.send(out, socket);
   }
 
   /** Sets the time of sending, which would be too dear to ask the clock for in every message. */
@@ -56,7 +58,7 @@ final class Messages implements Changes {
 
   void keepalive(long end) {
     writeLeftOut();
-    block = out.beginBlock();
+    block = Blocks.begin(out);
     out.int8('k').int64(end).int64(sentMicros - POSTGRES_EPOCH_MICROS).int8(0);
     close();
   }
@@ -145,9 +147,9 @@ final class Messages implements Changes {
       if (delete && column >= rows.keyColumns()) {
         out.int8('n');
       } else {
-        int value = out.int8('t').beginBlock();
+        int value = Blocks.begin(out.int8('t'));
         rows.writeValue(out, key, stamp, column);
-        out.endBlock(value);
+        Blocks.end(out, value);
       }
     }
     close();
@@ -157,14 +159,22 @@ final class Messages implements Changes {
   /** A walsender gives such a message no place in the log. */
   private void relation(Table table) {
     openWithXid('R', 0);
-    out.int32(table.id()).string(table.schema()).string(table.name());
+    out.int32(table.id());
+    writeName(table.schema());
+    writeName(table.name());
     out.int8('d').int16(table.columns().size());
     for (int position = 0; position < table.columns().size(); position++) {
       Table.Column column = table.columns().get(position);
-      out.int8(position < table.key().size() ? 1 : 0).string(column.name());
+      out.int8(position < table.key().size() ? 1 : 0);
+      writeName(column.name());
       out.int32(column.typeOid()).int32(column.typeModifier());
     }
     close();
+  }
+
+  private void writeName(String name) {
+    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+    out.bytes(bytes, 0, bytes.length).int8(0);
   }
 
   private void closeCommit(long end, long micros) {
@@ -179,13 +189,13 @@ final class Messages implements Changes {
     }
   }
 
-  private Bytes open(char type, long position) {
-    block = out.beginBlock();
+  private ByteWriter open(char type, long position) {
+    block = Blocks.begin(out);
     out.int8('w').int64(position).int64(position).int64(sentMicros - POSTGRES_EPOCH_MICROS);
     return out.int8(type);
   }
 
   private void close() {
-    out.endBlock(block);
+    Blocks.end(out, block);
   }
 }

@@ -1,11 +1,13 @@
 package tidemark.lab.generator;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import tidemark.core.log.ByteWriter;
 
 /** One question, put both ways: as SQL for the replica, and as a computation on the model. */
 record Query(String sql, Function<Model, String> expected) {
@@ -22,12 +24,12 @@ record Query(String sql, Function<Model, String> expected) {
     return new Query(
         sql.formatted(rowText(rows), name(rows), filter),
         model -> {
-          Bytes text = new Bytes();
+          ByteWriter text = new ByteWriter(256);
           int stamp = model.table(table).stamp(key);
           if (stamp != TableModel.ABSENT) {
             rows.writeRow(text, key, stamp, '|');
           }
-          return text.toString();
+          return new String(text.toArray(), StandardCharsets.UTF_8);
         });
   }
 
@@ -54,7 +56,7 @@ record Query(String sql, Function<Model, String> expected) {
 
   private static String digest(Rows rows, TableModel table, long firstId, long lastId) {
     MessageDigest md5 = md5();
-    Bytes text = new Bytes();
+    ByteWriter text = new ByteWriter(256);
     long end = (Math.min(lastId, table.extent()) + 1) * rows.keysPerId();
     long count = 0;
     long sum = 0;
@@ -62,7 +64,8 @@ record Query(String sql, Function<Model, String> expected) {
       if (table.stamp(key) != TableModel.ABSENT) {
         text.clear();
         rows.writeRow(text, key, table.stamp(key), '|');
-        sum += Integer.toUnsignedLong(ByteBuffer.wrap(text.digest(md5)).getInt());
+        md5.update(text.array(), 0, text.size());
+        sum += Integer.toUnsignedLong(ByteBuffer.wrap(md5.digest()).getInt());
         count++;
       }
     }

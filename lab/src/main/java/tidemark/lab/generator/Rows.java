@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import tidemark.core.log.ByteWriter;
 import tidemark.core.schema.Table;
 import tidemark.lab.workload.TableSpec;
 import tidemark.lab.workload.TableSpec.Column;
@@ -68,7 +69,7 @@ final class Rows {
   }
 
   /** The whole row, with a separator between the values. */
-  void writeRow(Bytes out, long key, int stamp, char separator) {
+  void writeRow(ByteWriter out, long key, int stamp, char separator) {
     for (int column = 0; column < width(); column++) {
       if (column > 0) {
         out.int8(separator);
@@ -77,7 +78,7 @@ final class Rows {
     }
   }
 
-  void writeValue(Bytes out, long key, int stamp, int position) {
+  void writeValue(ByteWriter out, long key, int stamp, int position) {
     if (position < keyColumns) {
       out.decimal(position == 0 ? key / keysPerId() : key % keysPerId());
       return;
@@ -130,7 +131,7 @@ final class Rows {
   }
 
   /** The fraction never ends in a zero, which PostgreSQL would leave out. */
-  private static void writeTimestamp(Bytes out, long bits) {
+  private static void writeTimestamp(ByteWriter out, long bits) {
     int day = (int) (bits >>> 48) % (12 * 28);
     int second = (int) (bits >>> 24 & 0xFF_FFFF) % 86_400;
     int micros = ((int) bits & 0xFF_FFFF) % 1_000_000 | 1;

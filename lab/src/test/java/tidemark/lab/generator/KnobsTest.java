@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tidemark.core.log.ByteWriter;
 import tidemark.lab.generator.Changes.Operation;
 import tidemark.lab.workload.Workload;
 
@@ -169,7 +170,7 @@ class KnobsTest {
     Rows rows = Layout.of(Workload.parse("test", TABLE + "width = [100, 103]")).rows().get(0);
     List<Integer> widths = new ArrayList<>();
     for (int key = 0; key < 100; key++) {
-      Bytes value = new Bytes();
+      ByteWriter value = new ByteWriter(256);
       rows.writeValue(value, key, 0, 2);
       widths.add(value.size());
     }
