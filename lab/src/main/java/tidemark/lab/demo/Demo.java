@@ -111,9 +111,7 @@ final class Demo {
   }
 
   private Readers readers() {
-    Readers usual = Readers.DEFAULT;
-    return new Readers(
-        2, Math.min(200, 25 * cores), usual.mix(), usual.repeatableRead(), usual.scanTime());
+    return Readers.DEFAULT.paced(2, Math.min(200, 25 * cores));
   }
 
   private Outcome watch(

@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Properties;
+import org.postgresql.PGConnection;
 import tidemark.core.ProblemException;
 
 /** Someone's open transaction on the replica, holding a lock until it is closed. */
@@ -23,7 +24,7 @@ public final class ReplicaLock implements AutoCloseable {
       try (Statement statement = connection.createStatement()) {
         statement.execute(sql);
       }
-      pid = connection.unwrap(org.postgresql.PGConnection.class).getBackendPID();
+      pid = connection.unwrap(PGConnection.class).getBackendPID();
     } catch (SQLException e) {
       throw new ProblemException("cannot take a lock on the replica", e.toString(), "");
     }

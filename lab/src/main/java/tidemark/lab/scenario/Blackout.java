@@ -54,7 +54,7 @@ final class Blackout {
           lost.forEach(Fault.PAUSE::strike);
           run.awaitLsn(run.source().end());
           run.awaitLsn(run.source().end());
-          run.sheet().promise("gate-and-head: the consistent LSN goes on without them", true, "");
+          run.sheet().kept("gate-and-head: the consistent LSN goes on without them", "");
           lost.forEach(Fault.PAUSE::undo);
         });
   }

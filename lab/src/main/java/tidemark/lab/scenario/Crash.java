@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -85,7 +84,7 @@ final class Crash {
         slowest = Math.max(slowest, awaitProgress(run));
       }
     }
-    run.sheet().promise("progress after each of the faults", true, blows + " of them");
+    run.sheet().kept("progress after each of the faults", blows + " of them");
     run.sheet().figure("longest wait for what was committed during a round", slowest, "s");
     allAtOnce(run, Harm.PAUSE, victims);
     allAtOnce(run, Harm.KILL, victims);
@@ -149,13 +148,14 @@ final class Crash {
 
   private static void zombies(Run run) {
     Status both =
-        run.awaitStatus("both apply nodes to have channels", status -> workers(status).size() == 2);
-    String worker = workers(both).get(new Random(run.seed()).nextInt(2));
+        run.awaitStatus(
+            "both apply nodes to have channels", status -> Nodes.workers(status).size() == 2);
+    String worker = Nodes.workers(both).get(new Random(run.seed()).nextInt(2));
     zombie(
         run,
         worker,
-        status -> !workers(status).isEmpty() && !workers(status).contains(worker),
-        status -> workers(status).contains(worker));
+        status -> !Nodes.workers(status).isEmpty() && !Nodes.workers(status).contains(worker),
+        status -> Nodes.workers(status).contains(worker));
     String capture = run.status().capture();
     Child node = run.stage().cluster().node(capture);
     int logged = node.log().length();
@@ -166,14 +166,6 @@ final class Crash {
         status -> node.log().substring(logged).contains("WARN"));
     run.sheet()
         .promise("the old capture stays deposed", !capture.equals(run.status().capture()), "");
-  }
-
-  private static List<String> workers(Status status) {
-    return status.channels().stream()
-        .map(Status.Channel::node)
-        .filter(Objects::nonNull)
-        .distinct()
-        .toList();
   }
 
   /**
@@ -187,11 +179,10 @@ final class Crash {
     double paused = run.event("pause " + name);
     run.awaitStatus(name + " to be replaced", isReplaced);
     double replaced = run.event(name + " is replaced");
-    sheet.proof(
-        name + " was replaced while paused", true, "after %.1f s".formatted(replaced - paused));
+    sheet.shown(name + " was replaced while paused", "after %.1f s".formatted(replaced - paused));
     sheet.figure(name + ": lag is under 1 s again after", run.recover(paused), "s");
     run.awaitLsn(run.source().loaded().stopLoad());
-    sheet.promise(name + " blocks no one", true, "");
+    sheet.kept(name + " blocks no one", "");
     String before = appliedPositions(run);
     node.resume();
     double woken = run.event(name + " wakes");

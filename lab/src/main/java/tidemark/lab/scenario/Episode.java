@@ -123,8 +123,7 @@ final class Episode {
     }
     if (fault == Fault.GIVEN_UP && crew instanceof Copies copies) {
       copies.awaitGivenUp(machine);
-      run.sheet()
-          .proof(name + ": it is given up", true, "after %.1f s".formatted(run.now() - struck));
+      run.sheet().shown(name + ": it is given up", "after %.1f s".formatted(run.now() - struck));
       run.hold(run.event(machine.name() + " is given up"), outage());
     }
     double returned = run.event(machine.name() + " returns");
@@ -140,7 +139,7 @@ final class Episode {
     fault.strike(machine);
     run.hold(struck, outage());
     run.awaitLsn(run.source().end());
-    run.sheet().promise(name + ": the consistent LSN goes on", true, "");
+    run.sheet().kept(name + ": the consistent LSN goes on", "");
     run.await(
         machine.name() + " to be seen slow",
         () ->
@@ -148,7 +147,7 @@ final class Episode {
                 .server()
                 .map(Postgres::isSlowToCommit)
                 .orElse(machine.cables().withheld() > withheld));
-    run.sheet().proof(name + ": it was slow", true, "");
+    run.sheet().shown(name + ": it was slow", "");
     run.event(machine.name() + " is quick again");
     fault.undo(machine);
   }
@@ -158,9 +157,8 @@ final class Episode {
     run.awaitLsn(run.source().end());
     run.await("another to take over from " + machine.name(), () -> crew.isReplaced(machine));
     run.awaitLsn(run.source().end());
-    run.sheet()
-        .proof(name + ": " + machine.name() + " was at work, and others took over", true, "");
-    run.sheet().promise(name + ": the consistent LSN goes on without it", true, "");
+    run.sheet().shown(name + ": " + machine.name() + " was at work, and others took over", "");
+    run.sheet().kept(name + ": the consistent LSN goes on without it", "");
   }
 
   private void loseCopy(Copies copies, Machine copy) {
@@ -184,11 +182,10 @@ final class Episode {
       run.await("a driver to find the active head", () -> heads.driverFindsTheActiveOne(head));
       run.hold(run.now(), AFTERMATH);
       run.sheet()
-          .proof(
+          .shown(
               name + ": a reader kept asking the old head",
-              true,
               "%d answers, %d refusals".formatted(loyal.answered(), loyal.refused()));
-      run.sheet().promise(name + ": targetServerType=primary finds the active head", true, "");
+      run.sheet().kept(name + ": targetServerType=primary finds the active head", "");
     }
   }
 
@@ -200,7 +197,7 @@ final class Episode {
       crew.awaitReady(machine);
       run.awaitLsn(run.source().end());
     }
-    run.sheet().promise(name + ": progress after each", true, crew.machines().size() + " restarts");
+    run.sheet().kept(name + ": progress after each", crew.machines().size() + " restarts");
   }
 
   /** A machine that came back wrong would go unnoticed for as long as nothing depends on it. */
@@ -215,7 +212,7 @@ final class Episode {
     run.await(returned.name() + " to be at work", () -> crew.isAtWork(returned));
     run.awaitLsn(run.source().end());
     run.compareEverything();
-    run.sheet().promise(name + ": it can then stand in for " + other.name(), true, "");
+    run.sheet().kept(name + ": it can then stand in for " + other.name(), "");
     run.event(other.name() + " returns");
     Fault.KILL.undo(other);
     crew.awaitReady(other);

@@ -159,7 +159,7 @@ final class Failover {
     double healed = run.event(witness.name() + " returns");
     CUT.undo(witness);
     run.sheet().figure("lag is under 1 s again after", run.recover(healed), "s");
-    run.sheet().promise("no acknowledged frame is dropped: the replica goes on", true, "");
+    run.sheet().kept("no acknowledged frame is dropped: the replica goes on", "");
   }
 
   private static Variant variant(Role role, List<Fault> faults) {

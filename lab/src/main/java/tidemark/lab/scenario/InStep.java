@@ -78,7 +78,7 @@ final class InStep {
       run.await("a worker to wait for the lock", lock::blocksAWorker);
       Lsn bound = run.source().end();
       run.await("the other channels to run ahead", () -> 2 * gauge.widest() >= skew);
-      run.sheet().proof("the stall used the skew", true, gauge.widest() + " " + measure.unit());
+      run.sheet().shown("the stall used the skew", gauge.widest() + " " + measure.unit());
       run.hold(began, run.scale().stall().dividedBy(2));
       List<Victim> victims =
           Stream.concat(cluster.nodesWith("gate").stream(), cluster.nodesWith("apply").stream())

@@ -75,8 +75,13 @@ record Nodes(Run run, Member.Role role) implements Crew {
     return run.stage().status().filter(claim).isPresent();
   }
 
-  private static List<String> workers(Status status) {
-    return status.channels().stream().map(Status.Channel::node).filter(Objects::nonNull).toList();
+  /** The nodes that apply some channel. */
+  static List<String> workers(Status status) {
+    return status.channels().stream()
+        .map(Status.Channel::node)
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
   }
 
   private static boolean tellsTheStatus(Member gate) {

@@ -12,6 +12,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -196,7 +197,7 @@ final class QueueProxy implements AutoCloseable {
   }
 
   private static Frame frameIn(byte[] append) {
-    return Frame.decode(java.util.Arrays.copyOfRange(append, APPEND_FRAME_AT, append.length));
+    return Frame.decode(Arrays.copyOfRange(append, APPEND_FRAME_AT, append.length));
   }
 
   private static void send(DataOutputStream to, byte[] packet, boolean now) throws IOException {

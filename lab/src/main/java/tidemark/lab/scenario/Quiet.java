@@ -57,7 +57,7 @@ final class Quiet {
     run.awaitLsn(last);
     sheet.atMost("worst second's p99", run.worstP99Between(0, silent), USUAL_LAG_MS, "ms");
     run.await("the log to be released", () -> run.source().released().covers(last));
-    sheet.promise("a silent source's log is released", true, "through " + last);
+    sheet.kept("a silent source's log is released", "through " + last);
     sheet.figure("released after", run.now() - silent, "s");
     // Longer than any timeout on the connection to the source.
     run.hold(silent, run.scale().seconds(35, 3));
@@ -92,7 +92,7 @@ final class Quiet {
         "the log moved without a commit of ours",
         !first.covers(last) && source.loaded().counts().committed() == 0,
         Quantity.showBytes(last.bits() - first.bits()));
-    sheet.promise("the consistent LSN follows, and the log is released", true, "through " + last);
+    sheet.kept("the consistent LSN follows, and the log is released", "through " + last);
     sheet.atMost("the consistent LSN trails the log by", 1000 * slowest, USUAL_LAG_MS, "ms");
   }
 
@@ -135,7 +135,7 @@ final class Quiet {
       run.awaitLsn(expectNoFreeze(run, cut, cut(run, cut)));
       heal(run, cut);
     }
-    run.sheet().promise("manifests carry the consistent LSN past each cut", true, "");
+    run.sheet().kept("manifests carry the consistent LSN past each cut", "");
   }
 
   /** Returns an LSN from well inside the cut, which only a manifest can vouch for. */
@@ -146,7 +146,7 @@ final class Quiet {
             .get(CHANNEL)
             .trouble();
     double named = run.event("status: channel " + CHANNEL + ": " + trouble);
-    run.sheet().promise(cut + ": the status names the channel and the cause", true, trouble);
+    run.sheet().kept(cut + ": the status names the channel and the cause", trouble);
     run.sheet().atMost(cut + ": named after", named - began, 2, "s");
     run.hold(began, cutLength(run.scale()));
     double worst = run.worstP99Between(began, run.now());
@@ -166,7 +166,7 @@ final class Quiet {
     double healed = run.event("the way is open again");
     run.sheet().atMost(cut + ": lag is under 1 s again after", run.recover(healed), 15, "s");
     run.awaitStatus("the channel's trouble to end", status -> troubleOf(status).isEmpty());
-    run.sheet().promise(cut + ": the channel reconnects by itself", true, "");
+    run.sheet().kept(cut + ": the channel reconnects by itself", "");
   }
 
   private static String troubleOf(Status status) {

@@ -31,13 +31,7 @@ final class Run implements AutoCloseable {
   /** Anything may take as long as it needs on a slow machine, but not stand still for this long. */
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  static final Readers FEW =
-      new Readers(
-          2,
-          50,
-          Readers.DEFAULT.mix(),
-          Readers.DEFAULT.repeatableRead(),
-          Readers.DEFAULT.scanTime());
+  static final Readers FEW = Readers.DEFAULT.paced(2, 50);
 
   private static final Duration FIRST_COPY_PATIENCE = Duration.ofMinutes(10);
   private static final Duration RECOVERY_PATIENCE = Duration.ofSeconds(45);
@@ -101,8 +95,8 @@ final class Run implements AutoCloseable {
     watch.close();
     checker.finish(end, PATIENCE);
     await("the replica's stage to be empty", () -> stage.stagedBytes() == 0);
-    sheet.promise("the replica catches up, and nothing is left staged", true, "at " + end);
-    sheet.promise("no node ends by itself, with 512 MB of heap", true, "");
+    sheet.kept("the replica catches up, and nothing is left staged", "at " + end);
+    sheet.kept("no node ends by itself, with 512 MB of heap", "");
   }
 
   Stage stage() {
@@ -266,7 +260,7 @@ final class Run implements AutoCloseable {
             .waitingFor();
     String text = "channel %d %s: %s".formatted(channel, wait.tables(), wait.reason());
     double named = event("status: waiting for " + text);
-    sheet.promise(fault + ": the status names the channel and the cause", true, text);
+    sheet.kept(fault + ": the status names the channel and the cause", text);
     sheet.atMost(fault + ": named after", named - since, 2, "s");
   }
 

@@ -45,7 +45,7 @@ enum Scenario {
         staging.rate,
         choices.scale().channels(),
         choices.seed());
-    try (Stage stage = Stage.open(staging, choices.source(), choices.seed());
+    try (Stage stage = new Stage(staging, choices.source(), choices.seed());
         Run run = new Run(stage, choices, out)) {
       Report report = run.play(this + "/" + variant.name(), variant.script());
       out.print(report.text());

@@ -41,7 +41,7 @@ final class SecondSite {
     run.hold(run.now(), run.scale().outage());
     Lsn end = run.source().end();
     run.awaitLsn(end);
-    run.sheet().promise(name + ": the first site goes on", true, "to " + run.consistent());
+    run.sheet().kept(name + ": the first site goes on", "to " + run.consistent());
     run.sheet()
         .proof(
             name + ": the second site stood still",

@@ -16,6 +16,16 @@ final class Sheet {
     findings.add(new Finding(Finding.Kind.PROOF, name, shown, detail));
   }
 
+  /** A promise that the script has waited for: had it been broken, the run would be over. */
+  void kept(String name, String detail) {
+    promise(name, true, detail);
+  }
+
+  /** A proof that the script has waited for. */
+  void shown(String name, String detail) {
+    proof(name, true, detail);
+  }
+
   void atMost(String name, double value, double goal, String unit) {
     goal(name, value <= goal, amount(value, unit) + " (at most " + amount(goal, unit) + ")");
   }

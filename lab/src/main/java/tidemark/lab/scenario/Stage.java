@@ -37,7 +37,7 @@ final class Stage implements AutoCloseable {
   private final LocalCluster cluster;
   private final Config config;
 
-  private Stage(Staging staging, Source.Kind kind, long seed) {
+  Stage(Staging staging, Source.Kind kind, long seed) {
     try {
       closers.push(proxy::close);
       closers.push(wiring::close);
@@ -63,10 +63,6 @@ final class Stage implements AutoCloseable {
       close();
       throw e;
     }
-  }
-
-  static Stage open(Staging staging, Source.Kind kind, long seed) {
-    return new Stage(staging, kind, seed);
   }
 
   private static Supplier<Postgres> servers(Scale scale, Site.Layout layout) {

@@ -73,7 +73,7 @@ final class Stall {
     run.await("reads to be answered", () -> run.checks().readsChecked() > before.readsChecked());
     Sheet sheet = run.sheet();
     run.expectWaiting(fault, bound);
-    sheet.promise("the other channels keep reading into their queues", true, "to " + end);
+    sheet.kept("the other channels keep reading into their queues", "to " + end);
     sheet.promise(
         "reads go on answering",
         run.checks().readsRefused() == before.readsRefused(),

@@ -75,7 +75,7 @@ final class Throttle {
         run.awaitStatus(
             "the status to name the disk",
             status -> String.valueOf(status.waitingFor()).contains("disk is full"));
-    run.sheet().promise("the status names the disk", true, named.waitingFor().reason());
+    run.sheet().kept("the status names the disk", named.waitingFor().reason());
     disk.removeBallast();
     resume(run, run.event("the file is removed"));
   }
@@ -102,7 +102,7 @@ final class Throttle {
     }
     Status last =
         run.awaitStatus("capture to stay throttled", status -> status.throttled() != null);
-    run.sheet().promise("P5, capture stops and says so", true, last.throttled());
+    run.sheet().kept("P5, capture stops and says so", last.throttled());
     run.expectWaiting("throttled", bound);
     Lsn released = run.source().released();
     run.sheet()
@@ -137,11 +137,11 @@ final class Throttle {
     long cap = capBytes(run.scale());
     run.await("more than the cap to be staged", () -> run.stage().stagedBytes() > 2 * cap);
     run.event("more than twice the cap is staged");
-    run.sheet().proof("the transaction is over twice the cap", true, Quantity.showBytes(cap));
+    run.sheet().shown("the transaction is over twice the cap", Quantity.showBytes(cap));
     run.await("the batch's end", () -> !run.source().isBatchPending(0));
     double committed = run.event("the batch commits");
     run.awaitLsn(run.awaitBatchEnd(0));
-    run.sheet().promise("it gets through", true, "");
+    run.sheet().kept("it gets through", "");
     resume(run, committed);
   }
 

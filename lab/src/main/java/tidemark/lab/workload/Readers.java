@@ -35,4 +35,9 @@ public record Readers(
   public double weight(ReadKind kind) {
     return mix.getOrDefault(kind, 0.0);
   }
+
+  /** The same reads, from another number of connections and at another rate. */
+  public Readers paced(int otherConnections, double otherPerSecond) {
+    return new Readers(otherConnections, otherPerSecond, mix, repeatableRead, scanTime);
+  }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.conf.ClientConfiguration;
@@ -48,7 +49,7 @@ final class Census implements AutoCloseable {
   }
 
   @Override
-  public void close() throws org.apache.bookkeeper.client.BKException {
+  public void close() throws BKException {
     try {
       client.close();
     } catch (InterruptedException e) {

@@ -2,6 +2,8 @@ package tidemark.lab.security;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
@@ -53,7 +55,7 @@ record Caller(String name, Optional<SSLContext> tls) {
   }
 
   static Socket connect(int port) throws IOException {
-    Socket socket = new Socket(java.net.InetAddress.getLoopbackAddress(), port);
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
     socket.setSoTimeout(PATIENCE_MILLIS);
     return socket;
   }
@@ -77,7 +79,7 @@ record Caller(String name, Optional<SSLContext> tls) {
       for (int next; (next = socket.getInputStream().read()) >= 0; ) {
         answer.append((char) next);
       }
-    } catch (SocketTimeoutException | java.net.ConnectException e) {
+    } catch (SocketTimeoutException | ConnectException e) {
       throw e;
     } catch (IOException e) {
       // Hung up rudely.

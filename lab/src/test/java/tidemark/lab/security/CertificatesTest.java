@@ -8,12 +8,14 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
@@ -126,7 +128,7 @@ class CertificatesTest {
       await()
           .atMost(PATIENCE)
           .ignoreExceptions()
-          .untilAsserted(() -> new java.net.Socket(own, each).close());
+          .untilAsserted(() -> new Socket(own, each).close());
       assertThatThrownBy(() -> Caller.connect(each)).isInstanceOf(ConnectException.class);
     }
   }
@@ -140,7 +142,7 @@ class CertificatesTest {
   }
 
   private Child start(String... arguments) {
-    List<String> all = new java.util.ArrayList<>(List.of(arguments));
+    List<String> all = new ArrayList<>(List.of(arguments));
     all.add("--config=" + file);
     return Child.java(scratch, "command" + ++commands, Tidemark.class.getName(), all);
   }

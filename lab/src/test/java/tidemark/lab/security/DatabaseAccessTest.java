@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -290,7 +291,7 @@ class DatabaseAccessTest {
       await()
           .during(Duration.ofMillis(500))
           .atMost(PATIENCE)
-          .until(() -> java.util.Arrays.toString(writer.getStackTrace()).contains("implWrite"));
+          .until(() -> Arrays.toString(writer.getStackTrace()).contains("implWrite"));
       assertTimeoutPreemptively(Duration.ofSeconds(20), scope::close);
     } finally {
       server.resume();

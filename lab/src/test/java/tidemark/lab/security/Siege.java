@@ -1,8 +1,10 @@
 package tidemark.lab.security;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +65,7 @@ final class Siege implements AutoCloseable {
       socket.getInputStream().readAllBytes();
       return false;
     } catch (IOException e) {
-      return e instanceof java.net.SocketTimeoutException;
+      return e instanceof SocketTimeoutException;
     }
   }
 
@@ -72,7 +74,7 @@ final class Siege implements AutoCloseable {
     sockets.add(socket);
     try {
       // A full backlog drops the attempt, and the system would repeat it only after a second.
-      socket.connect(new InetSocketAddress(java.net.InetAddress.getLoopbackAddress(), port), 20);
+      socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 20);
       socket.getOutputStream().write(bytes);
     } catch (IOException e) {
       // Turned away early.

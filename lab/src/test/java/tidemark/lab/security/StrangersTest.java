@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -196,7 +197,7 @@ class StrangersTest {
         Socket socket = caller.upgrade(plain);
         socket.getOutputStream().write(after);
         return ByteBuffer.wrap(Caller.frame(socket)).getInt(4);
-      } catch (java.net.SocketTimeoutException e) {
+      } catch (SocketTimeoutException e) {
         throw e;
       } catch (IOException e) {
         return HUNG_UP;
