@@ -20,19 +20,19 @@ final class ApplyNode extends Node {
   private static final int ANSWER_TIMEOUT_MILLIS = 30;
 
   /** A worker and the progress row that it has claimed. */
-  private static final class Lane {
+  private static final class Channel {
     final Worker worker;
     Replica.Claim claim;
     Optional<Long> answerDue = Optional.empty();
 
-    Lane(Replica.Claim claim) {
+    Channel(Replica.Claim claim) {
       this.claim = claim;
       worker = new Worker(claim.channel(), claim.row().progress());
     }
   }
 
   /**
-   * A batch, and the progress of each lane that shares it.
+   * A batch, and the progress of each channel that shares it.
    *
    * @param found the rows as it found them, if it was written while earlier ones were uncommitted
    */
@@ -42,7 +42,7 @@ final class ApplyNode extends Node {
   private final int index;
   private final Replica replica;
   private final Map<Integer, Table> tables;
-  private final Map<Integer, Lane> lanes = new TreeMap<>();
+  private final Map<Integer, Channel> channels = new TreeMap<>();
   private List<Clearance> clearances = List.of();
 
   ApplyNode(Cluster cluster, int index) {
@@ -58,32 +58,32 @@ final class ApplyNode extends Node {
   void start() {
     every(TICK_MILLIS, this::tick);
     // An idle worker would not notice that a zombie or a crash has taken its row.
-    every(8 * TICK_MILLIS, () -> lanes.values().removeIf(this::isLostWhileIdle));
+    every(8 * TICK_MILLIS, () -> channels.values().removeIf(this::isLostWhileIdle));
   }
 
   void clear(List<Clearance> latest) {
     clearances = latest;
   }
 
-  private boolean isLostWhileIdle(Lane lane) {
-    return lane.answerDue.isEmpty() && !replica.holds(lane.claim);
+  private boolean isLostWhileIdle(Channel own) {
+    return own.answerDue.isEmpty() && !replica.holds(own.claim);
   }
 
   private void tick() {
-    lanes.values().removeIf(lane -> lane.answerDue.filter(due -> due < world.now()).isPresent());
+    channels.values().removeIf(own -> own.answerDue.filter(due -> due < world.now()).isPresent());
     for (int c = index; c < cluster.scenario().channels(); c += Network.APPLY_NODES) {
-      if (!lanes.containsKey(c) && cluster.network().answers(host, Network.REPLICA)) {
-        lanes.put(c, new Lane(replica.claim(c, queues)));
+      if (!channels.containsKey(c) && cluster.network().answers(host, Network.REPLICA)) {
+        channels.put(c, new Channel(replica.claim(c, queues)));
       }
     }
     work();
   }
 
   private void work() {
-    List<Lane> sharing = new ArrayList<>();
-    for (Lane lane : List.copyOf(lanes.values())) {
-      if (isReady(lane)) {
-        sharing.add(lane);
+    List<Channel> sharing = new ArrayList<>();
+    for (Channel own : List.copyOf(channels.values())) {
+      if (isReady(own)) {
+        sharing.add(own);
       }
       if (!sharing.isEmpty() && world.percent(40)) {
         apply(List.copyOf(sharing));
@@ -94,29 +94,29 @@ final class ApplyNode extends Node {
       apply(sharing);
     }
     Map<Integer, Reach> reaches = new TreeMap<>();
-    lanes.forEach((channel, lane) -> reaches.put(channel, reach(lane)));
+    channels.forEach((channel, own) -> reaches.put(channel, reach(own)));
     GateNode gate = cluster.gate();
     tell(gate, () -> gate.hint(reaches));
   }
 
-  private Reach reach(Lane lane) {
-    Progress stored = lane.claim.row().progress();
-    return lane.answerDue.isEmpty() && !cluster.isStalled(lane.claim.channel())
-        ? lane.worker.coast(clearance(lane))
+  private Reach reach(Channel own) {
+    Progress stored = own.claim.row().progress();
+    return own.answerDue.isEmpty() && !cluster.isStalled(own.claim.channel())
+        ? own.worker.coast(clearance(own))
         : new Reach(stored.reach(), stored.applied().lsn());
   }
 
-  private boolean isReady(Lane lane) {
-    return lane.answerDue.isEmpty()
-        && !cluster.isStalled(lane.claim.channel())
-        && lane.worker.hasWork(clearance(lane));
+  private boolean isReady(Channel own) {
+    return own.answerDue.isEmpty()
+        && !cluster.isStalled(own.claim.channel())
+        && own.worker.hasWork(clearance(own));
   }
 
-  private Clearance clearance(Lane lane) {
-    return clearances.isEmpty() ? Clearance.NONE : clearances.get(lane.claim.channel());
+  private Clearance clearance(Channel own) {
+    return clearances.isEmpty() ? Clearance.NONE : clearances.get(own.claim.channel());
   }
 
-  private void apply(List<Lane> sharing) {
+  private void apply(List<Channel> sharing) {
     world.reachIf(sharing.size() > 1, Rare.BATCH_SHARED);
     List<Leg> legs = new ArrayList<>();
     try {
@@ -124,23 +124,23 @@ final class ApplyNode extends Node {
         legs.add(fill(sharing, legs));
       } while (sharing.size() == 1 && sharing.get(0).worker.mayFillAhead() && world.percent(70));
     } catch (ProblemException e) {
-      if (sharing.stream().allMatch(lane -> replica.holds(lane.claim))) {
+      if (sharing.stream().allMatch(own -> replica.holds(own.claim))) {
         throw e;
       }
       // A zombie reads a stage that is no longer its own, and can make no sense of it.
-      lanes.values().removeAll(sharing);
+      channels.values().removeAll(sharing);
       return;
     }
     send(sharing, legs);
   }
 
-  private Leg fill(List<Lane> sharing, List<Leg> uncommitted) {
+  private Leg fill(List<Channel> sharing, List<Leg> uncommitted) {
     Batch batch = new Batch(cluster.scenario().subject().catalog(), tables);
     List<Progress> next = new ArrayList<>();
-    for (Lane lane : sharing) {
-      read(lane);
+    for (Channel own : sharing) {
+      read(own);
       int maxBytes = cluster.scenario().batchBytes();
-      next.add(lane.worker.fill(batch, clearance(lane), replica.stage(), maxBytes));
+      next.add(own.worker.fill(batch, clearance(own), replica.stage(), maxBytes));
     }
     Throttles.checkBatch(cluster, batch, sharing.size());
     boolean waits =
@@ -155,7 +155,7 @@ final class ApplyNode extends Node {
   }
 
   /** Commits the first leg, and each of the others once the one before has been answered. */
-  private void send(List<Lane> sharing, List<Leg> legs) {
+  private void send(List<Channel> sharing, List<Leg> legs) {
     Leg leg = legs.get(0);
     List<Replica.Step> steps = new ArrayList<>();
     for (int i = 0; i < sharing.size(); i++) {
@@ -179,30 +179,30 @@ final class ApplyNode extends Node {
         });
   }
 
-  private void read(Lane lane) {
-    int channel = lane.claim.channel();
+  private void read(Channel own) {
+    int channel = own.claim.channel();
     boolean readsAhead = world.percent(30);
-    if (!(lane.worker.needsFrames() || readsAhead)
+    if (!(own.worker.needsFrames() || readsAhead)
         || !cluster.network().answers(host, Network.queue(channel))) {
       return;
     }
-    long from = lane.worker.received().frames();
-    long to = Math.min(clearance(lane).tail().frames(), from + world.oneOf(1, 3, 100));
+    long from = own.worker.received().frames();
+    long to = Math.min(clearance(own).tail().frames(), from + world.oneOf(1, 3, 100));
     for (long next = from; next < to; next++) {
       Optional<Frame> frame = queues.of(channel).read(next);
       if (frame.isEmpty()) {
-        DurableOnce.require(!replica.holds(lane.claim), "frame " + next, "is needed and gone");
+        DurableOnce.require(!replica.holds(own.claim), "frame " + next, "is needed and gone");
         return;
       }
-      lane.worker.receive(frame.get());
+      own.worker.receive(frame.get());
     }
   }
 
-  private void committed(List<Lane> sharing, List<Replica.Step> steps, List<Leg> rest) {
+  private void committed(List<Channel> sharing, List<Replica.Step> steps, List<Leg> rest) {
     for (int i = 0; i < sharing.size(); i++) {
-      Lane lane = sharing.get(i);
-      lane.claim = lane.claim.after(steps.get(i).next());
-      lane.answerDue = Optional.empty();
+      Channel own = sharing.get(i);
+      own.claim = own.claim.after(steps.get(i).next());
+      own.answerDue = Optional.empty();
     }
     if (!rest.isEmpty()) {
       send(sharing, rest);
