@@ -23,6 +23,15 @@ public record Disk(Path folder) {
     run("rm -rf \"$0\" && mv \"$0.image\" \"$0\"");
   }
 
+  /** Makes the empty folder, for the user that servers run as. */
+  void create() {
+    try {
+      Host.handOver(Files.createDirectory(folder));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   void copyAsStandby(Path target) {
     run(
         ("cp -a \"$0\" '%1$s' && cd '%1$s' && rm -rf pg_replslot/* postgresql.auto.conf"

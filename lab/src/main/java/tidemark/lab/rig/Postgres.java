@@ -100,11 +100,7 @@ public final class Postgres implements AutoCloseable {
   }
 
   private void initialize() {
-    try {
-      Host.handOver(Files.createDirectory(dataFolder()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    new Disk(dataFolder()).create();
     List<String> command =
         List.of(
             binaries + "/initdb",

@@ -16,14 +16,12 @@ record BankSource(Postgres server, Bank loaded, Bank busy) implements Source {
   /** Ends a query on Tidemark's slot. */
   static final String SLOT = " FROM pg_replication_slots WHERE slot_name NOT LIKE 'bank_truth%'";
 
-  static BankSource open(Postgres server, Staging staging, long seed) {
-    BankLoad load = BankLoad.of(seed, staging.scale.accounts(), BankLoad.Keys.SKEWED, staging.rate);
+  static BankSource open(Postgres server, Needs needs, long seed) {
+    BankLoad load = BankLoad.of(seed, needs.scale.accounts(), BankLoad.Keys.SKEWED, needs.rate);
     Database database = server.createDatabase("bank");
     Bank bank =
-        staging.hasStatements
-            ? Bank.open(database, load, staging.batches)
-            : Bank.open(database, load);
-    Bank busy = staging.busyElsewhere ? Bank.open(server.createDatabase("elsewhere"), load) : bank;
+        needs.hasStatements ? Bank.open(database, load, needs.batches) : Bank.open(database, load);
+    Bank busy = needs.busyElsewhere ? Bank.open(server.createDatabase("elsewhere"), load) : bank;
     return new BankSource(server, bank, busy);
   }
 

@@ -21,30 +21,30 @@ final class Batches {
   private Batches() {}
 
   static List<Variant> variants() {
-    UnaryOperator<Staging> apart =
-        staging ->
-            nightly(staging)
+    UnaryOperator<Needs> apart =
+        needs ->
+            nightly(needs)
                 .shape(
-                    staging.scale.pick(
+                    needs.scale.pick(
                         Shape.FULL, Shape.parse("coordination+queue+gate,capture,apply")));
     return List.of(
         new Variant("commit", Batches::nightly, Batches::commit),
         new Variant("kill-capture", apart, run -> kill(run, Batches::capture)),
         new Variant("kill-worker", apart, run -> kill(run, Batches::worker)),
         new Variant(
-            "kill-replica", Batches::nightly, run -> kill(run, r -> r.stage().replicaAsVictim())),
+            "kill-replica", Batches::nightly, run -> kill(run, r -> r.scene().replicaAsVictim())),
         new Variant("leftovers", Batches::threeAtOnce, Batches::leftovers));
   }
 
-  static Staging nightly(Staging staging) {
-    return staging.batches(staging.scale.batch());
+  static Needs nightly(Needs needs) {
+    return needs.batches(needs.scale.batch());
   }
 
-  private static Staging threeAtOnce(Staging staging) {
-    Scale scale = staging.scale;
+  private static Needs threeAtOnce(Needs needs) {
+    Scale scale = needs.scale;
     long rows = scale.pick(5_000_000, 300_000);
     long fewer = scale.pick(1_000_000, 300_000);
-    return staging.batches(
+    return needs.batches(
         scale.batch(rows, rows / 10, 1, Batch.Outcome.COMMIT),
         scale.batch(fewer, 0, scale.pick(5, 2), Batch.Outcome.COMMIT),
         scale.batch(fewer, 0, scale.pick(10, 3), Batch.Outcome.ABORT));
@@ -56,15 +56,15 @@ final class Batches {
     awaitMidStream(run, () -> {});
     long staged = 0;
     // A reading counts only if the batch is still open after it.
-    for (long now = run.stage().stagedBytes();
+    for (long now = run.scene().stagedBytes();
         run.source().isBatchPending(0);
-        now = run.stage().stagedBytes()) {
+        now = run.scene().stagedBytes()) {
       staged = Math.max(staged, now);
       Wait.sleep(Duration.ofMillis(200));
     }
     double committed = run.event("the batch commits");
     String largestChunk =
-        run.stage().replica().value("SELECT max(octet_length(changes)) FROM tidemark_data.stage");
+        run.scene().replica().value("SELECT max(octet_length(changes)) FROM tidemark_data.stage");
     sheet.promise("it is streamed before its commit", staged > 0, Quantity.showBytes(staged));
     if (!largestChunk.isEmpty()) {
       sheet.figure("its largest chunk", Long.parseLong(largestChunk) / 1e3, "kB");
@@ -101,7 +101,7 @@ final class Batches {
                   }
                 },
                 task -> new Thread(task).start());
-    run.await("chunks to be staged", () -> run.stage().stagedBytes() > 0);
+    run.await("chunks to be staged", () -> run.scene().stagedBytes() > 0);
     run.event("the batch's first chunks are staged");
     whileOpen.run();
     isLate.complete(false);
@@ -114,7 +114,7 @@ final class Batches {
   }
 
   private static void killInMidStream(Run run, Victim victim) {
-    long staged = run.stage().stagedBytes();
+    long staged = run.scene().stagedBytes();
     victim.kill().run();
     run.event("kill -9 of " + victim.name() + ", in mid-stream");
     run.sheet()
@@ -125,24 +125,24 @@ final class Batches {
   }
 
   private static Victim capture(Run run) {
-    return Victim.of(run.stage().cluster().node(run.status().capture()));
+    return Victim.of(run.scene().cluster().node(run.status().capture()));
   }
 
   /** The node that applies the batch's first channel. */
   private static Victim worker(Run run) {
     Status status = run.awaitStatus("a placement", s -> s.channels().get(0).node() != null);
-    return Victim.of(run.stage().cluster().node(status.channels().get(0).node()));
+    return Victim.of(run.scene().cluster().node(status.channels().get(0).node()));
   }
 
   private static void kill(Run run, Function<Run, Victim> choice) {
-    Database replica = run.stage().replica();
+    Database replica = run.scene().replica();
     long lastRow = Long.parseLong(replica.value("SELECT max(id) FROM statements"));
     Victim first = choice.apply(run);
     awaitMidStream(run, () -> killInMidStream(run, first));
     first.start().run();
     Victim victim;
     // With its last row locked, the batch cannot be finished between the look and the kill.
-    try (ReplicaLock unused = ReplicaLock.onRow(run.stage().replica(), "statements", lastRow)) {
+    try (ReplicaLock unused = ReplicaLock.onRow(run.scene().replica(), "statements", lastRow)) {
       run.await("the batch's end", () -> !run.source().isBatchPending(0));
       run.event("the batch commits");
       run.await("the batch to be half applied", () -> rowsUnderWay(replica) > 0);
@@ -164,7 +164,7 @@ final class Batches {
   }
 
   private static void leftovers(Run run) {
-    Database replica = run.stage().replica();
+    Database replica = run.scene().replica();
     long streams = 0;
     while (IntStream.range(0, 3).anyMatch(run.source()::isBatchPending)) {
       String now = replica.value("SELECT count(DISTINCT stream) FROM tidemark_data.stage");
@@ -176,7 +176,7 @@ final class Batches {
       run.awaitLsn(run.awaitBatchEnd(batch));
     }
     run.sheet().proof("all three were staged at once", streams == 3, streams + " were");
-    run.await("the stage to be emptied", () -> run.stage().stagedBytes() == 0);
+    run.await("the stage to be emptied", () -> run.scene().stagedBytes() == 0);
     run.sheet().figure("lag is under 1 s again after", run.recover(ended), "s");
   }
 }

@@ -61,8 +61,8 @@ final class Blackout {
 
   private static void loseEverything(Run run) {
     List<Machine> all = new ArrayList<>();
-    run.stage().cluster().nodes().forEach(node -> all.add(Machine.of(run, node)));
-    run.stage().site().servers().forEach(server -> all.add(Machine.of(server)));
+    run.scene().cluster().nodes().forEach(node -> all.add(Machine.of(run, node)));
+    run.scene().site().servers().forEach(server -> all.add(Machine.of(server)));
     run.event("kill every node, head and copy");
     all.forEach(Fault.PAUSE::strike);
     all.forEach(Fault.KILL::strike);

@@ -9,7 +9,7 @@ import tidemark.node.monitor.Status;
 record Copies(Run run, int shard) implements Crew {
   @Override
   public List<Machine> machines() {
-    return run.stage().site().copiesOf(shard).stream().map(Machine::of).toList();
+    return run.scene().site().copiesOf(shard).stream().map(Machine::of).toList();
   }
 
   @Override
@@ -39,14 +39,14 @@ record Copies(Run run, int shard) implements Crew {
 
   /** From the gates' logs, since a small copy is built between two looks at the status. */
   long timesBuilt(Machine copy) {
-    return run.stage().cluster().nodesWith("gate").stream()
+    return run.scene().cluster().nodesWith("gate").stream()
         .flatMap(gate -> gate.log().lines())
         .filter(line -> line.endsWith("copy " + copy.name() + " is built"))
         .count();
   }
 
   private boolean statusSays(Machine copy, Predicate<Status.Copy> claim) {
-    return run.stage().status().stream()
+    return run.scene().status().stream()
         .flatMap(status -> status.copies().stream())
         .filter(each -> each.name().equals(copy.name()))
         .anyMatch(claim);

@@ -57,17 +57,17 @@ final class Crash {
             "zombies", standby("coordination+queue+gate,2xcapture,2xapply"), Crash::zombies));
   }
 
-  private static UnaryOperator<Staging> standby(String small) {
-    return staging -> staging.shape(staging.scale.pick(Shape.STANDBY, Shape.parse(small)));
+  private static UnaryOperator<Needs> standby(String small) {
+    return needs -> needs.shape(needs.scale.pick(Shape.STANDBY, Shape.parse(small)));
   }
 
   /** Every victim suffers every fault, in an order and in company that the seed decides. */
   private static void atRandom(Run run) {
     Random random = new Random(run.seed());
     List<Victim> victims = new ArrayList<>();
-    run.stage().cluster().nodes().forEach(node -> victims.add(Victim.of(node)));
+    run.scene().cluster().nodes().forEach(node -> victims.add(Victim.of(node)));
     victims.add(run.source().victim());
-    victims.add(run.stage().replicaAsVictim());
+    victims.add(run.scene().replicaAsVictim());
     List<Blow> deck = new ArrayList<>();
     for (Harm fault : Harm.values()) {
       victims.forEach(victim -> deck.add(new Blow(fault, victim)));
@@ -157,7 +157,7 @@ final class Crash {
         status -> !Nodes.workers(status).isEmpty() && !Nodes.workers(status).contains(worker),
         status -> Nodes.workers(status).contains(worker));
     String capture = run.status().capture();
-    Child node = run.stage().cluster().node(capture);
+    Child node = run.scene().cluster().node(capture);
     int logged = node.log().length();
     zombie(
         run,
@@ -173,7 +173,7 @@ final class Crash {
    */
   private static void zombie(
       Run run, String name, Predicate<Status> isReplaced, Predicate<Status> hasNoticed) {
-    Child node = run.stage().cluster().node(name);
+    Child node = run.scene().cluster().node(name);
     Sheet sheet = run.sheet();
     node.pause();
     double paused = run.event("pause " + name);
@@ -196,6 +196,6 @@ final class Crash {
 
   private static String appliedPositions(Run run) {
     String sql = "SELECT applied_lsn, ordinal FROM tidemark_data.channel ORDER BY channel";
-    return run.stage().replica().rows(sql).toString();
+    return run.scene().replica().rows(sql).toString();
   }
 }

@@ -116,14 +116,14 @@ final class Failover {
     Shape full = Shape.parse("3xcoordination,3xqueue,2xcapture,2xgate,2xapply");
     return new Variant(
         "blackout",
-        staging -> needs(staging, Role.GATE, List.of()).shape(staging.scale.pick(full, small)),
+        needs -> prepare(needs, Role.GATE, List.of()).shape(needs.scale.pick(full, small)),
         Blackout::play);
   }
 
   private static Variant lastWitness() {
     return new Variant(
         "queue-last-witness",
-        staging -> needs(staging, Role.QUEUE, List.of(CUT)),
+        needs -> prepare(needs, Role.QUEUE, List.of(CUT)),
         Failover::lastWitness);
   }
 
@@ -166,28 +166,28 @@ final class Failover {
     String name = role + "-" + String.join(",", faults.stream().map(Fault::toString).toList());
     return new Variant(
         name,
-        staging -> needs(staging, role, faults),
+        needs -> prepare(needs, role, faults),
         run -> faults.forEach(fault -> play(run, role, fault)));
   }
 
-  private static Staging needs(Staging staging, Role role, List<Fault> faults) {
-    Scale scale = staging.scale;
+  private static Needs prepare(Needs needs, Role role, List<Fault> faults) {
+    Scale scale = needs.scale;
     Site.Layout layout = Site.Layout.of(scale.pick(3, 2), 2);
     boolean cuts = faults.stream().anyMatch(Fault::isCut);
-    staging.shape(scale.pick(Shape.STANDBY, Shape.parse(role.smallShape))).site(layout);
+    needs.shape(scale.pick(Shape.STANDBY, Shape.parse(role.smallShape))).site(layout);
     if (faults.contains(GIVEN_UP)) {
-      staging.set("apply.give-up", 2 * scale.outage().toSeconds() + "s");
+      needs.set("apply.give-up", 2 * scale.outage().toSeconds() + "s");
       // Frames are trimmed a ledger at a time.
-      staging.set("queue.rollover", scale.pick("1MB", "32kB"));
+      needs.set("queue.rollover", scale.pick("1MB", "32kB"));
     }
     return switch (role) {
-      case QUEUE -> cuts || faults.contains(SLOW_DISK) ? staging.queueWires() : staging;
-      case CAPTURE, GATE, APPLY -> cuts ? staging.wires(role.toString()) : staging;
-      case COPY, HEAD -> cuts ? staging.site(layout.withWires()) : staging;
+      case QUEUE -> cuts || faults.contains(SLOW_DISK) ? needs.queueWires() : needs;
+      case CAPTURE, GATE, APPLY -> cuts ? needs.wires(role.toString()) : needs;
+      case COPY, HEAD -> cuts ? needs.site(layout.withWires()) : needs;
       case SITE ->
-          staging
+          needs
               .secondSite(Site.Layout.ONE_SERVER.withWires())
-              .set("nodes." + scale.pick("apply2", "apply1") + ".site", Stage.SECOND_SITE);
+              .set("nodes." + scale.pick("apply2", "apply1") + ".site", Scene.SECOND_SITE);
     };
   }
 
@@ -201,7 +201,7 @@ final class Failover {
   }
 
   private static Crew crew(Run run, Role role) {
-    int shards = run.stage().site().layout().shards();
+    int shards = run.scene().site().layout().shards();
     return switch (role) {
       case COPY -> new Copies(run, Math.floorMod(run.seed(), shards));
       case HEAD, SITE -> new SiteHeads(run);

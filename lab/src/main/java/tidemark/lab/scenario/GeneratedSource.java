@@ -10,18 +10,18 @@ import tidemark.lab.workload.Workload;
 
 /** The generator. It has one database only, so being busy elsewhere is aborting everything. */
 record GeneratedSource(GeneratorProcess generator) implements Source {
-  static GeneratedSource open(Staging staging, long seed) {
+  static GeneratedSource open(Needs needs, long seed) {
     Workload bank =
-        Workload.load(staging.hasStatements ? "batch" : "bank")
-            .withSize(staging.scale.accounts() / 1e6)
-            .withRate(staging.rate);
+        Workload.load(needs.hasStatements ? "batch" : "bank")
+            .withSize(needs.scale.accounts() / 1e6)
+            .withRate(needs.rate);
     Transactions usual = bank.transactions();
     Transactions transactions =
-        staging.busyElsewhere ? new Transactions(usual.rows(), usual.tables(), 0, 1) : usual;
+        needs.busyElsewhere ? new Transactions(usual.rows(), usual.tables(), 0, 1) : usual;
     return new GeneratedSource(
         GeneratorProcess.start(
             new Workload(
-                seed, bank.rate(), transactions, bank.tables(), staging.batches, bank.readers())));
+                seed, bank.rate(), transactions, bank.tables(), needs.batches, bank.readers())));
   }
 
   @Override

@@ -21,21 +21,21 @@ final class InStep {
     return List.of(
         new Variant(
             "time",
-            staging -> Batches.nightly(staging).set("apply.skew", "1s"),
+            needs -> Batches.nightly(needs).set("apply.skew", "1s"),
             run -> keepInStep(run, SkewGauge.Measure.TIME, SECOND_MICROS)),
         new Variant(
             "log",
-            staging -> Batches.nightly(staging).set("apply.skew", logSkew(staging.scale) + "B"),
+            needs -> Batches.nightly(needs).set("apply.skew", logSkew(needs.scale) + "B"),
             run -> keepInStep(run, SkewGauge.Measure.LOG, logSkew(run.scale()))),
         new Variant(
             "one-byte",
-            staging -> Batches.nightly(staging).rate(SINGLE_FILE_RATE).set("apply.skew", "1B"),
+            needs -> Batches.nightly(needs).rate(SINGLE_FILE_RATE).set("apply.skew", "1B"),
             run -> keepInStep(run, SkewGauge.Measure.LOG, 1)),
         new Variant(
             "catch-up",
-            staging ->
-                staging.shape(
-                    staging.scale.pick(
+            needs ->
+                needs.shape(
+                    needs.scale.pick(
                         Shape.FULL, Shape.parse("coordination+queue+capture+apply,gate"))),
             InStep::catchUp));
   }
@@ -46,13 +46,13 @@ final class InStep {
   }
 
   private static void keepInStep(Run run, SkewGauge.Measure measure, long skew) {
-    try (SkewGauge gauge = new SkewGauge(run.stage().replica(), measure)) {
+    try (SkewGauge gauge = new SkewGauge(run.scene().replica(), measure)) {
       run.await("the batch's end", () -> !run.source().isBatchPending(0));
       double committed = run.event("the batch commits");
       run.awaitLsn(run.awaitBatchEnd(0));
       run.sheet().figure("batch: lag is under 1 s again after", run.recover(committed), "s");
       stallAndRestart(run, measure, skew);
-      Victim replica = run.stage().replicaAsVictim();
+      Victim replica = run.scene().replicaAsVictim();
       replica.kill().run();
       double killed = run.event("kill -9 of the replica");
       replica.start().run();
@@ -70,10 +70,10 @@ final class InStep {
 
   /** Workers and gate restart while the others stand at the limit, with much more in the queues. */
   private static void stallAndRestart(Run run, SkewGauge.Measure measure, long skew) {
-    LocalCluster cluster = run.stage().cluster();
+    LocalCluster cluster = run.scene().cluster();
     long account = run.source().hottestAccount();
-    try (ReplicaLock lock = ReplicaLock.onRow(run.stage().replica(), "accounts", account);
-        SkewGauge gauge = new SkewGauge(run.stage().replica(), measure)) {
+    try (ReplicaLock lock = ReplicaLock.onRow(run.scene().replica(), "accounts", account);
+        SkewGauge gauge = new SkewGauge(run.scene().replica(), measure)) {
       double began = run.event("a session on the replica locks account " + account);
       run.await("a worker to wait for the lock", lock::blocksAWorker);
       Lsn bound = run.source().end();
@@ -100,8 +100,8 @@ final class InStep {
 
   private static void catchUp(Run run) {
     double free = drain(run, "with no skew", () -> {});
-    run.stage().cluster().set("apply.skew", "1s");
-    try (SkewGauge gauge = new SkewGauge(run.stage().replica(), SkewGauge.Measure.TIME)) {
+    run.scene().cluster().set("apply.skew", "1s");
+    try (SkewGauge gauge = new SkewGauge(run.scene().replica(), SkewGauge.Measure.TIME)) {
       // The load resumes only once the gate that knows no skew is down.
       double inStep = drain(run, "with a skew of 1 s", run.source()::startLoad);
       run.sheet()
@@ -119,7 +119,7 @@ final class InStep {
    */
   private static double drain(Run run, String how, Runnable alsoOnceDown) {
     LoadedSource source = run.source().loaded();
-    Victim gate = Victim.of(run.stage().cluster().nodesWith("gate").get(0));
+    Victim gate = Victim.of(run.scene().cluster().nodesWith("gate").get(0));
     gate.kill().run();
 
     alsoOnceDown.run();

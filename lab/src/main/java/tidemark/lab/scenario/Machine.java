@@ -22,8 +22,8 @@ record Machine(Victim victim, Disk disk, Cables cables, Optional<Postgres> serve
             () -> run.takeDown(node, plain.stop()),
             () -> run.bringUp(node),
             plain.freezer());
-    Disk disk = new Disk(run.stage().cluster().dataFolder(node.name()));
-    return new Machine(victim, disk, run.stage().cables(node), Optional.empty(), disk::erase);
+    Disk disk = new Disk(run.scene().cluster().dataFolder(node.name()));
+    return new Machine(victim, disk, run.scene().cables(node), Optional.empty(), disk::erase);
   }
 
   static Machine of(Site.Server server) {

@@ -23,7 +23,7 @@ record Nodes(Run run, Member.Role role) implements Crew {
 
   @Override
   public List<Machine> machines() {
-    return run.stage().cluster().nodesWith(role.toString()).stream()
+    return run.scene().cluster().nodesWith(role.toString()).stream()
         .map(node -> Machine.of(run, node))
         .toList();
   }
@@ -31,7 +31,7 @@ record Nodes(Run run, Member.Role role) implements Crew {
   @Override
   public boolean isAtWork(Machine machine) {
     String name = machine.name();
-    Member member = run.stage().member(name);
+    Member member = run.scene().member(name);
     return switch (role) {
       case COORDINATION, QUEUE -> listens(member.queuePort());
       case CAPTURE -> statusSays(status -> name.equals(status.capture()));
@@ -63,7 +63,7 @@ record Nodes(Run run, Member.Role role) implements Crew {
    */
   private boolean isPlaced(Machine machine) {
     Map<String, List<String>> latest = new HashMap<>();
-    run.stage().cluster().nodesWith("gate").stream()
+    run.scene().cluster().nodesWith("gate").stream()
         .flatMap(gate -> gate.log().lines())
         .sorted(Comparator.comparing(line -> line.split(" INFO", 2)[0]))
         .flatMap(line -> PLACED.matcher(line).results())
@@ -72,7 +72,7 @@ record Nodes(Run run, Member.Role role) implements Crew {
   }
 
   private boolean statusSays(Predicate<Status> claim) {
-    return run.stage().status().filter(claim).isPresent();
+    return run.scene().status().filter(claim).isPresent();
   }
 
   /** The nodes that apply some channel. */

@@ -20,19 +20,19 @@ final class Quiet {
   static List<Variant> variants() {
     return List.of(
         new Variant("idle", Quiet::withEmptyChannel, Quiet::idle),
-        new Variant("elsewhere", Staging::busyElsewhere, Quiet::elsewhere),
+        new Variant("elsewhere", Needs::busyElsewhere, Quiet::elsewhere),
         new Variant(
             "heartbeats",
-            staging -> withEmptyChannel(staging).proxied().set("queue.manifests", "false"),
+            needs -> withEmptyChannel(needs).proxied().set("queue.manifests", "false"),
             Quiet::heartbeats),
         new Variant(
             "manifest",
-            staging -> withEmptyChannel(staging, oneRow(staging.scale)).proxied(),
+            needs -> withEmptyChannel(needs, oneRow(needs.scale)).proxied(),
             Quiet::manifest));
   }
 
-  private static Staging withEmptyChannel(Staging staging, Batch... writes) {
-    return staging.statements(Integer.toString(CHANNEL), writes);
+  private static Needs withEmptyChannel(Needs needs, Batch... writes) {
+    return needs.statements(Integer.toString(CHANNEL), writes);
   }
 
   private static Batch oneRow(Scale scale) {
@@ -155,12 +155,12 @@ final class Quiet {
   }
 
   private static double cut(Run run, QueueProxy.Cut cut) {
-    run.stage().proxy().cut(CHANNEL, cut);
+    run.scene().proxy().cut(CHANNEL, cut);
     return run.event("empty channel " + CHANNEL + ": " + cut);
   }
 
   private static void heal(Run run, QueueProxy.Cut cut) {
-    QueueProxy proxy = run.stage().proxy();
+    QueueProxy proxy = run.scene().proxy();
     run.sheet().proof(cut + ": packets were stopped", proxy.withheld() > 0, "" + proxy.withheld());
     proxy.heal();
     double healed = run.event("the way is open again");

@@ -37,7 +37,7 @@ final class Run implements AutoCloseable {
   private static final Duration RECOVERY_PATIENCE = Duration.ofSeconds(45);
   private static final Duration TICK = Duration.ofMillis(200);
 
-  private final Stage stage;
+  private final Scene scene;
   private final Scenario.Choices choices;
   private final Sheet sheet = new Sheet();
   private final Set<String> down = new HashSet<>();
@@ -48,17 +48,17 @@ final class Run implements AutoCloseable {
   private final Watch watch;
 
   /** Returns when the replica is readable and the load has warmed up. */
-  Run(Stage stage, Scenario.Choices choices, PrintStream out) {
-    this.stage = stage;
+  Run(Scene scene, Scenario.Choices choices, PrintStream out) {
+    this.scene = scene;
     this.choices = choices;
-    LoadedSource source = stage.source().loaded();
-    stage.cluster().awaitReadable(FIRST_COPY_PATIENCE);
-    stage.replica().execute("CHECKPOINT");
-    checker = Checker.start(stage.site().uri(), source.truth(), scale().pick(Readers.DEFAULT, FEW));
-    stage.status(); // The first takes long, which must not count as time to name a cause.
-    stage.source().startLoad();
+    LoadedSource source = scene.source().loaded();
+    scene.cluster().awaitReadable(FIRST_COPY_PATIENCE);
+    scene.replica().execute("CHECKPOINT");
+    checker = Checker.start(scene.site().uri(), source.truth(), scale().pick(Readers.DEFAULT, FEW));
+    scene.status(); // The first takes long, which must not count as time to name a cause.
+    scene.source().startLoad();
     Wait.sleep(scale().warmUp());
-    memory = new Memory(stage.cluster());
+    memory = new Memory(scene.cluster());
     probe = checker.probeLag(source);
     watch = new Watch(probe, memory, out);
   }
@@ -94,17 +94,17 @@ final class Run implements AutoCloseable {
     probe.finish(PATIENCE);
     watch.close();
     checker.finish(end, PATIENCE);
-    await("the replica's stage to be empty", () -> stage.stagedBytes() == 0);
+    await("the replica's stage to be empty", () -> scene.stagedBytes() == 0);
     sheet.kept("the replica catches up, and nothing is left staged", "at " + end);
     sheet.kept("no node ends by itself, with 512 MB of heap", "");
   }
 
-  Stage stage() {
-    return stage;
+  Scene scene() {
+    return scene;
   }
 
   Source source() {
-    return stage.source();
+    return scene.source();
   }
 
   Scale scale() {
@@ -145,7 +145,7 @@ final class Run implements AutoCloseable {
   }
 
   boolean hasStarted(String node) {
-    String log = stage.cluster().node(node).log();
+    String log = scene.cluster().node(node).log();
     return log.indexOf("has started as", logLengthAtStart.getOrDefault(node, 0)) >= 0;
   }
 
@@ -174,7 +174,7 @@ final class Run implements AutoCloseable {
         Wait.until(
             PATIENCE,
             () -> {
-              stage.cluster().nodes().stream()
+              scene.cluster().nodes().stream()
                   .filter(node -> !down.contains(node.name()))
                   .forEach(Child::requireAlive);
               return condition.getAsBoolean();
@@ -186,7 +186,7 @@ final class Run implements AutoCloseable {
 
   Status awaitStatus(String what, Predicate<Status> wanted) {
     Deque<Status> found = new ArrayDeque<>();
-    await(what, () -> stage.status().filter(wanted).map(found::add).isPresent());
+    await(what, () -> scene.status().filter(wanted).map(found::add).isPresent());
     return found.getFirst();
   }
 
@@ -266,7 +266,7 @@ final class Run implements AutoCloseable {
 
   private ProblemException stuck(String message) {
     String status =
-        stage.status().map(last -> "it waits for " + last.waitingFor()).orElse("no gate answers");
+        scene.status().map(last -> "it waits for " + last.waitingFor()).orElse("no gate answers");
     return new ProblemException(message, "As to the status, " + status + ".", "");
   }
 

@@ -4,7 +4,7 @@ import java.io.PrintStream;
 import java.util.List;
 import java.util.Locale;
 
-/** The scenarios, and how one of their variants is played from an empty stage to its report. */
+/** The scenarios, and how one of their variants is played from an empty scene to its report. */
 enum Scenario {
   STALL,
   QUIET,
@@ -35,22 +35,22 @@ enum Scenario {
   }
 
   Report play(Variant variant, Choices choices, PrintStream out) {
-    Staging staging = variant.needs().apply(new Staging(choices.scale()));
+    Needs needs = variant.needs().apply(new Needs(choices.scale()));
     out.printf(
         Locale.ROOT,
         "%n%s, variant %s: %s source, %,.0f transactions a second, %d channels, seed %d%n",
         this,
         variant.name(),
         choices.source(),
-        staging.rate,
+        needs.rate,
         choices.scale().channels(),
         choices.seed());
-    try (Stage stage = new Stage(staging, choices.source(), choices.seed());
-        Run run = new Run(stage, choices, out)) {
+    try (Scene scene = new Scene(needs, choices.source(), choices.seed());
+        Run run = new Run(scene, choices, out)) {
       Report report = run.play(this + "/" + variant.name(), variant.script());
       out.print(report.text());
       if (!report.passed()) {
-        out.println(stage.cluster().logTails());
+        out.println(scene.cluster().logTails());
       }
       return report;
     }

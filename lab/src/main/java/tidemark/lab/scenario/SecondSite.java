@@ -16,7 +16,7 @@ final class SecondSite {
     this.run = run;
     this.name = name;
     this.fault = fault;
-    site = run.stage().secondSite();
+    site = run.scene().secondSite();
   }
 
   void play(double lagGoalSeconds) {

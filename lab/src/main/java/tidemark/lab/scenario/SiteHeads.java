@@ -16,7 +16,7 @@ record SiteHeads(Run run) implements Crew {
 
   @Override
   public List<Machine> machines() {
-    return run.stage().site().heads().stream().map(Machine::of).toList();
+    return run.scene().site().heads().stream().map(Machine::of).toList();
   }
 
   @Override
@@ -35,7 +35,7 @@ record SiteHeads(Run run) implements Crew {
   boolean driverFindsTheActiveOne(Machine first) {
     String hosts =
         "127.0.0.1:%d,%s"
-            .formatted(server(first).postgres().port(), run.stage().site().uri().split("@", 2)[1]);
+            .formatted(server(first).postgres().port(), run.scene().site().uri().split("@", 2)[1]);
     // The driver would otherwise remember for ten seconds which one was the primary.
     String options = "?user=postgres&targetServerType=primary&hostRecheckSeconds=0";
     try (Connection connection =
@@ -65,7 +65,7 @@ record SiteHeads(Run run) implements Crew {
   }
 
   Site.Server server(Machine head) {
-    return run.stage().site().heads().stream()
+    return run.scene().site().heads().stream()
         .filter(server -> server.name().equals(head.name()))
         .findFirst()
         .orElseThrow();

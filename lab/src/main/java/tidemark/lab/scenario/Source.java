@@ -20,7 +20,7 @@ sealed interface Source extends AutoCloseable permits GeneratedSource, BankSourc
 
   LoadedSource loaded();
 
-  /** Starts the load that the staging asks for. */
+  /** Starts the load that the variant asks for. */
   void startLoad();
 
   /** Where the log ends now. The replica is sure to get there only while the load goes on. */

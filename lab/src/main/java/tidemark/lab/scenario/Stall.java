@@ -16,14 +16,14 @@ final class Stall {
 
   static List<Variant> variants() {
     return List.of(
-        new Variant("lock", staging -> staging, Stall::onLock),
-        new Variant("queue", Staging::proxied, Stall::onQueue));
+        new Variant("lock", needs -> needs, Stall::onLock),
+        new Variant("queue", Needs::proxied, Stall::onQueue));
   }
 
   private static void onLock(Run run) {
     long account = run.source().hottestAccount();
     long rows = rowsSoFar(run);
-    try (ReplicaLock lock = ReplicaLock.onRow(run.stage().replica(), "accounts", account)) {
+    try (ReplicaLock lock = ReplicaLock.onRow(run.scene().replica(), "accounts", account)) {
       double began = run.event("a session on the replica locks account " + account);
       run.await("a worker to wait for the lock", lock::blocksAWorker);
       Lsn bound = run.source().end();
@@ -41,11 +41,11 @@ final class Stall {
   /** By the replica's own rows. With a skew there would be more. */
   private static List<Integer> behind(Run run, Lsn bound) {
     String sql = "SELECT channel FROM tidemark.progress WHERE reach_lsn <= '%s'".formatted(bound);
-    return run.stage().replica().rows(sql).stream().map(Integer::valueOf).toList();
+    return run.scene().replica().rows(sql).stream().map(Integer::valueOf).toList();
   }
 
   private static void onQueue(Run run) {
-    QueueProxy proxy = run.stage().proxy();
+    QueueProxy proxy = run.scene().proxy();
     int channel = new Random(run.seed()).nextInt(run.scale().channels());
     long rows = rowsSoFar(run);
     proxy.cut(channel, QueueProxy.Cut.APPENDS_LOST);

@@ -26,7 +26,7 @@ final class Throttle {
     return List.of(
         new Variant("cap", Throttle::capped, Throttle::cap),
         new Variant("disk", Throttle::onSmallDisk, Throttle::disk),
-        new Variant("large", staging -> Batches.nightly(capped(staging)), Throttle::large),
+        new Variant("large", needs -> Batches.nightly(capped(needs)), Throttle::large),
         new Variant("slot", Set.of(Source.Kind.POSTGRES), Throttle::withSlotLimit, Throttle::slot));
   }
 
@@ -38,23 +38,23 @@ final class Throttle {
     return scale.pick(4096L << 20, 256L << 20);
   }
 
-  private static Staging capped(Staging staging) {
-    return staging.set("queue.cap", capBytes(staging.scale) + "B");
+  private static Needs capped(Needs needs) {
+    return needs.set("queue.cap", capBytes(needs.scale) + "B");
   }
 
   /** A small load would take minutes to fill the memory that capture has for unanswered frames. */
-  private static Staging onSmallDisk(Staging staging) {
-    staging.smallDisk(staging.scale.pick(6L << 30, 1L << 30));
-    return staging.scale.size() == Scale.Size.FULL ? staging : capped(staging);
+  private static Needs onSmallDisk(Needs needs) {
+    needs.smallDisk(needs.scale.pick(6L << 30, 1L << 30));
+    return needs.scale.size() == Scale.Size.FULL ? needs : capped(needs);
   }
 
-  private static Staging withSlotLimit(Staging staging) {
-    return capped(staging)
-        .setOnSource("max_slot_wal_keep_size", (slotLimitBytes(staging.scale) >> 20) + "MB");
+  private static Needs withSlotLimit(Needs needs) {
+    return capped(needs)
+        .setOnSource("max_slot_wal_keep_size", (slotLimitBytes(needs.scale) >> 20) + "MB");
   }
 
   private static void cap(Run run) {
-    try (ReplicaLock unused = ReplicaLock.onTable(run.stage().replica(), "accounts")) {
+    try (ReplicaLock unused = ReplicaLock.onTable(run.scene().replica(), "accounts")) {
       standStill(run, run.event("a session on the replica locks all accounts"), () -> {});
       long queued = run.status().channels().stream().mapToLong(Status.Channel::queuedBytes).sum();
       run.sheet()
@@ -67,7 +67,7 @@ final class Throttle {
   }
 
   private static void disk(Run run) {
-    SmallDisk disk = run.stage().disk();
+    SmallDisk disk = run.scene().disk();
     disk.fill();
     // The queue nodes free what they can, which the ballast then takes too.
     standStill(run, run.event("another file fills the queues' disk"), disk::fill);
@@ -127,7 +127,7 @@ final class Throttle {
 
   /** How often capture has connected to the source's log. */
   static long connections(Run run) {
-    return run.stage().cluster().nodesWith("capture").stream()
+    return run.scene().cluster().nodesWith("capture").stream()
         .flatMap(node -> node.log().lines())
         .filter(line -> line.contains("following the source's log"))
         .count();
@@ -135,7 +135,7 @@ final class Throttle {
 
   private static void large(Run run) {
     long cap = capBytes(run.scale());
-    run.await("more than the cap to be staged", () -> run.stage().stagedBytes() > 2 * cap);
+    run.await("more than the cap to be staged", () -> run.scene().stagedBytes() > 2 * cap);
     run.event("more than twice the cap is staged");
     run.sheet().shown("the transaction is over twice the cap", Quantity.showBytes(cap));
     run.await("the batch's end", () -> !run.source().isBatchPending(0));
@@ -148,7 +148,7 @@ final class Throttle {
   private static void slot(Run run) {
     Database source = run.source().database().orElseThrow();
     long limit = slotLimitBytes(run.scale());
-    try (ReplicaLock unused = ReplicaLock.onTable(run.stage().replica(), "accounts")) {
+    try (ReplicaLock unused = ReplicaLock.onTable(run.scene().replica(), "accounts")) {
       run.event("a session on the replica locks all accounts");
       Status early = run.awaitStatus("capture to be throttled", s -> s.throttled() != null);
       run.sheet().proof("no warning at first", early.warnings().isEmpty(), "");

@@ -6,8 +6,8 @@ import java.util.function.UnaryOperator;
 
 /** One way to play a scenario: what it needs, and what then happens. */
 record Variant(
-    String name, Set<Source.Kind> sources, UnaryOperator<Staging> needs, Consumer<Run> script) {
-  Variant(String name, UnaryOperator<Staging> needs, Consumer<Run> script) {
+    String name, Set<Source.Kind> sources, UnaryOperator<Needs> needs, Consumer<Run> script) {
+  Variant(String name, UnaryOperator<Needs> needs, Consumer<Run> script) {
     this(name, Set.of(Source.Kind.values()), needs, script);
   }
 }

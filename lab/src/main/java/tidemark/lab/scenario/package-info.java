@@ -1,10 +1,10 @@
 /**
- * The failures that bite, staged on real processes.
+ * The failures that bite, brought about on real processes.
  *
- * <p>A {@link tidemark.lab.scenario.Scenario} has variants. Each says in a {@code Staging} what it
- * needs, gets a fresh {@code Stage} (source, replica and cluster), and acts out its script through
- * a {@code Run}, while the outside checker reads. Faults come from outside: locks, signals, a proxy
- * that loses packets, a ballast file. The product has no hook for any of them.
+ * <p>A {@link tidemark.lab.scenario.Scenario} has variants. Each says what it {@code Needs}, gets a
+ * fresh {@code Scene} (source, replica and cluster), and acts out its script through a {@code Run},
+ * while the outside checker reads. Faults come from outside: locks, signals, a proxy that loses
+ * packets, a ballast file. The product has no hook for any of them.
  *
  * <p>A script writes findings of four kinds on its {@code Sheet}. A <em>promise</em> must hold on
  * any machine, so scripts wait for outcomes and compare LSNs, never durations. A <em>proof</em>

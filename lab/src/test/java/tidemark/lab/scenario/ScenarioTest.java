@@ -74,11 +74,11 @@ class ScenarioTest {
     Variant sabotage =
         new Variant(
             "sabotage",
-            staging -> staging,
+            needs -> needs,
             run -> {
-              String postings = run.stage().storageOf("postings");
+              String postings = run.scene().storageOf("postings");
               run.awaitLsn(run.source().end());
-              run.stage().replica().execute("UPDATE " + postings + " SET amount = amount + 1");
+              run.scene().replica().execute("UPDATE " + postings + " SET amount = amount + 1");
               Lsn before = run.source().end();
               run.await("more commits", () -> !before.covers(run.consistent()));
               run.expectWaiting("no fault", before);

@@ -11,7 +11,7 @@ import tidemark.lab.workload.Batch;
 import tidemark.node.Json;
 
 /** What a variant needs. Unless it says more, that is the bank under load on a usual cluster. */
-final class Staging {
+final class Needs {
   final Scale scale;
   final Map<String, String> settings = new LinkedHashMap<>();
   final Map<String, String> sourceSettings = new LinkedHashMap<>();
@@ -27,83 +27,83 @@ final class Staging {
   long diskRoomBytes;
   boolean busyElsewhere;
 
-  Staging(Scale scale) {
+  Needs(Scale scale) {
     this.scale = scale;
     shape = scale.pick(Shape.FULL, Shape.parse("coordination+queue,capture+gate+apply"));
     rate = scale.rate();
   }
 
   /** A setting of the cluster file. */
-  Staging set(String name, String value) {
+  Needs set(String name, String value) {
     settings.put(name, value);
     return this;
   }
 
   /** A setting of the source, if that is PostgreSQL. */
-  Staging setOnSource(String name, String value) {
+  Needs setOnSource(String name, String value) {
     sourceSettings.put(name, value);
     return this;
   }
 
-  Staging shape(Shape other) {
+  Needs shape(Shape other) {
     shape = other;
     return this;
   }
 
-  Staging site(Site.Layout layout) {
+  Needs site(Site.Layout layout) {
     site = layout;
     return this;
   }
 
-  Staging secondSite(Site.Layout layout) {
+  Needs secondSite(Site.Layout layout) {
     secondSite = Optional.of(layout);
     return this;
   }
 
   /** Puts a wire in front of each node's queue. */
-  Staging queueWires() {
+  Needs queueWires() {
     queueWires = true;
     return this;
   }
 
   /** Puts wires between the nodes of this role and all others. */
-  Staging wires(String role) {
+  Needs wires(String role) {
     wiredRole = Optional.of(role);
     return this;
   }
 
-  Staging rate(double perSecond) {
+  Needs rate(double perSecond) {
     rate = perSecond;
     return this;
   }
 
   /** Adds the table {@code statements} and batches that write it, on the channels of accounts. */
-  Staging batches(Batch... all) {
+  Needs batches(Batch... all) {
     String channels = Json.write("0-" + (all[0].channels() - 1));
     return statements(channels, all).set("plan.public.accounts", channels);
   }
 
   /** Adds the table {@code statements}, which only these batches write, on these channels. */
-  Staging statements(String channels, Batch... all) {
+  Needs statements(String channels, Batch... all) {
     hasStatements = true;
     batches = List.of(all);
     return set("plan.public.statements", channels);
   }
 
   /** Puts a {@link QueueProxy} in front of the queue nodes. */
-  Staging proxied() {
+  Needs proxied() {
     proxied = true;
     return this;
   }
 
   /** Puts the queue nodes on one {@link SmallDisk}. */
-  Staging smallDisk(long roomBytes) {
+  Needs smallDisk(long roomBytes) {
     diskRoomBytes = roomBytes;
     return this;
   }
 
   /** The load moves the source's log, but brings nothing to replicate. */
-  Staging busyElsewhere() {
+  Needs busyElsewhere() {
     busyElsewhere = true;
     return this;
   }

@@ -22,7 +22,7 @@ import tidemark.node.monitor.Status;
 import tidemark.node.monitor.StatusClient;
 
 /** A fresh source, an empty replica, and Tidemark between them. */
-final class Stage implements AutoCloseable {
+final class Scene implements AutoCloseable {
   /** It sorts after the first site's name, so the top of the status stays about that one. */
   static final String SECOND_SITE = "second";
 
@@ -37,24 +37,24 @@ final class Stage implements AutoCloseable {
   private final LocalCluster cluster;
   private final Config config;
 
-  Stage(Staging staging, Source.Kind kind, long seed) {
+  Scene(Needs needs, Source.Kind kind, long seed) {
     try {
       closers.push(proxy::close);
       closers.push(wiring::close);
-      site = Site.start(staging.site, servers(staging.scale, staging.site));
+      site = Site.start(needs.site, servers(needs.scale, needs.site));
       closers.push(site::close);
       secondSite =
-          staging.secondSite.map(
-              layout -> Site.start(SECOND_SITE, layout, servers(staging.scale, layout)));
+          needs.secondSite.map(
+              layout -> Site.start(SECOND_SITE, layout, servers(needs.scale, layout)));
       secondSite.ifPresent(second -> closers.push(second::close));
       source =
           kind == Source.Kind.GENERATOR
-              ? GeneratedSource.open(staging, seed)
-              : BankSource.open(startServer(staging.scale, staging.sourceSettings), staging, seed);
+              ? GeneratedSource.open(needs, seed)
+              : BankSource.open(startServer(needs.scale, needs.sourceSettings), needs, seed);
       closers.push(source::close);
-      disk = Optional.of(staging.diskRoomBytes).filter(room -> room > 0).map(SmallDisk::new);
+      disk = Optional.of(needs.diskRoomBytes).filter(room -> room > 0).map(SmallDisk::new);
       disk.ifPresent(small -> closers.push(small::close));
-      cluster = builder(staging).start();
+      cluster = builder(needs).start();
       closers.push(cluster::close);
       config = cluster.config();
       started.complete(config);
@@ -81,30 +81,30 @@ final class Stage implements AutoCloseable {
     return server;
   }
 
-  private LocalCluster.Builder builder(Staging staging) {
+  private LocalCluster.Builder builder(Needs needs) {
     LocalCluster.Builder builder =
         LocalCluster.between(source.loaded().uri(), site)
-            .shape(staging.shape)
-            .channels(staging.scale.channels())
+            .shape(needs.shape)
+            .channels(needs.scale.channels())
             .jvmOption(Memory.JVM_OPTION);
-    if (staging.scale.size() == Scale.Size.SMALL) {
+    if (needs.scale.size() == Scale.Size.SMALL) {
       // In so short a life, the optimizing compiler would take half of a node's processor time.
       builder.jvmOption("-XX:TieredStopAtLevel=1");
     }
-    staging.wiredRole.ifPresent(role -> wiring.role(builder, staging.shape, role, this::member));
+    needs.wiredRole.ifPresent(role -> wiring.role(builder, needs.shape, role, this::member));
     secondSite.ifPresent(builder::site);
-    staging.settings.forEach(builder::set);
-    if (staging.hasStatements && source.database().isPresent()) {
+    needs.settings.forEach(builder::set);
+    if (needs.hasStatements && source.database().isPresent()) {
       builder.set("plan.public.batches", "0");
     }
     disk.ifPresent(small -> builder.set("queue.reserve", small.reserveBytes() + "B"));
-    for (Shape.Node node : staging.shape.nodes()) {
+    for (Shape.Node node : needs.shape.nodes()) {
       if (node.roles().contains("queue")) {
         String prefix = "nodes." + node.name() + ".";
-        if (staging.proxied) {
+        if (needs.proxied) {
           builder.set(prefix + "queue-address", proxy.listen(node.name()));
         }
-        if (staging.queueWires) {
+        if (needs.queueWires) {
           wiring.queue(builder, node.name(), this::member);
         }
         disk.map(small -> small.folder().resolve(node.name()).toString())
