@@ -9,7 +9,6 @@ import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -44,6 +43,7 @@ class ConnectionsTest {
           + " CASE WHEN inet_server_addr() IS NULL THEN 'socket' WHEN ssl THEN 'tls' ELSE 'plain' END)"
           + " FROM pg_stat_ssl WHERE pid = pg_backend_pid()";
 
+  private static TlsServer tls;
   private static Scratch scratch;
   private static Postgres server;
   private static CertificateFolder certs;
@@ -51,12 +51,12 @@ class ConnectionsTest {
 
   @BeforeAll
   static void startServer() throws Exception {
-    scratch = Scratch.create("connections");
-    certs = new CertificateFolder(scratch.folder().resolve("certs"));
+    tls = TlsServer.start();
+    scratch = tls.scratch();
+    certs = tls.certs();
+    server = tls.postgres();
     strangers = new CertificateFolder(scratch.folder().resolve("strangers"));
-    Authority.complete(certs, List.of());
     Authority.complete(strangers, List.of());
-    server = Postgres.start();
     server.database("postgres").execute("CREATE ROLE ann LOGIN PASSWORD 'a:b c'");
     Stream.of("either", "tls", "plain", "certified").forEach(server::createDatabase);
     turnOnTls();
@@ -64,13 +64,7 @@ class ConnectionsTest {
   }
 
   private static void turnOnTls() throws IOException {
-    Path key = server.dataFolder().resolve("server.pem");
-    Files.copy(certs.operator(), key, StandardCopyOption.COPY_ATTRIBUTES);
-    Files.setOwner(key, Files.getOwner(server.dataFolder()));
-    Path authority = Files.copy(certs.trusted(), server.dataFolder().resolve("ca.pem"));
-    Files.setOwner(authority, Files.getOwner(server.dataFolder()));
-    Files.writeString(
-        server.dataFolder().resolve("pg_hba.conf"),
+    tls.turnOn(
         """
         local     all       postgres     trust
         host      all       postgres all trust
@@ -79,23 +73,14 @@ class ConnectionsTest {
         hostssl   tls       ann      all scram-sha-256
         hostnossl plain     ann      all scram-sha-256
         hostssl   certified ann      all trust clientcert=verify-ca
-        """);
-    server.configure(
+        """,
         Map.of(
-            "ssl",
-            "on",
-            "ssl_cert_file",
-            key.toString(),
-            "ssl_key_file",
-            key.toString(),
             "ssl_ca_file",
-            authority.toString(),
+            tls.install(certs.trusted(), "ca.pem"),
             "listen_addresses",
             "127.0.0.1,127.0.0.2,::1",
             "unix_socket_directories",
             "/tmp"));
-    server.stop();
-    server.restart();
   }
 
   private static void makeHomes() throws IOException {
@@ -124,8 +109,7 @@ class ConnectionsTest {
 
   @AfterAll
   static void stopServer() {
-    server.close();
-    scratch.close();
+    tls.close();
   }
 
   /** {@code ANN} is her host, name and password, and {@code PGPORT} is always set. */

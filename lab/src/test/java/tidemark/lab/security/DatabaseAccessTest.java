@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+import static tidemark.lab.security.Rights.assertDenied;
+import static tidemark.lab.security.Rights.checkReader;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -44,6 +45,23 @@ class DatabaseAccessTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final String SECRET = "xyzzy-s3cret";
 
+  /** Whether each {@code sslmode} gives TLS, on a server that allows both. */
+  private static final Map<String, String> ENCRYPTED =
+      Map.of(
+          "disable",
+          "f",
+          "allow",
+          "f",
+          "prefer",
+          "t",
+          "require",
+          "t",
+          "verify-ca",
+          "t",
+          "verify-full",
+          "t");
+
+  private static TlsServer tls;
   private static Scratch scratch;
   private static Postgres server;
   private static CertificateFolder certs;
@@ -51,41 +69,25 @@ class DatabaseAccessTest {
 
   @BeforeAll
   static void startServer() throws Exception {
-    scratch = Scratch.create("access");
-    certs = new CertificateFolder(scratch.folder().resolve("server-certs"));
-    Authority.complete(certs, List.of());
+    tls = TlsServer.start();
+    scratch = tls.scratch();
+    certs = tls.certs();
+    server = tls.postgres();
     verified = "sslmode=verify-full&channel_binding=require&sslrootcert=" + certs.trusted();
-    server = Postgres.start();
-    Path key = server.dataFolder().resolve("server.pem");
-    Files.copy(certs.operator(), key, StandardCopyOption.COPY_ATTRIBUTES);
-    Files.setOwner(key, Files.getOwner(server.dataFolder()));
-    Files.writeString(
-        server.dataFolder().resolve("pg_hba.conf"),
+    tls.turnOn(
         """
         host all postgres all trust
         hostssl all all all scram-sha-256
         hostnossl either all all scram-sha-256
-        """);
-    server.configure(
-        Map.of(
-            "ssl",
-            "on",
-            "ssl_cert_file",
-            key.toString(),
-            "ssl_key_file",
-            key.toString(),
-            "listen_addresses",
-            "127.0.0.1,127.0.0.2"));
-    server.stop();
-    server.restart();
+        """,
+        Map.of("listen_addresses", "127.0.0.1,127.0.0.2"));
     runDocumented(0, server.database("postgres"));
     runDocumented(1, server.database("postgres"));
   }
 
   @AfterAll
   static void stopServer() {
-    server.close();
-    scratch.close();
+    tls.close();
   }
 
   @Test
@@ -112,7 +114,7 @@ class DatabaseAccessTest {
       reader.execute("SET application_name = 'tidemark apply 0'");
       run.restart();
       checkEveryRead(bank, run);
-      checkReader(reader);
+      checkReader(reader, server.database("replica"));
       assertThat(finish(tidemark.start("verify"), 0)).contains("No difference");
       checkSourceRole(open(scope, source));
 
@@ -176,33 +178,6 @@ class DatabaseAccessTest {
             () -> !server.database("replica").rows("SELECT tidemark.consistent_lsn()").isEmpty());
   }
 
-  private static void checkReader(Session reader) throws SQLException {
-    assertThat(reader.text("SELECT count(*) FROM public.accounts")).isEqualTo("200");
-    assertThat(reader.texts("SELECT channel FROM tidemark.progress")).hasSize(4);
-    List<String> storage =
-        server
-            .database("replica")
-            .rows(
-                """
-                SELECT 'TABLE ' || oid::regclass FROM pg_class
-                WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r'
-                UNION ALL
-                SELECT format('SELECT %s(%s)', oid::regproc, rtrim(repeat('NULL,', pronargs), ','))
-                FROM pg_proc WHERE pronamespace = 'tidemark_data'::regnamespace
-                """);
-    assertThat(storage)
-        .anyMatch(sql -> sql.contains("undo_"))
-        .anyMatch(sql -> sql.contains("apply_"));
-    storage.forEach(sql -> assertDenied(reader, sql));
-    assertDenied(reader, "UPDATE tidemark.consistent SET lsn = 0");
-    assertDenied(reader, "DELETE FROM tidemark.serving");
-    assertDenied(reader, "LOCK tidemark.consistent");
-    assertDenied(reader, "CREATE TABLE tidemark.planted ()");
-    assertDenied(reader, "DROP VIEW public.accounts");
-    assertThatThrownBy(() -> reader.execute("DELETE FROM public.accounts"))
-        .isInstanceOf(SQLException.class);
-  }
-
   private static void checkSourceRole(Session role) throws SQLException {
     String schema =
         role.text("SELECT nspname FROM pg_namespace WHERE nspname ~ '^tidemark_grants'");
@@ -221,22 +196,8 @@ class DatabaseAccessTest {
     either.execute(
         "CREATE TABLE t (id int PRIMARY KEY)",
         Delegation.script("tidemark_source", new Selection(List.of(), List.of())));
-    Map<String, String> encrypted =
-        Map.of(
-            "disable",
-            "f",
-            "allow",
-            "f",
-            "prefer",
-            "t",
-            "require",
-            "t",
-            "verify-ca",
-            "t",
-            "verify-full",
-            "t");
     int attempt = 0;
-    for (String mode : encrypted.keySet()) {
+    for (String mode : ENCRYPTED.keySet()) {
       Source source =
           source(
               uri(
@@ -253,7 +214,7 @@ class DatabaseAccessTest {
                     "SELECT ssl FROM pg_stat_ssl JOIN pg_replication_slots ON pid = active_pid"
                         + " WHERE database = 'either'"))
             .as(mode)
-            .containsExactly(encrypted.get(mode));
+            .containsExactly(ENCRYPTED.get(mode));
       }
     }
   }
@@ -321,17 +282,6 @@ class DatabaseAccessTest {
 
   private static Session open(Scope scope, String uri) throws SQLException {
     return new tidemark.node.postgres.Database("test", DatabaseUri.parse(uri)).open(scope, "test");
-  }
-
-  private static void assertDenied(Session session, String sql) {
-    assertThatThrownBy(() -> session.execute("BEGIN; " + sql), sql.replace("%", "%%"))
-        .isInstanceOfSatisfying(
-            SQLException.class, e -> assertThat(e.getSQLState()).as(sql).isEqualTo("42501"));
-    try {
-      session.execute("ROLLBACK");
-    } catch (SQLException e) {
-      throw new AssertionError(e);
-    }
   }
 
   private static String finish(Child command, int exitCode) {

@@ -22,14 +22,15 @@ import tidemark.core.publish.Reach;
 
 class MessageFuzzTest {
   private static final int SEEDS = 2000;
+  private static final Moment MOMENT = new Moment(Lsn.parse("16/B374D848"), 1_800_000_000_000_000L);
+  private static final List<QueueEnd> ENDS =
+      List.of(
+          new QueueEnd(new Tail(300, 1L << 40, MOMENT), new QueueEnd.Segment(2, 9, 250)),
+          QueueEnd.UNKNOWN);
+  private static final List<Message.Trouble> TROUBLES =
+      List.of(new Message.Trouble(999, "its queue is slow"));
 
   static List<Message> messages() {
-    Moment moment = new Moment(Lsn.parse("16/B374D848"), 1_800_000_000_000_000L);
-    List<QueueEnd> ends =
-        List.of(
-            new QueueEnd(new Tail(300, 1L << 40, moment), new QueueEnd.Segment(2, 9, 250)),
-            QueueEnd.UNKNOWN);
-    List<Message.Trouble> troubles = List.of(new Message.Trouble(999, "its queue is slow"));
     return List.of(
         new Message.CaptureHello("zürich", -5, 7),
         new Message.ApplyHello("a1", 5),
@@ -38,34 +39,34 @@ class MessageFuzzTest {
         new Message.Pulse("gate", 3),
         new Message.StatusRequest(),
         new Message.PauseRequest(true),
-        new Message.PauseAnswer(moment.lsn(), "no"),
+        new Message.PauseAnswer(MOMENT.lsn(), "no"),
         new Message.StatusAnswer("{}"),
         new Message.Marks(
-            moment,
+            MOMENT,
             Moment.ZERO,
-            List.of(new Message.End(999, ends.get(0))),
-            troubles,
+            List.of(new Message.End(999, ENDS.get(0))),
+            TROUBLES,
             "the queues are full"),
-        new Message.Durable(moment.lsn(), List.of(0L, 1L << 33), 1L << 41),
+        new Message.Durable(MOMENT.lsn(), List.of(0L, 1L << 33), 1L << 41),
         new Message.Clearances(
             List.of(
                 new Message.Cleared(
                     new Message.Placement("main/0/1", 3, List.of(998, 999), 16),
-                    moment,
+                    MOMENT,
                     Moment.MAX,
-                    ends))),
+                    ENDS))),
         new Message.Reaches(
             List.of(
                 new Message.Reached(
                     "main/0/1",
                     3,
                     200,
-                    List.of(new Reach(moment, Lsn.ZERO), Reach.NONE),
-                    troubles))),
+                    List.of(new Reach(MOMENT, Lsn.ZERO), Reach.NONE),
+                    TROUBLES))),
         new Message.FeedHello(-5),
         new Message.Wanted(List.of(0, 999)),
         new Message.Fed(
-            List.of(new Frame(3, 7, Offset.start(moment), moment, false, new byte[] {1, 2}))));
+            List.of(new Frame(3, 7, Offset.start(MOMENT), MOMENT, false, new byte[] {1, 2}))));
   }
 
   @Test
