@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -244,16 +246,18 @@ class DatabaseAccessTest {
     Session session = open(scope, uri("tidemark_replica", "postgres", verified));
     server.pause();
     try {
-      Thread writer =
-          new Thread(
+      FutureTask<?> failing =
+          new FutureTask<>(
               () ->
                   assertThatThrownBy(() -> session.call("SELECT ?", (Object) new byte[64 << 20])));
+      Thread writer = new Thread(failing);
       writer.start();
       await()
           .during(Duration.ofMillis(500))
           .atMost(PATIENCE)
           .until(() -> Arrays.toString(writer.getStackTrace()).contains("implWrite"));
       assertTimeoutPreemptively(Duration.ofSeconds(20), scope::close);
+      failing.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
     } finally {
       server.resume();
     }

@@ -12,8 +12,11 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import tidemark.core.ProblemException;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
@@ -56,6 +59,8 @@ class ShardGuardTest {
       sharded.replication().assertSame();
       List<String> keys = sharded.keysOn(1, "items");
 
+      Map<String, List<String>> answers = new HashMap<>();
+      queriesThatReach(keys).forEach(query -> answers.put(query, sorted(sharded.head(), query)));
       sharded.shard(1).postgres().halt();
       sharded.shard(1).wipe();
       sharded.shard(1).postgres().restart();
@@ -66,6 +71,16 @@ class ShardGuardTest {
               assertThat(queriesThatReach(keys))
                   .extracting(query -> refusal(sharded.head(), query))
                   .allMatch(List.of("40001", "")::contains));
+
+      // It may have been filled again by now, but must never answer with less.
+      answers.forEach(
+          (query, right) -> {
+            try {
+              assertThat(sorted(sharded.head(), query)).as(query).isEqualTo(right);
+            } catch (ProblemException refused) {
+              assertThat(refused).hasCauseInstanceOf(SQLException.class);
+            }
+          });
     }
   }
 
@@ -119,5 +134,9 @@ class ShardGuardTest {
         "SELECT count(*) FROM items",
         "SELECT * FROM tidemark.fan_out('items', 'SELECT count(*) FROM shard WHERE v < 0') AS (n int8)",
         "SELECT * FROM (VALUES (-1)) one (v) LEFT JOIN items USING (v)");
+  }
+
+  private static List<String> sorted(Database head, String query) {
+    return head.rows(query).stream().sorted().toList();
   }
 }
