@@ -1,7 +1,7 @@
 # The source does not report every rollback
 
 ## The problem
-An [independent check](../docs/faults.md) killed `run` while a large transaction was inside a savepoint, which was then rolled back.
+An [independent check](experiments/audit/earlier.md#after-the-work-on-speed) killed `run` while a large transaction was inside a savepoint, which was then rolled back.
 18,342 of its rows reached the replica and were read there, with no error anywhere. That breaks P2, and had been so ever since large
 transactions were streamed.
 

@@ -241,7 +241,7 @@ public class Real extends Gen {
       rd = new PrintStream(d);
       try (var c = con(H[0], 100)) {
         for (int w = 0; w < 36; w++) read(c, H[0], "parts", w, false, x[3]);
-        for (String k : List.of("shape", "rates", "probe")) read(c, H[0], k, 0, false, x[3]);
+        for (String k : List.of("shape", "probe", "rates")) read(c, H[0], k, 0, false, x[3]);
       }
       return;
     }

@@ -15,6 +15,12 @@ def rights():
     got = reader(s); check('the reader may not: ' + s, not got[0], got[1])
   for t in sql(rig.REP, "select oid::regclass from pg_class where relkind in ('r','v','f','p')").split('\n'):
     got = reader('table ' + t)[1]; check(f'{t} shows no password and no row of a forbidden table', SECRET not in got and HIDDEN not in got, re.findall(f'.{{0,80}}(?:{SECRET}|{HIDDEN})', got)[:1])
+  leak = "create function pg_temp.leak(text) returns bool cost 0.0001 language plpgsql as $$ begin raise notice '%',$1; return true; end $$"
+  for t in sql(rig.REP, "select attrelid::regclass from pg_attribute where attname='s'").split('\n'):
+    for s in (f'select from {t} where s::int=0', f'select from {t} where pg_temp.leak(s)', f"select from t left join {t} z on pg_temp.leak(z.s) where z.s is null or z.s::int=0"):
+      for mode in ('repeatable read', 'read committed'): got = reader(leak, f"set default_transaction_isolation='{mode}'", s)[1]; check('no row of a forbidden table leaks through: ' + s, HIDDEN not in got, got)
+  for t in [t for t in own if '_t_' in t] + ['t']:
+    got = attempt(rig.REP, 'grant select on t to reader', 'set role reader', f'prepare p as select count(*) from {t}', 'execute p', 'set role mallory', 'execute p'); check(f'a plan for {t} does not carry rights to another role', not got[0], got[1])
   got = reader('explain (verbose,analyze) table t')[1]; check('a plan shows no password', SECRET not in got)
   print('  may read:', *[t for t in own if reader('table ' + t)[0]])
   print('  may call:', sql(rig.REP, "select string_agg(oid::regprocedure||case when prosecdef then ' (definer)' else '' end,', ') from pg_proc where pronamespace::regnamespace::text~'^tidemark' and has_schema_privilege('reader',pronamespace,'usage') and has_function_privilege('reader',oid,'execute')"))
