@@ -20,10 +20,14 @@ public record KeyMatch(Table table) {
   }
 
   /**
-   * The same, read backward. While an old snapshot keeps a row's versions the table only grows, so
-   * the live one is the last under its key. Equality alone would let the planner drop the order.
+   * The same, with the index read backward. While an old snapshot keeps a row's versions, the live
+   * one is the last under its key. The last column is compared by two inequalities, since with
+   * equality the planner would drop the order as needless.
    */
   String newestFirst() {
+    if (table.isKeyless()) {
+      return same();
+    }
     List<String> tests = new ArrayList<>(equalities());
     Table.KeyColumn last = table.key().get(tests.size() - 1);
     if (!last.operatorSchema().equals("pg_catalog")) {

@@ -83,15 +83,15 @@ public record Routines(Layout layout) {
     values.put("g_columns", columns("g.", parked));
     values.put("n_columns", columns("n.", List.of()));
     values.put("s_columns", columns("s.", List.of()));
-    values.put("newest_of_key", table.isKeyless() ? "" : layout.keyMatch().newestFirst());
+    values.put("newest_of_key", layout.keyMatch().newestFirst());
     values.put("passing_values", layout.each(i -> newOrKept(i, lookUp(i))));
     values.put("assignments", assignments());
     values.put("stored_size", storedSize(parked));
     values.put("copy", Sql.literal(copyToUndo(parked)));
     values.put("keep", Sql.template(Routines.class, keep, values));
-    return Sql.literal(
-        Sql.template(
-            Routines.class, table.isKeyless() ? "apply-keyless.sql" : "apply.sql", values));
+    String delete = table.isKeyless() ? "delete-keyless.sql" : "delete.sql";
+    values.put("delete", Sql.template(Routines.class, delete, values));
+    return Sql.literal(Sql.template(Routines.class, "apply.sql", values));
   }
 
   private String columns(String alias, List<String> parked) {
@@ -114,7 +114,7 @@ public record Routines(Layout layout) {
   /** The source leaves a long value out of an update that does not change it. */
   private String newOrKept(int position, String stored) {
     String fresh = "n." + layout.column(position);
-    return layout.table().isKey(position) || layout.hasFixedLength(position)
+    return layout.table().identity().contains(position) || layout.hasFixedLength(position)
         ? fresh
         : "CASE WHEN %d = ANY (n._tm_kept) THEN %s ELSE %s END".formatted(position, stored, fresh);
   }

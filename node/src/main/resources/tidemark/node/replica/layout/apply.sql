@@ -1,4 +1,5 @@
--- The arguments are the four lists of a Writes record, as text; null where there is nothing to do.
+-- The body of a table's apply function. The arguments are the four lists of a Writes record, as text:
+-- passing, deleted, updated and inserted. A list is null if it is empty, as the third always is without a key.
 -- LATERAL with LIMIT leaves the planner one plan, a probe of the key's index for each row,
 -- whatever it believes about a table that was empty a second ago.
 DECLARE
@@ -9,11 +10,7 @@ BEGIN
   END IF;
 
   IF $2 IS NOT NULL THEN
-    WITH gone AS (
-      DELETE FROM {current} t
-      USING unnest($2::{write}[]) n, LATERAL (SELECT s.ctid AS _tm_tid FROM {current} s WHERE {newest_of_key} LIMIT 1) b
-      WHERE t.ctid = b._tm_tid
-      RETURNING {t_columns}, t._tm_from, n._tm_to)
+    {delete}
     {keep}
     IF _tm_done <> cardinality($2) THEN
       PERFORM tidemark_data.missing({name}, cardinality($2) - _tm_done);
