@@ -1,49 +1,19 @@
 package tidemark.node.promote;
 
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import tidemark.node.config.DatabaseUri;
-import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.promote.convert.ForeignTables;
 import tidemark.node.promote.convert.Phase;
 import tidemark.node.promote.convert.Steps;
+import tidemark.node.replica.head.ForeignServer;
 
-/** A head's ways to its shards: those that it had as a replica, and those that it gets. */
+/** What a promotion does to a site's heads: the chosen one gets writable ways to its shards. */
 final class HeadSteps {
-  private static final Set<String> SERVER =
-      Set.of("host", "port", "dbname", "sslmode", "sslrootcert", "sslcert", "sslkey");
-  private static final Set<String> LOGIN = Set.of("user", "password");
 
   private HeadSteps() {}
-
-  /** The copies that this database reads, if it is a head. */
-  static List<DatabaseUri> shardsOf(Session session) throws SQLException {
-    Map<String, Map<String, String>> servers = new HashMap<>();
-    session.list(
-        """
-        SELECT srvname, option_name, option_value FROM pg_foreign_server JOIN pg_user_mappings USING (srvname),
-               pg_options_to_table(srvoptions || umoptions)
-        WHERE srvname ~ '^tidemark_\\d+$' AND usename = current_user
-        """,
-        row ->
-            servers
-                .computeIfAbsent(row.getString(1), name -> new HashMap<>())
-                .put(row.getString(2), row.getString(3)));
-    List<DatabaseUri> uris = new ArrayList<>();
-    for (Map<String, String> keywords : servers.values()) {
-      keywords.keySet().removeIf(name -> !SERVER.contains(name) && !LOGIN.contains(name));
-      if (keywords.containsKey("host")) {
-        uris.add(new DatabaseUri(keywords));
-      }
-    }
-    return uris;
-  }
 
   /**
    * All roles reach the shards as Tidemark's user did, and only through the head's tables, where
@@ -59,8 +29,8 @@ final class HeadSteps {
           CREATE USER MAPPING FOR PUBLIC SERVER %1$s OPTIONS (%3$s, password_required 'false')"""
               .formatted(
                   ForeignTables.server(shard.shard().number()),
-                  options(shard.uri(), SERVER),
-                  options(shard.uri(), LOGIN)));
+                  options(shard.uri(), ForeignServer.SERVER_KEYWORDS),
+                  options(shard.uri(), ForeignServer.LOGIN_KEYWORDS)));
     }
     steps.require(
         Phase.OPEN,
@@ -81,7 +51,7 @@ final class HeadSteps {
                 .formatted(Sql.name(head.uri().database())));
   }
 
-  private static String options(DatabaseUri uri, Set<String> names) {
+  private static String options(DatabaseUri uri, List<String> names) {
     return uri.keywordsWithPassword().entrySet().stream()
         .filter(keyword -> names.contains(keyword.getKey()))
         .map(keyword -> Sql.name(keyword.getKey()) + " " + Sql.literal(keyword.getValue()))

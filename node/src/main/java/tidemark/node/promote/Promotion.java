@@ -13,6 +13,7 @@ import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.promote.convert.Phase;
+import tidemark.node.replica.head.ForeignServer;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Task;
 
@@ -34,7 +35,7 @@ public final class Promotion {
     Database database = Database.replica(front);
     try (Scope scope = new Scope()) {
       List<DatabaseUri> servers = new ArrayList<>(List.of(front));
-      servers.addAll(HeadSteps.shardsOf(database.open(scope, "check")));
+      servers.addAll(ForeignServer.copiesRead(database.open(scope, "check")));
       return servers;
     } catch (SQLException e) {
       throw new ProblemException(List.of(database.cannotUse(e)));

@@ -160,7 +160,8 @@ public final class HeadSession {
     Map<String, Map<String, String>> servers = ForeignServer.allOptions(session);
     return layout.site().copies().stream()
         .filter(
-            copy -> HeadLayout.pointsAt(copy, servers.getOrDefault(server(copy).name(), Map.of())))
+            copy ->
+                ForeignServer.pointsAt(copy, servers.getOrDefault(server(copy).name(), Map.of())))
         .toList();
   }
 
@@ -188,7 +189,7 @@ public final class HeadSession {
         """,
         (double) (System.nanoTime() - toNanos) / 1e9,
         (double) (System.nanoTime() - fromNanos) / 1e9,
-        HeadLayout.server(shard));
+        ForeignServer.nameOf(shard));
   }
 
   public Moment publish(Moment reached) throws SQLException {
@@ -215,7 +216,7 @@ public final class HeadSession {
   }
 
   private ForeignServer server(Copy copy) {
-    return new ForeignServer(session, HeadLayout.server(copy.shard().number()));
+    return new ForeignServer(session, ForeignServer.nameOf(copy.shard().number()));
   }
 
   private Moment update(String statement, Object... parameters) throws SQLException {

@@ -22,7 +22,7 @@ public final class ProbeSession {
     // A question that hangs would hold a snapshot, and the head's one busy row would bloat.
     session.execute(
         "SET client_min_messages = error; SET statement_timeout = '5s'; BEGIN; "
-            + HeadLayout.createServer(name, false)
+            + ForeignServer.create(name, false)
             + (" CREATE FOREIGN TABLE IF NOT EXISTS tidemark_data.%1$s (fence int8) SERVER %1$s"
                     + " OPTIONS (schema_name 'tidemark_data', table_name 'shard')")
                 .formatted(name));
