@@ -33,9 +33,11 @@ final class CertsCommand implements Callable<Integer> {
   public Integer call() {
     // The file of a "run" need not name its databases, and they do not matter here.
     Optional<String> source = Optional.of("generator://localhost:1"); // It suits every setting.
-    Optional<String> replica = Optional.of("postgresql://");
+
     Config config =
-        ConfigFile.read(Optional.of(file), new ConfigFile.Flags(source, replica, Optional.empty()));
+        ConfigFile.read(
+            Optional.of(file),
+            new ConfigFile.Flags(source, ConfigFile.Flags.ANY_REPLICA, Optional.empty()));
     Path folder =
         config
             .tls()

@@ -138,9 +138,10 @@ final class DestroyCommand implements Callable<Integer> {
   }
 
   private Config sourceAlone() {
-    Optional<String> anyReplica = Optional.of("postgresql://");
+
     return ConfigFile.read(
-        Optional.empty(), new ConfigFile.Flags(source, anyReplica, Optional.empty()));
+        Optional.empty(),
+        new ConfigFile.Flags(source, ConfigFile.Flags.ANY_REPLICA, Optional.empty()));
   }
 
   private Optional<Removal> plan(Scope scope, Config config)

@@ -31,8 +31,9 @@ final class GrantsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Optional<String> anyReplica = Optional.of("postgresql://");
-    Config config = ConfigFile.read(file, tables.with(source, anyReplica, Optional.empty()));
+
+    Config config =
+        ConfigFile.read(file, tables.with(source, ConfigFile.Flags.ANY_REPLICA, Optional.empty()));
     if (!(config.source() instanceof DatabaseUri uri)) {
       throw new ConfigException("a generator has no roles", "", "Name a PostgreSQL source.");
     }

@@ -31,6 +31,9 @@ public final class ConfigFile {
     public static final Flags NONE =
         new Flags(Optional.empty(), Optional.empty(), Optional.empty());
 
+    /** For a command that never connects to the replica, and so need not be told of one. */
+    public static final Optional<String> ANY_REPLICA = Optional.of("postgresql://");
+
     public Flags(Optional<String> source, Optional<String> replica, Optional<Integer> channels) {
       this(source, replica, channels, List.of(), List.of());
     }
@@ -189,14 +192,12 @@ public final class ConfigFile {
             ? MOST_EXISTING_COPIES
             : (int) members.stream().filter(m -> m.roles().contains(Member.Role.QUEUE)).count();
     Function<Object, Long> size = value -> Quantity.bytes(Section.text(value));
-    Config.Queue queue =
-        new Config.Queue(
-            section.get("copies", Section.number(1, Math.max(1, nodes))).orElse(nodes >= 3 ? 3 : 1),
-            section.get("cap", size).orElse(16L << 30),
-            section.get("rollover", size).orElse(32L << 20),
-            section.get("reserve", size).orElse(256L << 20),
-            section.get("manifests", Section::flag).orElse(true));
-    return queue;
+    return new Config.Queue(
+        section.get("copies", Section.number(1, Math.max(1, nodes))).orElse(nodes >= 3 ? 3 : 1),
+        section.get("cap", size).orElse(16L << 30),
+        section.get("rollover", size).orElse(32L << 20),
+        section.get("reserve", size).orElse(256L << 20),
+        section.get("manifests", Section::flag).orElse(true));
   }
 
   private static Config.Apply apply(Section section) {

@@ -6,7 +6,6 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.EnumSet;
@@ -23,6 +22,7 @@ import tidemark.node.config.Member;
 import tidemark.node.config.Selection;
 import tidemark.node.config.Site;
 import tidemark.node.config.SourceUri;
+import tidemark.node.security.WholeFile;
 
 /** A node's folder, held by one process at a time. */
 public final class DataDir implements AutoCloseable {
@@ -110,13 +110,7 @@ public final class DataDir implements AutoCloseable {
             config.selection(),
             config.members().get(0).port(),
             config.tls().map(Path::toString).orElse(null));
-    Path draft = path.resolve(RUN + ".new");
-    Files.deleteIfExists(draft);
-    // It may hold passwords.
-    Files.createFile(
-        draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(draft, Json.write(run), StandardOpenOption.SYNC);
-    Files.move(draft, path.resolve(RUN), StandardCopyOption.ATOMIC_MOVE);
+    WholeFile.write(path.resolve(RUN), WholeFile.SECRET, Json.write(run)); // It may hold passwords.
   }
 
   /** The addresses and tables of the last {@code run} there, with default settings otherwise. */

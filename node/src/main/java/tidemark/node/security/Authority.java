@@ -6,9 +6,6 @@ import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -52,8 +49,6 @@ public final class Authority {
   /** Certificates begin in the past, for machines whose clocks are behind. */
   private static final Duration HEAD_START = Duration.ofDays(30);
 
-  private static final String SECRET = "rw-------";
-
   private final X509Certificate certificate;
   private final PrivateKey key;
 
@@ -73,7 +68,7 @@ public final class Authority {
     Authority authority = new Authority(folder.authority());
     if (!Files.exists(folder.trusted())) {
       PemObject own = new PemObject("CERTIFICATE", authority.certificate.getEncoded());
-      write(folder.trusted(), "rw-r--r--", List.of(own));
+      write(folder.trusted(), WholeFile.PUBLIC, List.of(own));
       written.add(folder.trusted());
     }
     for (Member member : members) {
@@ -102,7 +97,7 @@ public final class Authority {
         draft(name, name, keys, OWN_LIFE)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-    write(folder.authority(), SECRET, signed(draft, keys, keys.getPrivate()));
+    write(folder.authority(), WholeFile.SECRET, signed(draft, keys, keys.getPrivate()));
   }
 
   private boolean isCurrent(Path file) {
@@ -141,7 +136,7 @@ public final class Authority {
                 false,
                 new JcaX509ExtensionUtils()
                     .createAuthorityKeyIdentifier(certificate.getPublicKey()));
-    write(file, SECRET, signed(draft, keys, key));
+    write(file, WholeFile.SECRET, signed(draft, keys, key));
     return file;
   }
 
@@ -187,7 +182,6 @@ public final class Authority {
     return new X500NameBuilder().addRDN(BCStyle.CN, common).build();
   }
 
-  /** The file is never there in part, nor for a moment with wider permissions. */
   private static void write(Path file, String permissions, List<PemObject> contents)
       throws IOException {
     StringWriter text = new StringWriter();
@@ -196,11 +190,6 @@ public final class Authority {
         pem.writeObject(each);
       }
     }
-    Path draft = file.resolveSibling(file.getFileName() + ".new");
-    Files.deleteIfExists(draft);
-    Files.createFile(
-        draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
-    Files.writeString(draft, text.toString(), StandardOpenOption.SYNC);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    WholeFile.write(file, permissions, text.toString());
   }
 }

@@ -53,7 +53,7 @@ final class PostgresSource implements Source {
 
   @Override
   public List<Problem> advice(Scope scope) throws SQLException {
-    return database.open(scope, "check").problems(catalog.query("check-advice.sql", Map.of()));
+    return catalog.advice(database.open(scope, "check"));
   }
 
   @Override

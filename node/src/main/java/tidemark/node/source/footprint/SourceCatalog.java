@@ -45,7 +45,7 @@ public final class SourceCatalog {
   /**
    * A template, in which {@code {tables}}, {@code {selected}} and the like stand for those files.
    */
-  public String query(String resource, Map<String, String> more) {
+  String query(String resource, Map<String, String> more) {
     Map<String, String> values = new HashMap<>(queries);
     values.putAll(more);
     return Sql.template(SourceCatalog.class, resource, values);
@@ -57,6 +57,11 @@ public final class SourceCatalog {
 
   public List<Problem> problems(Session session) throws SQLException {
     return session.problems(query("check-tables.sql"));
+  }
+
+  /** What does not stand in the way, but an operator should know. */
+  public List<Problem> advice(Session session) throws SQLException {
+    return session.problems(query("check-advice.sql"));
   }
 
   /** The OIDs of the tables that cannot be published until they have a replica identity. */
