@@ -21,14 +21,14 @@ import tidemark.node.setup.Survey;
     })
 final class CheckCommand implements Callable<Integer> {
   @Mixin private Databases databases;
-  @Mixin private Place place;
+  @Mixin private Location location;
 
   @Option(names = "--json", description = "Print JSON.")
   private boolean json;
 
   @Override
   public Integer call() {
-    Survey survey = Survey.of(databases.readOrRecall(place));
+    Survey survey = Survey.of(databases.readOrRecall(location));
     System.out.print(json ? Json.write(survey) + "\n" : text(survey));
     return survey.ok() ? 0 : 2;
   }

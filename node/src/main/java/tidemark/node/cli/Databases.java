@@ -23,15 +23,15 @@ final class Databases {
 
   @Mixin private TablePatterns tables;
 
-  Config read(Place place) {
-    return ConfigFile.read(place.file(), tables.with(source, replica, channels));
+  Config read(Location location) {
+    return ConfigFile.read(location.file(), tables.with(source, replica, channels));
   }
 
   /** With nothing to go by, those of the {@code run} in the data directory. */
-  Config readOrRecall(Place place) {
-    boolean unnamed = place.file().isEmpty() && source.isEmpty() && replica.isEmpty();
-    return unnamed && DataDir.wasUsed(place.dataDir())
-        ? DataDir.recall(place.dataDir())
-        : read(place);
+  Config readOrRecall(Location location) {
+    boolean unnamed = location.file().isEmpty() && source.isEmpty() && replica.isEmpty();
+    return unnamed && DataDir.wasUsed(location.dataDir())
+        ? DataDir.recall(location.dataDir())
+        : read(location);
   }
 }

@@ -22,7 +22,7 @@ final class GrantsCommand implements Callable<Integer> {
 
   @Option(
       names = {"-c", "--config"},
-      defaultValue = Place.USUAL_FILE,
+      defaultValue = Location.USUAL_FILE,
       paramLabel = "FILE",
       description = "For the source, and the tables.")
   private Optional<Path> file = Optional.empty();

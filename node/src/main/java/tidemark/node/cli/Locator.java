@@ -12,7 +12,7 @@ import tidemark.node.security.Identity;
 
 /** The options by which a command finds a replicator. */
 final class Locator {
-  @Mixin private Place place;
+  @Mixin private Location location;
 
   @Option(names = "--json", description = "Print JSON.")
   boolean json;
@@ -22,10 +22,10 @@ final class Locator {
    * alone, and has no members.
    */
   Config databases() {
-    return place
+    return location
         .file()
-        .filter(path -> !DataDir.wasUsed(place.dataDir()))
-        .map(path -> ConfigFile.read(place.file(), ConfigFile.Flags.NONE))
+        .filter(path -> !DataDir.wasUsed(location.dataDir()))
+        .map(path -> ConfigFile.read(location.file(), ConfigFile.Flags.NONE))
         .filter(read -> read.members().isEmpty())
         .orElseGet(this::config);
   }
@@ -42,11 +42,11 @@ final class Locator {
   /** Also takes on a certificate, if the replicator's nodes ask for one. */
   Config config() {
     Config config =
-        place
+        location
             .file()
-            .map(path -> ConfigFile.read(place.file(), ConfigFile.Flags.NONE))
+            .map(path -> ConfigFile.read(location.file(), ConfigFile.Flags.NONE))
             .filter(read -> !read.members().isEmpty())
-            .orElseGet(() -> DataDir.recall(place.dataDir()));
+            .orElseGet(() -> DataDir.recall(location.dataDir()));
     config
         .tls()
         .map(CertificateFolder::new)

@@ -23,7 +23,7 @@ import tidemark.node.member.Node;
 final class NodeCommand implements Callable<Integer> {
   @Option(
       names = {"-c", "--config"},
-      defaultValue = Place.USUAL_FILE,
+      defaultValue = Location.USUAL_FILE,
       paramLabel = "FILE",
       required = true,
       description = "The cluster file.")

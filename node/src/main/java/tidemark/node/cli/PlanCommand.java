@@ -12,7 +12,7 @@ import tidemark.core.routing.PartitionHash;
 import tidemark.core.routing.Plan;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
-import tidemark.node.setup.Proposal;
+import tidemark.node.setup.Preview;
 
 @Command(
     name = "plan",
@@ -30,10 +30,10 @@ final class PlanCommand implements Callable<Integer> {
   private record Split(String table, List<Integer> channels, long writes) {}
 
   private record Result(
-      boolean inForce, int channels, int shards, List<Split> tables, List<Proposal.Script> sql) {}
+      boolean inForce, int channels, int shards, List<Split> tables, List<Preview.Script> sql) {}
 
   @Mixin private Databases databases;
-  @Mixin private Place place;
+  @Mixin private Location location;
 
   @Option(names = "--sql", description = "Print the SQL for each database instead of the split.")
   private boolean sql;
@@ -43,10 +43,10 @@ final class PlanCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Proposal proposal = Proposal.of(databases.readOrRecall(place));
-    Plan plan = proposal.plan();
+    Preview preview = Preview.of(databases.readOrRecall(location));
+    Plan plan = preview.plan();
     List<Table> tables =
-        proposal.catalog().tables().stream()
+        preview.catalog().tables().stream()
             .sorted(Comparator.comparing(Table::qualifiedName))
             .toList();
     if (json) {
@@ -55,31 +55,30 @@ final class PlanCommand implements Callable<Integer> {
               .map(table -> new Split(table.qualifiedName(), plan.slicesOf(table), table.writes()))
               .toList();
       Result result =
-          new Result(
-              proposal.inForce(), plan.channels(), plan.shards(), splits, proposal.scripts());
+          new Result(preview.inForce(), plan.channels(), plan.shards(), splits, preview.scripts());
       System.out.println(Json.write(result));
     } else if (sql) {
-      printSql(proposal);
+      printSql(preview);
     } else {
-      printSplit(proposal, tables);
+      printSplit(preview, tables);
     }
     return 0;
   }
 
-  private static void printSql(Proposal proposal) {
-    if (proposal.inForce()) {
+  private static void printSql(Preview preview) {
+    if (preview.inForce()) {
       System.out.println("-- The replica is set up, so nothing more would run.");
     }
-    for (Proposal.Script script : proposal.scripts()) {
+    for (Preview.Script script : preview.scripts()) {
       System.out.printf("-- ======== On %s ========%n%n%s%n", script.on(), script.sql());
     }
   }
 
-  private static void printSplit(Proposal proposal, List<Table> tables) {
-    Plan plan = proposal.plan();
+  private static void printSplit(Preview preview, List<Table> tables) {
+    Plan plan = preview.plan();
     System.out.printf(
         "# %s%nchannels = %d%s%n%n[plan]%n",
-        proposal.inForce()
+        preview.inForce()
             ? "The split that is in force."
             : "What a first start would choose now, by the source's count of past writes.",
         plan.channels(),
@@ -95,9 +94,9 @@ final class PlanCommand implements Callable<Integer> {
           Math.round(100 * (double) tables.get(i).writes() / writes),
           PartitionHash.supports(tables.get(i)) ? "" : "; it has no key that can be sliced");
     }
-    if (!proposal.inForce()) {
+    if (!preview.inForce()) {
       System.out.println("\n# To see the SQL that would run, add --sql:");
-      for (Proposal.Script script : proposal.scripts()) {
+      for (Preview.Script script : preview.scripts()) {
         System.out.printf("#   %,d lines on %s%n", script.sql().lines().count(), script.on());
       }
     }

@@ -32,14 +32,14 @@ import tidemark.node.task.Scope;
     })
 final class RunCommand implements Callable<Integer> {
   @Mixin private Databases databases;
-  @Mixin private Place place;
+  @Mixin private Location location;
   @Mixin private Listen listen;
 
   @Override
   public Integer call() throws Exception {
-    Config given = databases.read(place);
-    Path dataDir = place.dataDir();
-    listen.orAsIn(place.file());
+    Config given = databases.read(location);
+    Path dataDir = location.dataDir();
+    listen.orAsIn(location.file());
     if (!given.members().isEmpty()) {
       throw new ConfigException(
           "the configuration describes a cluster",
@@ -61,7 +61,7 @@ final class RunCommand implements Callable<Integer> {
 
   private void run(Config given, boolean resuming, Optional<InetSocketAddress> address)
       throws Exception {
-    Path dataDir = place.dataDir();
+    Path dataDir = location.dataDir();
     try (DataDir folder = new DataDir(dataDir)) {
       if (resuming) {
         Preflight.checkMove(DataDir.recall(dataDir).replica(), given.replica());

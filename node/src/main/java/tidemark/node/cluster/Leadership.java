@@ -140,12 +140,12 @@ public final class Leadership {
   }
 
   /** Tries again after any failure but the end of the term. */
-  private static void keep(Scope scope, String subject, Retry.Attempt attempt) {
+  private static void keep(Scope scope, String subject, Retry.Work work) {
     scope.keep(
         new Retry(subject),
         inner -> {
           try {
-            attempt.run(inner);
+            work.run(inner);
           } catch (DeposedException e) {
             scope.fail(e);
           }

@@ -28,8 +28,8 @@ import tidemark.node.replica.layout.Difference;
 import tidemark.node.replica.layout.Indexes;
 import tidemark.node.replica.layout.Layout;
 import tidemark.node.replica.revision.Retirement;
+import tidemark.node.replica.revision.ReversibleScript;
 import tidemark.node.replica.revision.Revisions;
-import tidemark.node.replica.revision.Steps;
 import tidemark.node.replica.view.ShardView;
 import tidemark.node.replica.view.Views;
 import tidemark.node.task.Scope;
@@ -50,13 +50,13 @@ public final class Loader {
     private final Session session;
     private final PGCopyOutputStream rows;
 
-    private final Wake wake;
+    private final HintBits hintBits;
     private final long start;
 
     private Load(String table, String statement) throws SQLException {
       session = beginFenced();
-      wake = wakes.computeIfAbsent(table, Wake::new);
-      start = wake.begin(session);
+      hintBits = hintBitsByTable.computeIfAbsent(table, HintBits::new);
+      start = hintBits.begin(session);
       rows = new PGCopyOutputStream(session.copy().copyIn(statement), BUFFER_BYTES);
     }
 
@@ -84,7 +84,7 @@ public final class Loader {
 
     private void end() throws SQLException {
       session.execute("COMMIT");
-      wake.follow(session, start);
+      hintBits.follow(session, start);
       idle.add(session);
     }
   }
@@ -99,7 +99,7 @@ public final class Loader {
   private final int attempt;
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
-  private final Map<String, Wake> wakes = new ConcurrentHashMap<>();
+  private final Map<String, HintBits> hintBitsByTable = new ConcurrentHashMap<>();
 
   public Loader(Scope scope, Copy copy, int attempt) {
     this.scope = scope;
@@ -148,7 +148,7 @@ public final class Loader {
       // refuse readers meanwhile would go with the old ones, so those are only moved aside.
       List<String> types = texts(Sql.load(Loader.class, "own-types.sql"));
       for (int i = 0; i < types.size(); i++) {
-        Steps steps = new Steps();
+        ReversibleScript steps = new ReversibleScript();
         new Retirement(Lsn.ZERO, 0).retire("TYPE", i, List.of(types.get(i)), steps);
         execute(steps.forward());
       }

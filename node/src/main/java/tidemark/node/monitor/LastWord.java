@@ -25,7 +25,7 @@ final class LastWord {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   private final Config config;
-  private final Queue<Noticeboard.Trace> traces = new ConcurrentLinkedQueue<>();
+  private final Queue<StatusBoard.Trace> traces = new ConcurrentLinkedQueue<>();
   private volatile Optional<LogGauge.Reading> reading = Optional.empty();
   private volatile Optional<String> sourceTrouble = Optional.of("it does not answer");
 
@@ -61,7 +61,7 @@ final class LastWord {
 
   private void askReplica(DatabaseUri server) {
     try (Scope scope = new Scope()) {
-      traces.add(Noticeboard.trace(scope, server));
+      traces.add(StatusBoard.trace(scope, server));
     } catch (SQLException e) {
       // The reason says so, if no other server answers.
     }
@@ -78,25 +78,25 @@ final class LastWord {
 
   private Status status() {
     Status.Source source = Status.Source.of(reading, Optional.empty(), sourceTrouble);
-    if (traces.stream().anyMatch(Noticeboard.Trace::promoted)) {
+    if (traces.stream().anyMatch(StatusBoard.Trace::promoted)) {
       Status.Wait wait = Status.Wait.of(Status.Cause.PROMOTED, "the replica has been promoted");
       return Status.withoutGate(null, null, wait, source);
     }
-    Optional<Noticeboard.Trace> latest =
+    Optional<StatusBoard.Trace> latest =
         traces.stream().max(Comparator.comparing(trace -> trace.consistent().orElse(Lsn.ZERO)));
     return Status.withoutGate(
-        latest.flatMap(Noticeboard.Trace::consistent).map(Lsn::toString).orElse(null),
-        latest.flatMap(Noticeboard.Trace::lagMs).orElse(null),
+        latest.flatMap(StatusBoard.Trace::consistent).map(Lsn::toString).orElse(null),
+        latest.flatMap(StatusBoard.Trace::lagMs).orElse(null),
         Status.Wait.of(Status.Cause.DOWN, reason()),
         source);
   }
 
   private String reason() {
-    if (traces.stream().anyMatch(Noticeboard.Trace::reporting)) {
+    if (traces.stream().anyMatch(StatusBoard.Trace::reporting)) {
       return "Tidemark reports to the replica, but no gate answers from here";
     } else if (traces.isEmpty()) {
       return "Tidemark is not running, or cannot be reached, and the replica does not answer";
-    } else if (traces.stream().anyMatch(Noticeboard.Trace::connected)) {
+    } else if (traces.stream().anyMatch(StatusBoard.Trace::connected)) {
       return "Tidemark hangs or is cut off: it neither answers nor reports to the replica";
     }
     return config.isAlone() ? "Tidemark is not running" : "no gate is running";

@@ -27,22 +27,22 @@ public final class Drain {
 
   private final Config config;
   private final Survivors survivors;
-  private final Progress progress;
+  private final Narrator narrator;
   private final long startedNanos = System.nanoTime();
 
-  Drain(Config config, Survivors survivors, Progress progress) {
+  Drain(Config config, Survivors survivors, Narrator narrator) {
     this.config = config;
     this.survivors = survivors;
-    this.progress = progress;
+    this.narrator = narrator;
   }
 
   /** Stops the source's writers, and applies all that they committed. */
   public Basis everything(Scope scope, DatabaseUri uri) throws SQLException, InterruptedException {
     OldSource source = new OldSource(scope, uri);
     source.checkCanStop();
-    progress.say("catching up with the source, which is still taking writes");
+    narrator.say("catching up with the source, which is still taking writes");
     wholly(source.endOfLog());
-    progress.say("making the source read-only, and ending its sessions");
+    narrator.say("making the source read-only, and ending its sessions");
     try {
       source.stopWrites();
       Lsn end;
@@ -68,7 +68,7 @@ public final class Drain {
     // Frames that were on their way may still move it.
     for (int round = 0; round < MOST_ROUNDS && !gate.covers(gate(status)); round++) {
       gate = gate(status);
-      progress.say("applying up to the gate, " + gate);
+      narrator.say("applying up to the gate, " + gate);
       to(gate);
       Thread.sleep(SETTLE_MILLIS);
       status = awaitGate();
@@ -120,7 +120,7 @@ public final class Drain {
         return;
       } else if (System.nanoTime() - toldNanos >= TELL_NANOS) {
         toldNanos = System.nanoTime();
-        progress.say(
+        narrator.say(
             "  waiting for %s to be copied again; see \"tidemark status\"".formatted(closed));
       }
     }
@@ -147,7 +147,7 @@ public final class Drain {
       if (now - toldNanos > TELL_NANOS) {
         toldNanos = now;
         endPause(StatusClient.ask(config));
-        progress.say("  at %s of %s. %s".formatted(reach, target, reason()));
+        narrator.say("  at %s of %s. %s".formatted(reach, target, reason()));
       }
     }
   }
@@ -157,7 +157,7 @@ public final class Drain {
     if (status.filter(known -> known.state() == Status.State.PAUSED).isEmpty()) {
       return false;
     }
-    PauseClient.resume(config).ifPresent(lsn -> progress.say("ending the pause at " + lsn));
+    PauseClient.resume(config).ifPresent(lsn -> narrator.say("ending the pause at " + lsn));
     return true;
   }
 

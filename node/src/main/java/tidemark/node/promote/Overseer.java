@@ -18,13 +18,13 @@ final class Overseer {
 
   private final Session session;
   private final int pid;
-  private final Progress progress;
+  private final Narrator narrator;
   private volatile Optional<Watched> watched = Optional.empty();
 
-  Overseer(Session session, int pid, Progress progress) {
+  Overseer(Session session, int pid, Narrator narrator) {
     this.session = session;
     this.pid = pid;
-    this.progress = progress;
+    this.narrator = narrator;
   }
 
   void watch(String subject, boolean urgent) {
@@ -50,7 +50,7 @@ final class Overseer {
       long now = System.nanoTime();
       if (now - toldNanos > TELL_NANOS && now - step.get().sinceNanos() > TELL_NANOS) {
         toldNanos = now;
-        progress.say(
+        narrator.say(
             "  %s, %d s so far%s"
                 .formatted(
                     step.get().subject(),

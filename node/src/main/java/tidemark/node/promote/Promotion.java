@@ -20,14 +20,14 @@ import tidemark.node.task.Task;
 /** One attempt at promoting a site. It goes on from wherever an earlier one stopped. */
 public final class Promotion {
   private final Scope scope;
-  private final Progress progress;
+  private final Narrator narrator;
   private final Survivors survivors;
 
   /** {@code servers} are the site's heads and copies. Not all have to answer. */
-  public Promotion(Scope scope, List<DatabaseUri> servers, Progress progress) throws Exception {
+  public Promotion(Scope scope, List<DatabaseUri> servers, Narrator narrator) throws Exception {
     this.scope = scope;
-    this.progress = progress;
-    survivors = new Survivors(scope, servers, progress);
+    this.narrator = narrator;
+    survivors = new Survivors(scope, servers, narrator);
   }
 
   /** A lone server, or a head and the copies that it reads. */
@@ -63,7 +63,7 @@ public final class Promotion {
   }
 
   public Drain drain(Config config) {
-    return new Drain(config, survivors, progress);
+    return new Drain(config, survivors, narrator);
   }
 
   public Report run(Basis basis) throws Exception {
@@ -91,7 +91,7 @@ public final class Promotion {
     run(Phase.CONVERT, chosen, runners);
     run(Phase.OPEN, chosen, runners);
     double conversion = (System.nanoTime() - started) / 1e9;
-    progress.say("%s takes writes, from LSN %s on".formatted(chosen.front().uri(), lsn(chosen)));
+    narrator.say("%s takes writes, from LSN %s on".formatted(chosen.front().uri(), lsn(chosen)));
     // The conversion comes again for what had to wait for an index, such as its comment.
     for (Phase phase :
         List.of(
@@ -137,7 +137,7 @@ public final class Promotion {
         boolean untried = runner.hasUntried(phase);
         if (untried && !announced) {
           announced = true;
-          progress.say(phase.activity());
+          narrator.say(phase.activity());
         }
         tasks.add(
             () -> {

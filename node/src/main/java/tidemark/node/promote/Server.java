@@ -53,22 +53,22 @@ final class Server {
   private final Session session;
   private final Session second;
   private final Overseer overseer;
-  private final Progress progress;
+  private final Narrator narrator;
   private final String place;
 
-  private Server(Scope scope, DatabaseUri uri, Session session, String place, Progress progress)
+  private Server(Scope scope, DatabaseUri uri, Session session, String place, Narrator narrator)
       throws SQLException {
     this.uri = uri;
     this.session = session;
     this.place = place;
-    this.progress = progress;
+    this.narrator = narrator;
     second = Database.replica(uri).open(scope, "promote");
-    overseer = new Overseer(second, session.backendPid(), progress);
+    overseer = new Overseer(second, session.backendPid(), narrator);
     scope.spawn("overseer", overseer::run);
   }
 
   /** Empty if Tidemark has made nothing of the database. */
-  static Optional<Server> open(Scope scope, DatabaseUri uri, Progress progress)
+  static Optional<Server> open(Scope scope, DatabaseUri uri, Narrator narrator)
       throws SQLException {
     Session session = Database.replica(uri).open(scope, "promote", UNPREPARED).impatient(SILENCE);
     // So that a long statement does not outlive us, and keep the next promotion waiting.
@@ -91,7 +91,7 @@ final class Server {
           "",
           "Wait for it. If it hangs, end it and its sessions, which are called \"tidemark promote\".");
     }
-    return Optional.of(new Server(scope, uri, session, place.get(), progress));
+    return Optional.of(new Server(scope, uri, session, place.get(), narrator));
   }
 
   private static Optional<String> place(Session session) throws SQLException {
@@ -279,7 +279,7 @@ final class Server {
   }
 
   void begin(String subject, boolean urgent) {
-    progress.begin(subject + " on " + uri);
+    narrator.begin(subject + " on " + uri);
     overseer.watch(subject, urgent);
   }
 

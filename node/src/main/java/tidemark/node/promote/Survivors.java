@@ -37,7 +37,7 @@ final class Survivors {
   private final List<Server> servers = new ArrayList<>();
   private final List<Problem> absent = new ArrayList<>();
 
-  Survivors(Scope scope, List<DatabaseUri> uris, Progress progress) throws Exception {
+  Survivors(Scope scope, List<DatabaseUri> uris, Narrator narrator) throws Exception {
     Map<DatabaseUri, Server> found = new ConcurrentHashMap<>();
     Map<DatabaseUri, Problem> failed = new ConcurrentHashMap<>();
     List<Task> tasks = new ArrayList<>();
@@ -45,7 +45,7 @@ final class Survivors {
       tasks.add(
           () -> {
             try {
-              Server.open(scope, uri, progress).ifPresent(server -> found.put(uri, server));
+              Server.open(scope, uri, narrator).ifPresent(server -> found.put(uri, server));
             } catch (SQLException e) {
               failed.put(uri, Database.replica(uri).cannotUse(e));
             }

@@ -29,7 +29,7 @@ public final class QueueReader {
 
   private final Ledgers ledgers;
   private final int queue;
-  private final Route route = new Route();
+  private final Itinerary itinerary = new Itinerary();
   private volatile Optional<Opened> opened = Optional.empty();
   private volatile Optional<BookieId> lastToAnswer = Optional.empty();
 
@@ -50,13 +50,14 @@ public final class QueueReader {
   /** At least one frame from index {@code from} on, and more within about {@code maxBytes}. */
   public CompletableFuture<List<Frame>> read(long from, QueueEnd end, long maxBytes)
       throws Exception {
-    route.announced(end.segment());
-    if (route.moveTo(from).isEmpty()) {
-      route.complete(ledgers.coordinator().read(OwnedChain.path(queue), Chain.class).orElseThrow());
+    itinerary.announced(end.segment());
+    if (itinerary.moveTo(from).isEmpty()) {
+      itinerary.complete(
+          ledgers.coordinator().read(OwnedChain.path(queue), Chain.class).orElseThrow());
     }
-    QueueEnd.Segment segment = route.moveTo(from).orElseThrow(() -> trimmed(from));
+    QueueEnd.Segment segment = itinerary.moveTo(from).orElseThrow(() -> trimmed(from));
     Opened ledger = open(segment.ledger());
-    int frames = (int) Math.min(MAX_FRAMES, Math.min(end.tail().frames(), route.end()) - from);
+    int frames = (int) Math.min(MAX_FRAMES, Math.min(end.tail().frames(), itinerary.end()) - from);
     Fetch.Range range =
         new Fetch.Range(
             segment.ledger(), ledger.digest(), from - segment.firstFrame(), frames, maxBytes);

@@ -66,16 +66,16 @@ public final class QueueWriter implements AutoCloseable {
   private final Deque<Frame> unacknowledged = new ArrayDeque<>();
 
   /** The frames that follow, and do not fit in the window yet. */
-  private final Backlog backlog;
+  private final Unsent unsent;
 
   private Offset durable;
   private long waitingSinceNanos;
   private String failure = "";
 
   /** The ledger that this writer last added to the chain, and the one that it is adding. */
-  private Optional<Pen> current = Optional.empty();
+  private Optional<LedgerWriter> current = Optional.empty();
 
-  private Optional<Pen> next = Optional.empty();
+  private Optional<LedgerWriter> next = Optional.empty();
   private volatile QueueEnd.Segment segment;
   private long nodeChangesSeen;
   private boolean rolling;
@@ -87,7 +87,7 @@ public final class QueueWriter implements AutoCloseable {
     this.rolloverBytes = rolloverBytes;
     chain = new OwnedChain(shared.ledgers(), queue, shared.attempt());
     durable = chain.fence(queue).orElse(Offset.start(start));
-    backlog = new Backlog(shared.parking());
+    unsent = new Unsent(shared.parking());
     segment = chain.chain().last().map(Chain.Segment::brief).orElse(QueueEnd.Segment.NONE);
     synchronized (this) {
       rollOver(0);
@@ -115,9 +115,9 @@ public final class QueueWriter implements AutoCloseable {
     if (unacknowledged.isEmpty()) {
       waitingSinceNanos = System.nanoTime();
     }
-    backlog.add(frame);
+    unsent.add(frame);
     if (isOvertakenWithin(Long.MAX_VALUE)) {
-      backlog.park(); // If all queues stall, there is nothing to read on for.
+      unsent.park(); // If all queues stall, there is nothing to read on for.
     }
     sendMore();
   }
@@ -125,7 +125,7 @@ public final class QueueWriter implements AutoCloseable {
   /** Deletes the ledgers whose end is {@code finished}, and leaves one that does badly. */
   public void trim(Predicate<Offset> finished) throws Exception {
     synchronized (this) {
-      if (current.filter(pen -> isOvertakenWithin(pen.ageNanos())).isPresent()) {
+      if (current.filter(writer -> isOvertakenWithin(writer.ageNanos())).isPresent()) {
         rollOver(0);
       }
     }
@@ -149,8 +149,8 @@ public final class QueueWriter implements AutoCloseable {
     return next.isPresent();
   }
 
-  private static boolean isOld(Pen pen) {
-    return pen.ageNanos() > AGE_NANOS && pen.sizeBytes() > TINY_BYTES;
+  private static boolean isOld(LedgerWriter writer) {
+    return writer.ageNanos() > AGE_NANOS && writer.sizeBytes() > TINY_BYTES;
   }
 
   /**
@@ -181,11 +181,11 @@ public final class QueueWriter implements AutoCloseable {
 
   private void sendMore() {
     try {
-      while (!closed && !backlog.isEmpty() && hasRoom()) {
-        Frame frame = backlog.take();
+      while (!closed && !unsent.isEmpty() && hasRoom()) {
+        Frame frame = unsent.take();
         unacknowledged.add(frame);
-        current.ifPresent(pen -> pen.write(frame));
-        next.ifPresent(pen -> pen.write(frame));
+        current.ifPresent(writer -> writer.write(frame));
+        next.ifPresent(writer -> writer.write(frame));
       }
     } catch (IOException | CorruptException e) {
       closed = true;
@@ -208,10 +208,10 @@ public final class QueueWriter implements AutoCloseable {
     current.ifPresent(this::advance);
   }
 
-  private void advance(Pen pen) {
+  private void advance(LedgerWriter writer) {
     long written =
         Math.min(
-            pen.written().frames(),
+            writer.written().frames(),
             next.map(other -> other.written().frames()).orElse(Long.MAX_VALUE));
     while (durable.frames() < written) {
       Frame frame = unacknowledged.removeFirst();
@@ -221,9 +221,9 @@ public final class QueueWriter implements AutoCloseable {
       shared.acknowledged().accept(frame);
     }
     sendMore();
-    if (pen.isStopped()) {
-      rollOver(pen.sizeBytes() == 0 ? RETRY_NANOS - pen.ageNanos() : 0);
-    } else if (pen.sizeBytes() >= rolloverBytes) {
+    if (writer.isStopped()) {
+      rollOver(writer.sizeBytes() == 0 ? RETRY_NANOS - writer.ageNanos() : 0);
+    } else if (writer.sizeBytes() >= rolloverBytes) {
       rollOver(0);
     }
   }
@@ -239,8 +239,9 @@ public final class QueueWriter implements AutoCloseable {
   /** A failed try may have been stored all the same, so the next is made with the same ledger. */
   private void changeLedgers() {
     try {
-      Pen pen = nextPen();
-      switchTo(pen, chain.extend(pen.ledger(), pen.start())).ifPresent(Pen::release);
+      LedgerWriter writer = nextWriter();
+      switchTo(writer, chain.extend(writer.ledger(), writer.start()))
+          .ifPresent(LedgerWriter::release);
     } catch (DeposedException e) {
       shared.ended().accept(e);
     } catch (Exception e) {
@@ -251,7 +252,7 @@ public final class QueueWriter implements AutoCloseable {
     }
   }
 
-  private Pen nextPen() throws Exception {
+  private LedgerWriter nextWriter() throws Exception {
     synchronized (this) {
       if (next.isPresent()) {
         return next.get();
@@ -259,22 +260,22 @@ public final class QueueWriter implements AutoCloseable {
     }
     LedgerHandle ledger = shared.ledgers().create(shared.attempt());
     synchronized (this) {
-      Pen pen = new Pen(this, this::answered, ledger, durable);
-      next = Optional.of(pen);
-      unacknowledged.forEach(pen::write);
-      return pen;
+      LedgerWriter writer = new LedgerWriter(this, this::answered, ledger, durable);
+      next = Optional.of(writer);
+      unacknowledged.forEach(writer::write);
+      return writer;
     }
   }
 
-  /** Returns the pen that is not needed any more. */
-  private synchronized Optional<Pen> switchTo(Pen pen, Chain.Segment stored) {
-    Optional<Pen> old = current;
-    old.ifPresent(Pen::stop);
+  /** Returns the writer that is not needed any more. */
+  private synchronized Optional<LedgerWriter> switchTo(LedgerWriter writer, Chain.Segment stored) {
+    Optional<LedgerWriter> old = current;
+    old.ifPresent(LedgerWriter::stop);
     segment = stored.brief();
-    current = Optional.of(pen);
+    current = Optional.of(writer);
     next = Optional.empty();
     rolling = false;
-    advance(pen);
+    advance(writer);
     return old;
   }
 
@@ -282,7 +283,7 @@ public final class QueueWriter implements AutoCloseable {
   @Override
   public synchronized void close() throws IOException {
     closed = true;
-    backlog.close();
+    unsent.close();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The steps handle their own failures.

@@ -12,7 +12,7 @@ import tidemark.node.replica.Installation;
 import tidemark.node.replica.head.HeadLayout;
 import tidemark.node.replica.layout.Difference;
 import tidemark.node.replica.layout.Layout;
-import tidemark.node.replica.revision.Steps;
+import tidemark.node.replica.revision.ReversibleScript;
 import tidemark.node.replica.view.ShardView;
 import tidemark.node.replica.view.Views;
 
@@ -44,7 +44,7 @@ public final class Blueprint {
   }
 
   public static String ofHead(HeadLayout head, Catalog catalog) {
-    Steps tables = head.steps(from(catalog), new Views(from(catalog)), Lsn.ZERO);
+    ReversibleScript tables = head.steps(from(catalog), new Views(from(catalog)), Lsn.ZERO);
     return join(List.of(head.install(), tables.forward()));
   }
 

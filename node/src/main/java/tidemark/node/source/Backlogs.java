@@ -26,8 +26,8 @@ final class Backlogs {
 
   record Stretch(Lsn from, Lsn to) {}
 
-  /** No commit above {@code limit} may be taken in. */
-  record Plan(List<Stretch> stretches, int decoders, Lsn limit) {
+  /** A backlog in stretches. No commit above {@code limit} may be taken in. */
+  record Division(List<Stretch> stretches, int decoders, Lsn limit) {
     Lsn end() {
       return stretches.get(stretches.size() - 1).to();
     }
@@ -44,9 +44,9 @@ final class Backlogs {
     this.mostDecoders = mostDecoders;
   }
 
-  synchronized Optional<Plan> plan(Session session, String slot, Lsn from) throws SQLException {
-    Optional<Plan> plan = plan(session, slot, from, LEAST_BYTES);
-    planned = plan.map(Plan::end).orElse(Lsn.ZERO);
+  synchronized Optional<Division> plan(Session session, String slot, Lsn from) throws SQLException {
+    Optional<Division> plan = plan(session, slot, from, LEAST_BYTES);
+    planned = plan.map(Division::end).orElse(Lsn.ZERO);
     return plan;
   }
 
@@ -61,7 +61,7 @@ final class Backlogs {
     penaltyBytes = Math.min(2 * penaltyBytes, 64 * LONGEST_STRETCH_BYTES);
   }
 
-  private Optional<Plan> plan(Session session, String slot, Lsn from, long leastBytes)
+  private Optional<Division> plan(Session session, String slot, Lsn from, long leastBytes)
       throws SQLException {
     if (mostDecoders == 0 || !from.covers(shunned)) {
       return Optional.empty();
@@ -71,7 +71,7 @@ final class Backlogs {
     return session.first(QUERY, reader, slot).flatMap(state -> plan(state, from, leastBytes));
   }
 
-  private Optional<Plan> plan(State state, Lsn from, long leastBytes) {
+  private Optional<Division> plan(State state, Lsn from, long leastBytes) {
     long end = state.limit().bits() - MARGIN_BYTES;
     long runUpBytes = from.bits() - state.restart().bits();
     int decoders = Math.min(mostDecoders, state.freeSlots() - SLOTS_FOR_OTHERS);
@@ -84,6 +84,7 @@ final class Backlogs {
       stretches.add(new Stretch(new Lsn(at), new Lsn(Math.min(end, at + bytes))));
       at += bytes;
     }
-    return Optional.of(new Plan(stretches, Math.min(decoders, stretches.size()), state.limit()));
+    return Optional.of(
+        new Division(stretches, Math.min(decoders, stretches.size()), state.limit()));
   }
 }

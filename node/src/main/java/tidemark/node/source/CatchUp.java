@@ -35,7 +35,7 @@ final class CatchUp implements Source.Stream {
   CatchUp(
       Scope scope,
       Backlogs backlogs,
-      Backlogs.Plan plan,
+      Backlogs.Division plan,
       List<Decoder> decoders,
       Source.Stream ahead) {
     this.backlogs = backlogs;

@@ -125,7 +125,7 @@ final class PostgresLog implements Source.Log {
   /** The caller has to ask {@code session} something afterwards, to see that it is still alive. */
   private Source.Stream start(Scope owner, Lsn from) throws SQLException {
     Footprint.evict(session, slot.name());
-    Optional<Backlogs.Plan> plan = backlogs.plan(session, slot.name(), from);
+    Optional<Backlogs.Division> plan = backlogs.plan(session, slot.name(), from);
     List<Decoder> decoders = plan.isPresent() ? decoders(owner, plan.get()) : List.of();
     Session sender = same(Walsender.connect(owner, database));
     if (decoders.isEmpty()) {
@@ -147,7 +147,7 @@ final class PostgresLog implements Source.Log {
   }
 
   /** The source may have fewer connections or slots to spare than it seemed. */
-  private List<Decoder> decoders(Scope owner, Backlogs.Plan plan) {
+  private List<Decoder> decoders(Scope owner, Backlogs.Division plan) {
     List<Decoder> decoders = new ArrayList<>();
     while (decoders.size() < plan.decoders()) {
       Scope own = owner.own(new Scope());

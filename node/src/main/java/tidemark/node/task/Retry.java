@@ -21,7 +21,7 @@ public final class Retry {
 
   /** One try. What it starts in the scope ends when it returns or throws. */
   @FunctionalInterface
-  public interface Attempt {
+  public interface Work {
     void run(Scope scope) throws Exception;
   }
 
@@ -39,13 +39,13 @@ public final class Retry {
     this(subject, reason -> {});
   }
 
-  /** Returns when an attempt does. Only an interrupt or a bad configuration ends it otherwise. */
-  public void run(Attempt attempt) throws InterruptedException {
+  /** Returns when a try does. Only an interrupt or a bad configuration ends it otherwise. */
+  public void run(Work work) throws InterruptedException {
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(pause * 2, LONGEST_PAUSE_MILLIS)) {
       long started = System.nanoTime();
       try (Scope scope = new Scope()) {
         // On a thread of its own: an interrupt here then closes the sockets that it is blocked on.
-        scope.runAside(subject, () -> attempt.run(scope));
+        scope.runAside(subject, () -> work.run(scope));
         return;
       } catch (InterruptedException | ConfigException e) {
         throw e;

@@ -37,43 +37,43 @@ public final class Scope implements AutoCloseable {
     }
   }
 
-  /** Runs the attempt on a thread of this scope, again and again until it returns. */
-  public void keep(Retry retry, Retry.Attempt attempt) {
-    spawn(retry.subject(), () -> retry.run(attempt));
+  /** Runs the work on a thread of this scope, again and again until it returns. */
+  public void keep(Retry retry, Retry.Work work) {
+    spawn(retry.subject(), () -> retry.run(work));
   }
 
   /**
    * As {@link #keep}, for a chore that only looks or tells. It begins again a second after it
    * returns or its database fails, and does not log that: whoever needs that database reports it.
    */
-  public void keepQuietly(String name, Retry.Attempt attempt) {
+  public void keepQuietly(String name, Retry.Work work) {
     Retry retry = new Retry(name);
     spawn(
         name,
         () -> {
           for (; ; Thread.sleep(QUIET_REST.toMillis())) {
-            retry.run(scope -> quietly(name, attempt, scope));
+            retry.run(scope -> quietly(name, work, scope));
           }
         });
   }
 
-  private static void quietly(String name, Retry.Attempt attempt, Scope scope) throws Exception {
+  private static void quietly(String name, Retry.Work work, Scope scope) throws Exception {
     try {
-      attempt.run(scope);
+      work.run(scope);
     } catch (IOException | SQLException e) {
       LOG.debug("{} failed", name, e);
     }
   }
 
   /** As {@link #keep}, for a chore that should not slow down what starts with it. */
-  public void keepSoon(Retry retry, Retry.Attempt attempt) {
-    keepAfter(SOON, retry, attempt);
+  public void keepSoon(Retry retry, Retry.Work work) {
+    keepAfter(SOON, retry, work);
   }
 
   /** It has no thread until then: starting one waits for the processors, which may all be busy. */
-  public void keepAfter(Duration delay, Retry retry, Retry.Attempt attempt) {
+  public void keepAfter(Duration delay, Retry retry, Retry.Work work) {
     CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
-        .execute(() -> keep(retry, attempt));
+        .execute(() -> keep(retry, work));
   }
 
   /** Closes the resource when the scope ends, latest first; at once if it has ended. */

@@ -17,9 +17,9 @@ import tidemark.node.config.DatabaseUri;
 import tidemark.node.task.Scope;
 import tidemark.node.terminal.ProgressBar;
 
-/** One round for all tables, and a few more for those that changed under it. */
+/** One pass for all tables, and a few more for those that changed under it. */
 public final class Verification {
-  private static final int ROUNDS = 4;
+  private static final int PASSES = 4;
   private static final long PAUSE_MILLIS = 1000;
 
   private final Config config;
@@ -42,15 +42,15 @@ public final class Verification {
       throw new ConfigException("a generator cannot be verified", "", "Name a PostgreSQL source.");
     }
     long started = System.nanoTime();
-    for (int number = 0; number < ROUNDS && !pending.map(Set::isEmpty).orElse(false); number++) {
+    for (int number = 0; number < PASSES && !pending.map(Set::isEmpty).orElse(false); number++) {
       Thread.sleep(number * PAUSE_MILLIS);
       progress.accept("taking a snapshot, which waits for the source's open transactions to end");
       try (Scope scope = new Scope()) {
         Freeze freeze = new Freeze(scope, config, source, request);
-        Round round = new Round(freeze, request.limit());
-        if (round.hasAWholeSite()) {
-          compare(round);
-        } else if (!freeze.isUnlucky() || number == ROUNDS - 1) {
+        Pass pass = new Pass(freeze, request.limit());
+        if (pass.hasAWholeSite()) {
+          compare(pass);
+        } else if (!freeze.isUnlucky() || number == PASSES - 1) {
           throw freeze.noCopy();
         }
       } catch (SQLException | ProblemException e) {
@@ -67,18 +67,18 @@ public final class Verification {
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started));
   }
 
-  private void compare(Round round) throws Exception {
-    Set<Integer> ids = pending.orElseGet(() -> request.tablesIn(round.catalog()));
+  private void compare(Pass pass) throws Exception {
+    Set<Integer> ids = pending.orElseGet(() -> request.tablesIn(pass.catalog()));
     pending = Optional.of(ids);
-    List<Integer> tables = Request.all(round.catalog()).stream().filter(ids::contains).toList();
-    // Any others have been dropped since the last round.
+    List<Integer> tables = Request.all(pass.catalog()).stream().filter(ids::contains).toList();
+    // Any others have been dropped since the last pass.
     ids.forEach(outcomes::remove);
     ids.retainAll(Set.copyOf(tables));
     try (ProgressBar bar = new ProgressBar(progress)) {
       for (int done = 0; done < tables.size(); done++) {
         int table = tables.get(done);
-        bar.step((double) done / tables.size(), "comparing " + round.catalog().nameOf(table));
-        Round.Result result = round.compare(table);
+        bar.step((double) done / tables.size(), "comparing " + pass.catalog().nameOf(table));
+        Pass.Result result = pass.compare(table);
         outcomes.put(table, result.outcome());
         if (result.isFinal()) {
           ids.remove(table);

@@ -1,7 +1,7 @@
 /**
  * {@code tidemark verify}: compares the source with every copy at one LSN, while both go on.
  *
- * <p>A {@code Round} freezes the source in a snapshot whose LSN is known, and each copy in one that
+ * <p>A {@code Pass} freezes the source in a snapshot whose LSN is known, and each copy in one that
  * can look back to that LSN. Each is a {@code Side}. No row leaves its server to be compared: a
  * {@code Scan} has the server hash its rows' text, and add the hashes up in buckets chosen by the
  * key. Sums do not depend on order, so neither on collations nor on how rows are spread over pieces
@@ -9,6 +9,6 @@
  *
  * <p>A snapshot does not hide {@code TRUNCATE} or {@code ALTER TABLE}. So a result counts only if
  * the table's definition has stayed the same on all sides, and otherwise the {@code Verification}
- * tries the table again in another round. It needs no node, only the databases.
+ * tries the table again in another pass. It needs no node, only the databases.
  */
 package tidemark.node.verify;

@@ -34,7 +34,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.promote.Basis;
-import tidemark.node.promote.Progress;
+import tidemark.node.promote.Narrator;
 import tidemark.node.promote.Promotion;
 import tidemark.node.promote.Report;
 import tidemark.node.task.Scope;
@@ -166,8 +166,8 @@ class PromotionTest {
   /** Its connections are dropped as a killed process's are. */
   private static Optional<Report> promoteUntilANewStep(Database front, Set<String> reached)
       throws Exception {
-    Progress crashing =
-        new Progress() {
+    Narrator crashing =
+        new Narrator() {
           @Override
           public void say(String news) {}
 

@@ -18,8 +18,8 @@ import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
 import tidemark.node.config.Member;
 import tidemark.node.diagnosis.Diagnosis;
-import tidemark.node.diagnosis.Herald;
 import tidemark.node.diagnosis.Lookout;
+import tidemark.node.diagnosis.StatusPoster;
 import tidemark.node.gate.Exchange;
 import tidemark.node.gate.Hub;
 import tidemark.node.gate.Pause;
@@ -90,7 +90,7 @@ public final class GateRole {
     leading = Optional.of(lookout);
     try {
       lookout.start(scope, coordinator);
-      Herald.startAll(scope, config, this::news);
+      StatusPoster.startAll(scope, config, this::news);
       Hub hub = new Hub(Setup.await(coordinator), config);
       Term term = new Term(config, coordinator, ledgers, leadership, hub);
       lookout.identify(hub.setup().id());
@@ -166,15 +166,16 @@ public final class GateRole {
     }
   }
 
-  private Optional<Herald.News> news(int site, boolean withChannels) {
+  private Optional<StatusPoster.News> news(int site, boolean withChannels) {
     Optional<Open> ready = open;
     if (ready.isEmpty()) {
-      return leading.map(lookout -> new Herald.News(0, lookout.preparing()));
+      return leading.map(lookout -> new StatusPoster.News(0, lookout.preparing()));
     }
     long queues = ready.get().term().hub().setup().queues();
     return mayBeReplaced()
         ? Optional.empty()
-        : Optional.of(new Herald.News(queues, ready.get().diagnosis().status(site, withChannels)));
+        : Optional.of(
+            new StatusPoster.News(queues, ready.get().diagnosis().status(site, withChannels)));
   }
 
   private void serve(Scope scope, Link link, Message hello) throws Exception {

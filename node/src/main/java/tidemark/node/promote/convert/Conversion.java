@@ -25,8 +25,8 @@ public final class Conversion {
   private final Outline outline;
   private final Spread spread;
   private final Steps steps;
-  private final Tables tables;
-  private final Indexes indexes;
+  private final TableSteps tables;
+  private final IndexSteps indexes;
 
   public Conversion(Session session, Role role, Outline outline, Spread spread, Steps steps)
       throws SQLException {
@@ -35,10 +35,10 @@ public final class Conversion {
     this.spread = spread;
     this.steps = steps;
     Home home =
-        role == Role.HEAD ? new ForeignTables(session, spread) : new Storage(session, spread);
-    tables = new Tables(outline, home, steps);
+        role == Role.HEAD ? new ForeignTables(session, spread) : new LocalTables(session, spread);
+    tables = new TableSteps(outline, home, steps);
     List<Index> wanted = outline.all(Index.class).stream().filter(i -> holds(i.owner())).toList();
-    indexes = new Indexes(session, outline, wanted, steps);
+    indexes = new IndexSteps(session, outline, wanted, steps);
   }
 
   static boolean hasVirtualColumns(Session session) throws SQLException {
@@ -138,7 +138,7 @@ public final class Conversion {
     String unchecked = constraint.valid() ? add + " NOT VALID" : add;
     if (constraint.kind() != Constraint.Kind.FOREIGN_KEY) {
       if (constraint.kind() == Constraint.Kind.DOMAIN || holds(constraint.owner())) {
-        String vouch = Tables.call("vouch", kind, constraint.target(), constraint.name());
+        String vouch = TableSteps.call("vouch", kind, constraint.target(), constraint.name());
         steps.add(Phase.CONVERT, subject, constraint.valid() ? unchecked + "; " + vouch : add);
       }
     } else if (role == Role.HEAD) {

@@ -7,7 +7,7 @@ import tidemark.node.promote.convert.Definitions.Column;
 import tidemark.node.promote.convert.Definitions.Relation;
 
 /** How a replicated table comes to stand under its own name: on a copy, or on a head. */
-sealed interface Home permits Storage, ForeignTables {
+sealed interface Home permits LocalTables, ForeignTables {
   /** The SQL that puts it there, once the name is free. */
   String make(Relation relation, Table table, Steps steps) throws SQLException;
 

@@ -46,7 +46,7 @@ final class Storage extends DbLedgerStorage {
       LedgerDirsManager folders,
       ByteBufAllocator buffers)
       throws IOException {
-    Indexes.allOrNone(
+    IndexOpener.allOrNone(
         () -> initialize(settings, records, folders, folders, NullStatsLogger.INSTANCE, buffers));
   }
 

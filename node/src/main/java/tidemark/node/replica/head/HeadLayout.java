@@ -23,7 +23,7 @@ import tidemark.node.postgres.Sql;
 import tidemark.node.replica.layout.Difference;
 import tidemark.node.replica.layout.Layout;
 import tidemark.node.replica.revision.Retirement;
-import tidemark.node.replica.revision.Steps;
+import tidemark.node.replica.revision.ReversibleScript;
 import tidemark.node.replica.view.ReaderSchema;
 import tidemark.node.replica.view.ShardView;
 import tidemark.node.replica.view.TableView;
@@ -88,9 +88,9 @@ public record HeadLayout(
     Retirement.sweep(session, Catalog.EMPTY, Lsn.MAX);
   }
 
-  public Steps steps(Difference difference, Views views, Lsn since) {
+  public ReversibleScript steps(Difference difference, Views views, Lsn since) {
     Retirement retirement = new Retirement(since, 0);
-    Steps steps = new Steps();
+    ReversibleScript steps = new ReversibleScript();
     Set<Integer> changed = difference.tables();
     for (Table table : difference.before().tables()) {
       if (changed.contains(table.id())) {

@@ -30,7 +30,7 @@ final class Migration {
   private final Session session;
   private final boolean behindHead;
   private final Retirement retirement;
-  private final Steps steps = new Steps();
+  private final ReversibleScript steps = new ReversibleScript();
 
   Migration(Session session, boolean behindHead, Retirement retirement) {
     this.session = session;

@@ -34,7 +34,7 @@ public record Retirement(Lsn since, long number) {
       Pattern.compile("(\"(?:[^\"]|\"\")+\"|[^.\"]+)\\.(.+)", Pattern.DOTALL);
 
   /** Moves the tables or types, which must share a schema, to a new one of their own. */
-  public void retire(String kind, int id, List<String> names, Steps steps) {
+  public void retire(String kind, int id, List<String> names, ReversibleScript steps) {
     String schema =
         "tidemark_retired_%d_%d_%s".formatted(since.bits(), number, Integer.toUnsignedString(id));
     steps.add("CREATE SCHEMA IF NOT EXISTS " + schema, "DROP SCHEMA IF EXISTS " + schema);
@@ -55,7 +55,7 @@ public record Retirement(Lsn since, long number) {
   }
 
   /** Moves the broken types out of the way, and creates or extends the others. */
-  public void changeTypes(Difference difference, Steps steps) {
+  public void changeTypes(Difference difference, ReversibleScript steps) {
     Set<Integer> broken = difference.brokenTypes();
     Map<Integer, Type> kept = new HashMap<>();
     for (Type type : difference.before().types()) {
@@ -74,7 +74,7 @@ public record Retirement(Lsn since, long number) {
     }
   }
 
-  private static void addLabels(List<String> known, Type type, Steps steps) {
+  private static void addLabels(List<String> known, Type type, ReversibleScript steps) {
     for (int i = 0; i < type.labels().size(); i++) {
       if (!known.contains(type.labels().get(i))) {
         String place =

@@ -13,11 +13,11 @@ import tidemark.core.log.Frame;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 
-class BacklogTest {
+class UnsentTest {
   @Test
   void parkedFramesLeaveMemoryAndComeBackInOrder(@TempDir Path folder) throws IOException {
     Parking parking = new Parking(folder);
-    try (Backlog backlog = new Backlog(parking)) {
+    try (Unsent backlog = new Unsent(parking)) {
       WeakReference<Frame> first = add(backlog, 0);
       add(backlog, 1);
       backlog.park();
@@ -40,7 +40,7 @@ class BacklogTest {
 
   @Test
   void framesThatCannotBeParkedAreKept(@TempDir Path folder) throws IOException {
-    try (Backlog backlog = new Backlog(new Parking(folder.resolve("missing")))) {
+    try (Unsent backlog = new Unsent(new Parking(folder.resolve("missing")))) {
       add(backlog, 0);
       backlog.park();
 
@@ -48,14 +48,14 @@ class BacklogTest {
     }
   }
 
-  private static WeakReference<Frame> add(Backlog backlog, int number) {
+  private static WeakReference<Frame> add(Unsent backlog, int number) {
     Frame frame =
         new Frame(0, 1, Offset.start(Moment.ZERO), Moment.ZERO, false, new byte[] {(byte) number});
     backlog.add(frame);
     return new WeakReference<>(frame);
   }
 
-  private static List<Integer> rest(Backlog backlog) throws IOException {
+  private static List<Integer> rest(Unsent backlog) throws IOException {
     List<Integer> numbers = new ArrayList<>();
     while (!backlog.isEmpty()) {
       numbers.add((int) backlog.take().body()[0]);

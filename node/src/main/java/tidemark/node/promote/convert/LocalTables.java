@@ -15,7 +15,7 @@ import tidemark.node.promote.convert.Definitions.Relation;
 import tidemark.node.replica.layout.Layout;
 
 /** On a copy, the table of current rows becomes the table. */
-record Storage(Session session, Spread spread) implements Home {
+record LocalTables(Session session, Spread spread) implements Home {
   private record Stored(String type, boolean generated) {}
 
   @Override

@@ -7,7 +7,7 @@ import tidemark.node.config.ConfigFile;
 import tidemark.node.member.DataDir;
 
 /** The options that say where a replicator keeps its settings and its queues. */
-final class Place {
+final class Location {
   /** picocli's way of saying that an option defaults to that variable. */
   static final String USUAL_FILE = "${env:TIDEMARK_CONFIG}";
 

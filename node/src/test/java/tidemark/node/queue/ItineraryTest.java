@@ -7,8 +7,8 @@ import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.node.cluster.QueueEnd.Segment;
 
-class RouteTest {
-  private final Route route = new Route();
+class ItineraryTest {
+  private final Itinerary route = new Itinerary();
 
   @Test
   void aReaderThatKeepsUpNeedsNoChain() {

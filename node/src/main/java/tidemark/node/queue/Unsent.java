@@ -15,7 +15,7 @@ import tidemark.core.log.Frame;
  * they can be parked in a file, so that memory does not grow with the stall. The file has no name
  * and is never synced: the source still has all that is in it.
  */
-final class Backlog implements AutoCloseable {
+final class Unsent implements AutoCloseable {
   private static final long MOST_BYTES = 4L << 30;
   private static final long KEPT_FREE_BYTES = 1L << 30;
 
@@ -28,7 +28,7 @@ final class Backlog implements AutoCloseable {
   private long readBytes;
   private long writtenBytes;
 
-  Backlog(Parking parking) {
+  Unsent(Parking parking) {
     this.parking = parking;
   }
 

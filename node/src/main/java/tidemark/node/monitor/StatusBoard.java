@@ -17,7 +17,7 @@ import tidemark.node.task.Scope;
  * The row behind {@code tidemark.status} and its sister views, on one server that readers connect
  * to. Nothing but those views depends on it.
  */
-public final class Noticeboard {
+public final class StatusBoard {
   private static final Duration SILENCE = Duration.ofSeconds(10);
 
   /**
@@ -52,7 +52,7 @@ public final class Noticeboard {
   private final boolean head;
   private boolean installed;
 
-  public Noticeboard(Scope scope, Site site, DatabaseUri server) throws SQLException {
+  public StatusBoard(Scope scope, Site site, DatabaseUri server) throws SQLException {
     head = !site.heads().isEmpty();
     session = Database.replica(server).open(scope, "report").impatient(SILENCE);
     session.execute("SET synchronous_commit = off; SET lock_timeout = '200ms'");

@@ -20,7 +20,7 @@ import tidemark.node.replica.layout.Layout;
  * The steps that give tables their indexes. Most are there and only need their names. But the
  * replica has kept nothing unique except the key, so the other unique ones have to be built.
  */
-final class Indexes {
+final class IndexSteps {
   /** An index of the table of current rows, under the name that it has once the table has moved. */
   private record Existing(String name, boolean unique, String method) {}
 
@@ -36,7 +36,8 @@ final class Indexes {
   /** The indexes that are not whole before {@link Phase#UNIQUE_INDEXES} has built something. */
   private final Set<String> late = new HashSet<>();
 
-  Indexes(Session session, Outline outline, List<Index> indexes, Steps steps) throws SQLException {
+  IndexSteps(Session session, Outline outline, List<Index> indexes, Steps steps)
+      throws SQLException {
     this.outline = outline;
     this.steps = steps;
     indexes.forEach(index -> byName.put(index.qualifiedName(), index));

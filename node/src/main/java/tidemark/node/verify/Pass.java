@@ -24,10 +24,10 @@ import tidemark.node.verify.Report.Outcome;
 import tidemark.node.verify.Report.Verdict;
 
 /** Compares tables at one LSN. */
-final class Round {
+final class Pass {
   private static final String ALTERED = "it was altered, truncated or copied again meanwhile";
 
-  /** {@code isFinal}: a round at a later LSN would do no better. */
+  /** {@code isFinal}: a pass at a later LSN would do no better. */
   record Result(Outcome outcome, boolean isFinal) {}
 
   private final Freeze freeze;
@@ -38,7 +38,7 @@ final class Round {
   /** Each has one copy of every shard of a site. Together they have every copy. */
   private final List<List<Frozen>> teams = new ArrayList<>();
 
-  Round(Freeze freeze, int limit) throws SQLException {
+  Pass(Freeze freeze, int limit) throws SQLException {
     this.freeze = freeze;
     this.limit = limit;
     absences = freeze.absences();

@@ -6,7 +6,7 @@ import java.util.Optional;
 import tidemark.node.cluster.QueueEnd.Segment;
 
 /** The part of a chain that lies ahead of a reader, with no segment missing in between. */
-final class Route {
+final class Itinerary {
   private final List<Segment> segments = new ArrayList<>(List.of(Segment.NONE));
 
   /** Takes in what the writer has announced. After a gap, what was known is of no use. */

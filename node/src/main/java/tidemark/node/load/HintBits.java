@@ -13,7 +13,7 @@ import tidemark.node.postgres.Session;
  * every page a second time and, with checksums, logs it whole. Done at once, the page has reached
  * neither the disk nor a checkpoint, and it costs nothing but the reading.
  */
-final class Wake {
+final class HintBits {
   private final String table;
 
   /** Where the table ended when each running load began. */
@@ -21,7 +21,7 @@ final class Wake {
 
   private long readUpTo = -1;
 
-  Wake(String table) {
+  HintBits(String table) {
     this.table = table;
   }
 

@@ -6,12 +6,12 @@ import tidemark.node.Json;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Site;
-import tidemark.node.monitor.Noticeboard;
 import tidemark.node.monitor.Status;
+import tidemark.node.monitor.StatusBoard;
 import tidemark.node.task.Scope;
 
 /** Posts the status to one server of a site, for the SQL views there. */
-public final class Herald {
+public final class StatusPoster {
   private static final long POST_MILLIS = 1000;
 
   /** The channels are posted as often as this allows: each time for 40, rarely for 1,000. */
@@ -31,7 +31,7 @@ public final class Herald {
   private int postsUntilChannels;
   private Optional<Integer> blamed = Optional.empty();
 
-  private Herald(Informant informant, int number) {
+  private StatusPoster(Informant informant, int number) {
     this.informant = informant;
     this.number = number;
   }
@@ -40,21 +40,21 @@ public final class Herald {
     for (int number = 0; number < config.sites().size(); number++) {
       Site site = config.sites().get(number);
       for (DatabaseUri server : site.entrances()) {
-        Herald herald = new Herald(informant, number);
+        StatusPoster poster = new StatusPoster(informant, number);
         term.keepQuietly(
             "posting the status",
-            scope -> herald.keepPosting(new Noticeboard(scope, site, server)));
+            scope -> poster.keepPosting(new StatusBoard(scope, site, server)));
       }
     }
   }
 
-  private void keepPosting(Noticeboard board) throws SQLException, InterruptedException {
+  private void keepPosting(StatusBoard board) throws SQLException, InterruptedException {
     for (postsUntilChannels = 0; ; Thread.sleep(POST_MILLIS)) {
       post(board);
     }
   }
 
-  private void post(Noticeboard board) throws SQLException {
+  private void post(StatusBoard board) throws SQLException {
     boolean withChannels = postsUntilChannels-- <= 0;
     Optional<News> news = informant.ask(number, withChannels);
     if (news.isEmpty()) {

@@ -12,12 +12,12 @@ import org.apache.bookkeeper.bookie.storage.ldb.KeyValueStorageRocksDB;
  * The storage opens two indexes. If the disk fills between them it drops the first, which then
  * stays locked for as long as the process lives. Only its private factory ever sees that one.
  */
-final class Indexes {
+final class IndexOpener {
   interface Opening {
     void open() throws IOException;
   }
 
-  private Indexes() {}
+  private IndexOpener() {}
 
   /** If the opening fails, closes the indexes that it had opened. */
   static synchronized void allOrNone(Opening opening) throws IOException {

@@ -5,8 +5,8 @@ import org.apache.bookkeeper.client.api.BKException;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Offset;
 
-/** Writes a queue's frames to one ledger. Guarded by its writer's lock. */
-final class Pen {
+/** Writes a queue's frames to one ledger. Guarded by the lock of its {@link QueueWriter}. */
+final class LedgerWriter {
   /** Hears BookKeeper's code for each frame, and when that frame was sent. */
   interface Listener {
     void answered(int code, long sentNanos);
@@ -20,7 +20,7 @@ final class Pen {
   private Offset written;
   private boolean stopped;
 
-  Pen(Object lock, Listener listener, LedgerHandle ledger, Offset start) {
+  LedgerWriter(Object lock, Listener listener, LedgerHandle ledger, Offset start) {
     this.lock = lock;
     this.listener = listener;
     this.ledger = ledger;

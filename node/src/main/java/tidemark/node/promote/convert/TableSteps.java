@@ -13,7 +13,7 @@ import tidemark.node.promote.convert.Definitions.Relation;
 import tidemark.node.replica.layout.Layout;
 
 /** The steps that put tables in the place of Tidemark's views, and later let writers in. */
-record Tables(Outline outline, Home home, Steps steps) {
+record TableSteps(Outline outline, Home home, Steps steps) {
   /** A family changes in one transaction, so that no reader finds a parent without a partition. */
   void convert(List<Relation> family) throws SQLException {
     boolean hasRows = family.stream().anyMatch(each -> !outline.rowsOf(each.owner()).isEmpty());
@@ -67,7 +67,7 @@ record Tables(Outline outline, Home home, Steps steps) {
           Phase.CONVERT,
           "setting aside " + table.qualifiedName(),
           "DROP VIEW IF EXISTS %s CASCADE; %s"
-              .formatted(Sql.name(table), home instanceof Storage ? keep : ""));
+              .formatted(Sql.name(table), home instanceof LocalTables ? keep : ""));
       steps.leaveOut(
           "table " + table.qualifiedName(),
           "it was being copied again; the rows that are there are in tidemark." + aside);

@@ -2,7 +2,7 @@ package tidemark.node.promote;
 
 /** Hears how a promotion is getting on, from several threads. */
 @FunctionalInterface
-public interface Progress {
+public interface Narrator {
   /** Something that the operator wants to know. */
   void say(String news);
 

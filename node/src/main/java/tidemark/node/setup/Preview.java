@@ -25,21 +25,21 @@ import tidemark.node.task.Scope;
  *
  * @param scripts none once the plan is in force
  */
-public record Proposal(boolean inForce, Plan plan, Catalog catalog, List<Script> scripts) {
+public record Preview(boolean inForce, Plan plan, Catalog catalog, List<Script> scripts) {
   /** A first start draws the real one at random. */
   private static final String REPLICATOR = "000000000000";
 
   /** SQL, and the databases that it would run on. */
   public record Script(String on, String sql) {}
 
-  public static Proposal of(Config config) {
+  public static Preview of(Config config) {
     return config.copies().stream()
         .flatMap(copy -> inForceOn(copy).stream())
         .findFirst()
-        .orElseGet(() -> propose(config));
+        .orElseGet(() -> ofFirstStart(config));
   }
 
-  private static Optional<Proposal> inForceOn(Copy copy) {
+  private static Optional<Preview> inForceOn(Copy copy) {
     try (Scope scope = new Scope()) {
       Installation installation = Installation.open(scope, copy.uri(), "plan");
       Optional<Setup> setup = Setup.on(installation);
@@ -47,13 +47,13 @@ public record Proposal(boolean inForce, Plan plan, Catalog catalog, List<Script>
         return Optional.empty();
       }
       Catalog now = new Revisions(installation.session()).at(Lsn.MAX).catalog();
-      return Optional.of(new Proposal(true, setup.get().plan(), now, List.of()));
+      return Optional.of(new Preview(true, setup.get().plan(), now, List.of()));
     } catch (SQLException e) {
       return Optional.empty(); // A plan can be made before there is a replica.
     }
   }
 
-  private static Proposal propose(Config config) {
+  private static Preview ofFirstStart(Config config) {
     Source source = Source.of(config);
     try (Scope scope = new Scope()) {
       Catalog catalog = source.inspect(scope, true).catalog();
@@ -66,7 +66,7 @@ public record Proposal(boolean inForce, Plan plan, Catalog catalog, List<Script>
       List<Script> scripts = new ArrayList<>();
       source.script(scope, REPLICATOR).ifPresent(sql -> scripts.add(new Script("the source", sql)));
       config.sites().forEach(site -> scripts.addAll(scripts(config, site, plan, catalog)));
-      return new Proposal(false, plan, catalog, scripts);
+      return new Preview(false, plan, catalog, scripts);
     } catch (IOException | SQLException e) {
       throw new ConfigException(List.of(source.cannotUse(e)));
     }

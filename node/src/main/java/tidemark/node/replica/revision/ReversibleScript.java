@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** Statements to run in order, each with the one that takes it back. Either may be empty. */
-public final class Steps {
+public final class ReversibleScript {
   private final List<String> forward = new ArrayList<>();
   private final Deque<String> backward = new ArrayDeque<>();
 
