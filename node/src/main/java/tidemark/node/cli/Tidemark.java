@@ -1,6 +1,7 @@
 package tidemark.node.cli;
 
 import java.time.Duration;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -63,6 +64,8 @@ public final class Tidemark {
    * Runs a command and returns its exit code. {@code more} are subcommands beyond the product's.
    */
   public static int execute(String[] arguments, Object... more) {
+    // Numbers are formatted into SQL and paths too, and some locales have digits of their own.
+    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     CommandLine line = new CommandLine(new Tidemark());
     for (Object command : more) {
       line.addSubcommand(command);
