@@ -103,6 +103,12 @@ final class Shift implements AutoCloseable {
             lane.run(fresh);
           });
     }
+    keepWatching(backends, lanes);
+  }
+
+  /** Notices a restart of the server even while no lane has work, and explains slow batches. */
+  private static void keepWatching(Backends backends, List<Lane> lanes)
+      throws SQLException, InterruptedException {
     while (true) {
       Thread.sleep(WATCH_MILLIS);
       backends.ping();

@@ -83,27 +83,9 @@ final class Attempt {
     share = setup.share(means.share());
     number = share.attempt(epoch);
     feed = means.feed();
-    ScheduledExecutorService background = Executors.newScheduledThreadPool(PARALLELISM);
-    scope.own(background::shutdownNow);
     Parking parking = new Parking(means.folder());
     long began = System.nanoTime();
-    RollCall nodes = new RollCall();
-    if (config.queue().copies() > 1) {
-      scope.keep(new Retry("watching the queue nodes"), unused -> nodes.run(ledgers));
-    }
-    writers =
-        takeOver(
-            scope,
-            config.queue(),
-            new QueueWriter.Shared(
-                ledgers,
-                nodes,
-                number,
-                background,
-                this::acknowledged,
-                scope::fail,
-                WINDOW_BYTES / share.size(),
-                parking));
+    writers = takeOver(scope, config.queue(), sharedByWriters(scope, means, parking));
     List<Offset> ends = writers.stream().map(QueueWriter::end).toList();
     highestMark = ends.stream().map(Offset::mark).reduce(Moment.ZERO, Moment::max);
     if (config.queue().copies() == 1 && config.copies().size() == 1) {
@@ -111,6 +93,36 @@ final class Attempt {
     }
     Marks marks = recoverMarks(ledgers, ends);
     LOG.info("took the queues over in {} ms", (System.nanoTime() - began) / 1_000_000);
+    Capture capture = newCapture(config, archive, new Capture.Recovered(number, ends, marks));
+    pacer =
+        new Pacer(
+            capture, inflow, parking, Collections.max(List.of(config.tick(), config.round())));
+    scope.spawn("pacer", pacer::run);
+    scope.keep(new Retry("trimming the queues"), unused -> keepTrimming());
+    scope.keepSoon(
+        new Retry("sweeping the queues"), unused -> ledgers.sweep(share, number, writers));
+  }
+
+  private QueueWriter.Shared sharedByWriters(Scope scope, Means means, Parking parking) {
+    ScheduledExecutorService background = Executors.newScheduledThreadPool(PARALLELISM);
+    scope.own(background::shutdownNow);
+    RollCall nodes = new RollCall();
+    if (means.config().queue().copies() > 1) {
+      scope.keep(new Retry("watching the queue nodes"), unused -> nodes.run(means.ledgers()));
+    }
+    return new QueueWriter.Shared(
+        means.ledgers(),
+        nodes,
+        number,
+        background,
+        this::acknowledged,
+        scope::fail,
+        WINDOW_BYTES / share.size(),
+        parking);
+  }
+
+  private Capture newCapture(Config config, Archive archive, Capture.Recovered recovered)
+      throws Exception {
     Capture capture =
         new Capture(
             new Capture.Settings(
@@ -120,21 +132,15 @@ final class Attempt {
                 config.queue().capBytes() / share.count(),
                 config.queue().manifests()),
             new Capture.Subject(
-                archive.at(marks.lowest().lsn()),
+                archive.at(recovered.marks().lowest().lsn()),
                 setup.plan(),
                 Notices.CODEC,
                 (commit, catalog) -> keep(archive, commit, catalog)),
-            new Capture.Recovered(number, ends, marks),
+            recovered,
             frame -> writers.get(share.indexOf(frame.queue())).append(frame));
     // Until the gate says more: what has been trimmed was applied.
     capture.applied(channels().mapToLong(index -> writers.get(index).start().bytes()).sum());
-    pacer =
-        new Pacer(
-            capture, inflow, parking, Collections.max(List.of(config.tick(), config.round())));
-    scope.spawn("pacer", pacer::run);
-    scope.keep(new Retry("trimming the queues"), unused -> keepTrimming());
-    scope.keepSoon(
-        new Retry("sweeping the queues"), unused -> ledgers.sweep(share, number, writers));
+    return capture;
   }
 
   private void acknowledged(Frame frame) {

@@ -73,31 +73,36 @@ public final class CaptureRole {
     }
     Source source = Source.of(config);
     term.keep(
-        new Retry("capture", notes::obstacle),
-        scope -> {
-          Setup setup =
-              post.share() == 0
-                  ? new Preparation(config, source, notes).prepare(scope, coordinator, leadership)
-                  : Setup.await(coordinator).checkFits(config);
-          notes.copied();
-          SequenceWatch.start(scope, config, setup.queues());
-          Attempt attempt =
-              new Attempt(
-                  scope,
-                  new Attempt.Means(config, ledgers, self.dataDir(), feed, post.share()),
-                  new Archive(coordinator, setup),
-                  leadership.nextEpoch());
-          attempt.report(scope, config, self);
-          Lineage lineage = new Lineage(config, setup, coordinator, leadership, attempt);
-          Source own = source.limitedTo(setup.plan(), setup.share(post.share()));
-          // One of several knows only its own marks, but the consistent LSN is below everyone's.
-          new Reader(own, setup, attempt.pacer(), lineage, notes)
-              .start(scope, config.queue().copies() > 1 && config.captures() == 1);
-          Resync resync = new Resync(config, source, setup.slot(), attempt.pacer(), notes);
-          scope.keep(new Retry("copying tables again", notes::resync), unused -> resync.run());
-          scope.join();
-        });
+        new Retry("capture", notes::obstacle), scope -> attempt(scope, leadership, source, notes));
     term.join();
+  }
+
+  /** One attempt, which runs until something in its scope fails. */
+  private void attempt(Scope scope, Leadership leadership, Source source, Notes notes)
+      throws Exception {
+    Setup setup =
+        post.share() == 0
+            ? new Preparation(config, source, notes).prepare(scope, coordinator, leadership)
+            : Setup.await(coordinator).checkFits(config);
+    notes.copied();
+    SequenceWatch.start(scope, config, setup.queues());
+    Attempt attempt =
+        new Attempt(
+            scope,
+            new Attempt.Means(config, ledgers, self.dataDir(), feed, post.share()),
+            new Archive(coordinator, setup),
+            leadership.nextEpoch());
+    attempt.report(scope, config, self);
+    Lineage lineage = new Lineage(config, setup, coordinator, leadership, attempt);
+    Source own = source.limitedTo(setup.plan(), setup.share(post.share()));
+    // One capture of several knows only its own marks, and not the gate. So it releases the log
+    // only
+    // up to the consistent LSN, as it does when the queues have one copy.
+    new Reader(own, setup, attempt.pacer(), lineage, notes)
+        .start(scope, config.queue().copies() > 1 && config.captures() == 1);
+    Resync resync = new Resync(config, source, setup.slot(), attempt.pacer(), notes);
+    scope.keep(new Retry("copying tables again", notes::resync), unused -> resync.run());
+    scope.join();
   }
 
   /** Much of what a takeover costs a fresh JVM is loading the code for these steps. */
