@@ -21,10 +21,16 @@ final class Channel {
   /** After so many rests in a row, some seconds, the gate is told: the row may never come. */
   private static final int LONG_WAIT_RESTS = 2000;
 
-  /** In rests. A revision can take long, and every channel asks. */
+  /**
+   * In rests. A revision can take long, and meanwhile every channel keeps asking whether it is
+   * over.
+   */
   private static final int LONGEST_BARRIER_REST = 50;
 
-  /** Wide rows and chunks cost by their size; and no row is smaller than some bytes. */
+  /**
+   * Bounds on what a byte of its frames is taken to cost. Wide rows and chunks cost by their size
+   * however few they are, and no row is smaller than some bytes.
+   */
   private static final double LEAST_EFFORT_PER_BYTE = 1.0 / 512;
 
   private static final double MOST_EFFORT_PER_BYTE = 1.0 / 8;

@@ -8,13 +8,13 @@ import java.util.function.Predicate;
 import tidemark.core.log.Lsn;
 
 /**
- * Decides which channel amid a large part goes next. Nothing is published until that part is in, so
- * it goes before all that was committed after it.
+ * Decides which channel goes next, among those that are in the middle of a large part. Nothing is
+ * published until that part is in, so it goes before all that was committed after it.
  *
- * <p>Its channels have neighbouring rows. If they kept abreast, all of a page's rows would be
- * updated at once, and the page has room for only an eighth of them. The rest would each need new
- * index entries. So the channels are kept in eight groups, each some way behind the last, which
- * finds the room free again.
+ * <p>The channels of such a part have neighbouring rows. If they kept abreast, all rows of a page
+ * would be updated at once. A page has room for new versions of only an eighth of them, and the
+ * rest would move to other pages and need new index entries. So the channels are kept in eight
+ * groups, each some way behind the one before, by when the page has that room free again.
  */
 final class Precedence {
   private static final int GROUPS = 8;

@@ -254,7 +254,10 @@ final class Attempt {
     }
   }
 
-  /** All at once would double capture's work, for as long as coordination takes over it. */
+  /**
+   * Moves a few writers on to new ledgers. One that is moving writes each frame twice until
+   * ZooKeeper has answered, so all at once would double capture's work.
+   */
   private void renewSome() {
     long room =
         Math.max(RENEWALS, writers.size() / 8)

@@ -30,9 +30,10 @@ import tidemark.node.task.Task;
  * the source has other transactions at LSNs that we have passed. So nothing is taken from a new
  * connection until it has shown that its log continues ours.
  *
- * <p>The proof is the time in the highest mark, which {@link Landmarks} must count out again. So
- * the slot is held back to where that can be done: before a commit that kept its own time, unless
- * the last commit has been noted in ZooKeeper.
+ * <p>Every mark carries a time, which {@link Landmarks} derives from the commits below it. A new
+ * connection reads the last stretch of the log again, and has to come to the same time for the
+ * highest mark. That needs a known commit to start from: one that has been noted in ZooKeeper, or
+ * one whose time is its own. So the slot is never released beyond the last of those.
  */
 final class Lineage {
   private static final long NOTE_MILLIS = 1000;

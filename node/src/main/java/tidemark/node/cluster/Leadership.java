@@ -60,8 +60,8 @@ public final class Leadership {
   }
 
   /**
-   * The latest time at which this node was surely the leader. Any successor has heard of it since:
-   * through ZooKeeper, or because every rival has.
+   * The latest time at which this node was surely the leader: it then sent a beat that ZooKeeper
+   * took, or a pulse that every rival confirmed. So any successor knows that it lived until then.
    */
   public synchronized long assuredNanos() {
     long now = System.nanoTime();

@@ -14,6 +14,8 @@ import org.apache.zookeeper.data.Stat;
  */
 final class Office {
   /**
+   * One node's time in the post.
+   *
    * @param node empty while no one leads
    * @param number the version of the record, which every change of holder raises
    */

@@ -17,7 +17,11 @@ final class Keywords {
   /** Not one of libpq's. It says that no host was named, so that a local socket is tried first. */
   static final String ANY_SOCKET = "any_socket";
 
-  /** Nor is this. It has the files for TLS that are not named, which a head is not told of. */
+  /**
+   * Not one of libpq's either. It is the folder with the usual files for TLS, which count when none
+   * is named. They are kept apart from those that are, so that their paths are not passed on to a
+   * head.
+   */
   static final String SSL_FOLDER = "ssl_folder";
 
   private static final Set<String> HONOURED =

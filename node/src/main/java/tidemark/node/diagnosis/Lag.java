@@ -23,7 +23,10 @@ final class Lag {
   /** When the consistent LSN last moved, or had nowhere to go. */
   private long contentNanos;
 
-  /** The latest time whose whole log has been published; not known at first. */
+  /**
+   * The latest time of which it is known that all that the source had committed by then has been
+   * published.
+   */
   private OptionalLong wholeNanos = OptionalLong.empty();
 
   /** An end that the site had not reached when it was seen. */

@@ -42,8 +42,15 @@ public final class CopyState {
   private Optional<Checkpoint> checkpoint = Optional.empty();
   private boolean cursorsMoved;
   private boolean empty;
+
+  /** Whether a builder is at work on it. */
   private boolean claimed;
+
+  /**
+   * Counts its builds, so that a keeper can tell that what it has seen is from before the last one.
+   */
   private int builds;
+
   private Optional<CopyProgress> progress = Optional.empty();
   private String whyNotBuilt = "";
   private long awayNanos = System.nanoTime();
@@ -280,7 +287,10 @@ public final class CopyState {
     return Optional.ofNullable(troubles.get(channel));
   }
 
-  /** Channels that only wait for a troubled one, for a handover or to keep in step, are not it. */
+  /**
+   * The channel that holds the copy back. One in trouble counts before one that is further behind,
+   * since that may only be waiting for it, for a handover or to keep in step.
+   */
   public synchronized int laggard() {
     return troubles.keySet().stream()
         .min(Comparator.comparing(channel -> reach(channel).lsn()))

@@ -27,7 +27,7 @@ public final class Headway {
     Arrays.fill(channelNanos, contentNanos);
   }
 
-  /** It has got further, or has no further to get. */
+  /** Notes that it has got further, or has nothing left to do. */
   synchronized void content() {
     abandoned = false;
     contentNanos = System.nanoTime();

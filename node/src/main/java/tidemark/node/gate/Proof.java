@@ -10,7 +10,13 @@ import tidemark.node.config.Member;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
-/** Rule 7: finds a gate that a server must reach before it may answer, from this moment on. */
+/**
+ * Rule 7: finds a gate that a server must reach before it may answer readers.
+ *
+ * <p>All that was ever published lies at or below the true gate. But the marks that we have may be
+ * from a capture that has been replaced, and so be too low. ZooKeeper says which attempts are the
+ * latest, and only a gate made of their marks counts.
+ */
 public final class Proof {
   private final Intake intake;
   private volatile Optional<List<Long>> epochs = Optional.empty();

@@ -112,7 +112,10 @@ public final class SiteState {
     return read.values().stream().allMatch(copy -> lsn.lsn().covers(copy.floor()));
   }
 
-  /** All shards have come this far. In step, they count on from there while it cannot be shown. */
+  /**
+   * All shards have come this far, though the site cannot show it yet. In-step mode counts its
+   * limit from here meanwhile, or they could never get to where it can.
+   */
   public void closingIn(Moment reached) {
     unshown = reached;
   }
@@ -217,7 +220,10 @@ public final class SiteState {
                     .anyMatch(copy -> copy.phase() == CopyState.Phase.FOLLOWING));
   }
 
-  /** Handovers below this may never have been made, or may have been collected. */
+  /**
+   * Handovers below this LSN cannot be counted on: a shard that was filled from a snapshot never
+   * made them, and the others may have collected them.
+   */
   public Lsn floor() {
     return copies.stream().map(CopyState::floor).reduce(consistent.lsn(), Lsn::max);
   }

@@ -12,7 +12,10 @@ public record Term(
   /** How many rounds a new gate needs to reach all copies, before it has time for anything else. */
   private static final int FIRST_ROUNDS = 100;
 
-  /** How long the chore with this number waits, so that those of many copies begin one by one. */
+  /**
+   * How long the chore with this number waits at the start of a term. Those of many copies then
+   * begin one by one, and after the work that readers are waiting for.
+   */
   public Duration inTurn(int chore) {
     return config.round().multipliedBy(FIRST_ROUNDS + chore);
   }

@@ -7,11 +7,12 @@ import tidemark.node.postgres.Pages;
 import tidemark.node.postgres.Session;
 
 /**
- * Reads a table's pages just behind the loads that fill it.
+ * Reads a table's pages just behind the loads that fill it, so that PostgreSQL sets their hint bits
+ * early.
  *
- * <p>The first reader of a row marks it as committed. Left to the building of an index, that writes
- * every page a second time and, with checksums, logs it whole. Done at once, the page has reached
- * neither the disk nor a checkpoint, and it costs nothing but the reading.
+ * <p>The first reader of a row marks it as committed. If that were left to the building of an
+ * index, every page would be written a second time and, with checksums, logged whole. Done at once,
+ * it costs nothing but the reading: the page has reached neither the disk nor a checkpoint.
  */
 final class HintBits {
   private final String table;

@@ -132,7 +132,10 @@ public final class Pieces {
         tables.stream().mapToInt(Integer::intValue).toArray());
   }
 
-  /** Runs the table's nth script of this kind, unless an earlier attempt has. */
+  /**
+   * Runs one of the table's scripts for an index, unless an earlier attempt has. It is recorded as
+   * a piece with a negative number.
+   */
   void once(Table table, int nth, String script) throws SQLException {
     loader.fenced(
         session -> {

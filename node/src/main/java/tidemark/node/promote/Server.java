@@ -203,9 +203,9 @@ final class Server {
   }
 
   /**
-   * A copy refuses all heads from now on. One that was not reached, or a reader's old snapshot on
-   * one that was, would find the copy's views empty once its tables have been taken from under
-   * them.
+   * Stores the decision, and has a copy refuse all heads from now on. Its views are about to lose
+   * their tables, and would look empty to a head that the promotion did not reach, or to a reader's
+   * old snapshot.
    */
   void record(Decision decision) throws SQLException {
     begin("the decision", true);

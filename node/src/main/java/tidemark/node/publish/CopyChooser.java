@@ -103,6 +103,10 @@ final class CopyChooser {
     return isReady(site.read(shard)) ? site.read(shard).consistent() : Moment.ZERO;
   }
 
+  /**
+   * Moves to the best copy if the present one is silent or unfit, or has taken too long to reach
+   * its {@code goal}: where the best stood when it last met one.
+   */
   private void weigh(CopyState best, long now) throws SQLException {
     CopyState current = site.read(shard);
     if (!lastStep.lsn().equals(current.consistent())) {

@@ -23,7 +23,7 @@ final class Patience {
     }
   }
 
-  /** For a wait that began at this time. */
+  /** The limit for a wait that began at this time. */
   long nanos(long began) {
     double left = Math.pow(0.5, (double) Math.max(0, began - sinceNanos) / HALF_LIFE_NANOS);
     return Math.max(LEAST_NANOS, (long) ((double) peakNanos * left));

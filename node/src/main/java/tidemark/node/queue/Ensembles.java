@@ -16,11 +16,15 @@ import org.apache.bookkeeper.net.BookieId;
  * @param present the registered nodes, those with a full disk included
  */
 public record Ensembles(int copies, Set<BookieId> present, Set<BookieId> writable) {
-  public static boolean name(LedgerMetadata ledger, BookieId node) {
+  /** Whether the ledger lists the node among those that hold it. */
+  public static boolean lists(LedgerMetadata ledger, BookieId node) {
     return ledger.getAllEnsembles().values().stream().anyMatch(nodes -> nodes.contains(node));
   }
 
-  /** Every node works out the same one, and ledgers are spread among them. */
+  /**
+   * The node that is to take on a copy of the ledger, if it lacks one. Every node works out the
+   * same one, and ledgers are spread among them.
+   */
   public Optional<BookieId> heir(LedgerMetadata ledger) {
     if (ledger.getEnsembleSize() < copies
         && ledger.getAllEnsembles().values().stream().anyMatch(nodes -> spare(nodes).isEmpty())) {

@@ -154,8 +154,9 @@ public final class QueueWriter implements AutoCloseable {
   }
 
   /**
-   * Other queues have had answers to much later frames. Sending again is then no added load on
-   * nodes that are merely slow, and sooner than BookKeeper's timeout.
+   * Whether this queue waits while others have had answers to frames that were sent much later,
+   * counting at most so much of its wait. Then it is this ledger that is stuck, and not the nodes
+   * that are slow, so a new one is worth trying before BookKeeper's timeout.
    */
   private boolean isOvertakenWithin(long nanos) {
     long waited = Math.min(nanos, System.nanoTime() - waitingSinceNanos);

@@ -13,7 +13,10 @@ final class Backlogs {
   /** A walsender needs about a second for this much. */
   private static final long LEAST_BYTES = 64 << 20;
 
-  /** Stretches begin short, so that the first comes soon. Each costs a run-up, so they grow. */
+  /**
+   * Stretches begin short, so that the first comes soon. They grow, since for each the source has
+   * to read some log from before it.
+   */
   private static final long FIRST_STRETCH_BYTES = 32 << 20;
 
   private static final long LONGEST_STRETCH_BYTES = 256 << 20;
@@ -55,7 +58,10 @@ final class Backlogs {
     return read.covers(planned) && plan(session, slot, read, LONGEST_STRETCH_BYTES).isPresent();
   }
 
-  /** The walsender gets that part, and more each time, so that tries do not come to cost much. */
+  /**
+   * Leaves that stretch to the walsender, and after each failure more of the log behind it, so that
+   * failed tries never cost much.
+   */
   synchronized void failedIn(Stretch stretch) {
     shunned = new Lsn(stretch.to().bits() + penaltyBytes);
     penaltyBytes = Math.min(2 * penaltyBytes, 64 * LONGEST_STRETCH_BYTES);

@@ -74,7 +74,8 @@ public final class Landmarks {
   }
 
   /**
-   * The last commit that kept its own time. From there the count needs nothing that came before.
+   * The last commit that kept its own time. The times of all later ones can be worked out from it
+   * alone.
    */
   public Optional<Trail.Landmark> latestPunctual() {
     return latestPunctual;

@@ -41,7 +41,7 @@ public record Trail(
     return queued.lsn().max(copies.furthest());
   }
 
-  /** Every commit that can be checked is at or below this. */
+  /** How far the log has to be read again: no commit that we could recognise lies above this. */
   Lsn lastWitness() {
     return queued.lsn().max(noted.commit().lsn()).max(copies.lastCommit().lsn());
   }

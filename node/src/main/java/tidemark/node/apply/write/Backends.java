@@ -36,7 +36,7 @@ public final class Backends {
         epoch);
   }
 
-  /** Why this process of ours is slow, if the server or a schema change explains it. */
+  /** Why one of our server processes is slow, if a lock or a schema change is the cause. */
   public Optional<String> explain(int pid) throws SQLException {
     List<String> holders = session.texts(BLOCKERS, pid, pid);
     Optional<String> change = barriers.making().map(what -> "a schema change (" + what + ") is ");

@@ -22,7 +22,10 @@ record BulkUndo(String statement, byte[] rows) {
   /** Rule 8: a small change can replace a large row. Those go to undo on the server. */
   private static final int MOST_BYTES = 2 << 20;
 
-  /** Only a large part's: a backlog of small transactions is limited by CPU, and this adds some. */
+  /**
+   * Only for the writes of one large transaction. A backlog of small ones is limited by CPU and not
+   * by the log, and this way takes more CPU.
+   */
   static boolean suits(Writes writes) {
     return count(writes) >= WORTHWHILE_ROWS
         && Stream.concat(writes.deleted().stream(), writes.updated().stream())

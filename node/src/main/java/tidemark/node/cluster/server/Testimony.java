@@ -27,7 +27,10 @@ final class Testimony {
   private final long self;
   private final int needed;
 
-  /** A member that is looking for a leader never votes for one with less than it has itself. */
+  /**
+   * For each member, the most that it can have: one that is looking for a leader never votes for a
+   * candidate with less than it has itself.
+   */
   private final Map<Long, Vote> ceilings = new HashMap<>();
 
   private final Set<Candidacy> backed = new HashSet<>();

@@ -9,8 +9,9 @@ import org.apache.bookkeeper.bookie.storage.ldb.KeyValueStorageFactory;
 import org.apache.bookkeeper.bookie.storage.ldb.KeyValueStorageRocksDB;
 
 /**
- * The storage opens two indexes. If the disk fills between them it drops the first, which then
- * stays locked for as long as the process lives. Only its private factory ever sees that one.
+ * Works around a leak in BookKeeper, whose storage opens two RocksDB indexes. If the disk fills
+ * between them it forgets the first, which then stays locked for as long as the process lives. Only
+ * a private factory ever sees that index, so this replaces the factory.
  */
 final class IndexOpener {
   interface Opening {

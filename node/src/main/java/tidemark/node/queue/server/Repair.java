@@ -62,7 +62,7 @@ final class Repair {
     this.self = self;
     for (Versioned<LedgerMetadata> found : ledgers.all()) {
       LedgerMetadata ledger = found.getValue();
-      if (Ensembles.name(ledger, self)) {
+      if (Ensembles.lists(ledger, self)) {
         new LedgerCopy(bookie, self, ledger).distrust();
         if (!ledger.isClosed()) {
           inLimbo.add(ledger.getLedgerId());
@@ -135,7 +135,7 @@ final class Repair {
     }
     boolean isHeir = ensembles.heir(ledger).equals(Optional.of(self));
     boolean inherits = isHeir && ledger.isClosed();
-    boolean unchecked = ledger.isClosed() && Ensembles.name(ledger, self) && !whole.contains(id);
+    boolean unchecked = ledger.isClosed() && Ensembles.lists(ledger, self) && !whole.contains(id);
     if (bookie.isReadOnly() && !inLimbo.contains(id)) {
       return !unchecked; // Its disk is full.
     }

@@ -41,7 +41,7 @@ public final class Barriers {
   public static final String ARRIVE =
       "INSERT INTO tidemark_data.arrival VALUES (?, ?) ON CONFLICT (channel) DO UPDATE SET barrier = excluded.barrier";
 
-  /** Arrives, as if it were a channel, when a barrier's revision has been made. */
+  /** Stands in the table of arrivals, like a channel, once a barrier's revision has been made. */
   private static final int EVERYONE = -1;
 
   /** A catalog, in the forms that each batch needs. */
@@ -54,9 +54,14 @@ public final class Barriers {
   private final boolean behindHead;
   private final Eviction eviction;
   private volatile Current current = new Current(-1, Catalog.EMPTY, Map.of(), Map.of());
+
+  /** The last barrier that is known to be over. */
   private volatile long passed;
 
-  /** The last revision that was more than the end of a transaction. */
+  /**
+   * What the status calls the revision that is being made. The end of a transaction keeps the name
+   * of the one before it.
+   */
   private volatile String named = "the end of its transaction";
 
   private volatile Optional<String> making = Optional.empty();
@@ -213,8 +218,9 @@ public final class Barriers {
   }
 
   /**
-   * Promotion merges the last few, since DDL transactions that overlap do not see each other. Empty
-   * ones tell it that the definitions before them are out of date.
+   * Stores the source's definitions for a promotion, and removes old ones. A promotion merges the
+   * last few, since DDL transactions that overlap do not see each other's changes. An empty one
+   * tells it that those before are out of date.
    */
   private static void define(Session session, Lsn commit, String definitions) throws SQLException {
     session.call(

@@ -38,7 +38,10 @@ final class Migration {
     this.retirement = retirement;
   }
 
-  /** Returns what is different now, having made it so. */
+  /**
+   * Works out which tables need new storage. A small one that is only emptied keeps its own, and
+   * its rows are deleted by {@link #run}.
+   */
   Difference plan(Catalog before, Revision.Outcome outcome) throws SQLException {
     Catalog after = outcome.catalog();
     Set<Integer> changed = new Difference(before, after, Set.of()).tables();

@@ -93,7 +93,10 @@ public final class Revisions {
         array(difference.views()));
   }
 
-  /** The catalog whose names and columns the views have. */
+  /**
+   * The catalog that the views are made for. It trails the storage until the end of the transaction
+   * that changes both.
+   */
   Entry shown() throws SQLException {
     return session
         .first(SELECT + "WHERE shown ORDER BY number DESC LIMIT 1", Revisions::read)
