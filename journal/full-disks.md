@@ -39,7 +39,7 @@ was room again with one node (three trials), and 1.5 to 3.3 s with three nodes a
 - Filling a `tmpfs` never reproduced the loss. Releasing the journal is itself a write, of 16 bytes, and must succeed where the larger
   one failed. A limit on the size of files (`prlimit`) does that every time.
 - Restarting in the process was the hard part, and a `tmpfs` that was filled and freed dozens of times showed it. The disk filled
-  again between the opening of the two indexes, and the first stayed locked (`Indexes`). A failing bookie closed its index under a
+  again between the opening of the two indexes, and the first stayed locked (`IndexOpener`). A failing bookie closed its index under a
   running read, which crashed the process. And ZooKeeper, forbidden to exit, carried on without the snapshot that it could not write.
   In one trial before these were mended, a node failed every start after the disk was free again. The cause was not logged. A failed
   bookie's leftover thread could then release its successor's journal, which is mended too, and about 100 failures since have not repeated it.

@@ -26,7 +26,7 @@ more than a ledger behind, and by a new capture attempt.
 ## A stalled queue's memory
 The frames of a channel that is cut off stayed on the heap, up to 160 MB for all channels, and the collector answers that much live data
 by taking the whole heap. Tracking native memory showed the rest: up to 148 MB of socket buffers, and 140 MB that had been freed
-but was kept by the C library. Now a channel that others overtake parks its frames in a nameless file (`Backlog`), capture stops at
+but was kept by the C library. Now a channel that others overtake parks its frames in a nameless file (`Unsent`), capture stops at
 64 MB in memory, and the JVM trims the native heap. Such a channel also sends again, to a new ledger, within a second, where it waited
 out a timeout of 5 s. If all queues stall, nothing is parked or sent again: the disk may be the cause, or load.
 

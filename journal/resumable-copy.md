@@ -57,7 +57,7 @@ Two more runs, on another machine that had been up for hours, took 39.3 and 35.1
 subscription's turn in both, so they give no ratio.
 
 Samples of the replica's sessions found loading about as often waiting for the disk as running, so more connections do not help. Two
-changes halved the time for the indexes, and were not measured apart. Pages are read just behind the load (`Wake`), so that marking
+changes halved the time for the indexes, and were not measured apart. Pages are read just behind the load (`HintBits`), so that marking
 their rows as committed does not write and log them again. And each index asks only for its share of the parallel workers, since the
 small tables seemed to take them all. The node that copied peaked at 376 MB.
 
