@@ -1,5 +1,6 @@
 package tidemark.node.promote.convert;
 
+import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,10 +57,11 @@ public final class Conversion {
     }
     List<List<Relation>> openLast = addIndexes(families);
     add(Stage.CODE);
-    indexes.addForMaterializedViews();
     add(Stage.DEFAULT);
+    add(Stage.ACCESS);
+    indexes.addForMaterializedViews();
     outline.all(Constraint.class).forEach(this::add);
-    List.of(Stage.RULE, Stage.ACCESS, Stage.TUNING, Stage.COMMENT).forEach(this::add);
+    List.of(Stage.RULE, Stage.TUNING, Stage.COMMENT).forEach(this::add);
     openLast.forEach(family -> tables.open(family, Phase.UNIQUE_INDEXES));
     for (Relation relation : families.stream().map(family -> family.get(0)).toList()) {
       if (relation.isPartitioned() && role != Role.HEAD) {
@@ -107,10 +109,13 @@ public final class Conversion {
   private void add(Stage stage) {
     Set<Integer> sequences =
         outline.all(Sequence.class).stream().map(Sequence::owner).collect(Collectors.toSet());
+    Set<Integer> onShard =
+        stage == Stage.ACCESS ? Sets.difference(foundationsAndRows(), sequences) : Set.of();
     for (Statement statement : outline.all(Statement.class)) {
       boolean here =
           switch (stage) {
             case FOUNDATION -> role != Role.SHARD || !sequences.contains(statement.owner());
+            case ACCESS -> role != Role.SHARD || onShard.contains(statement.owner());
             case TUNING -> holds(statement.owner());
             default -> role != Role.SHARD;
           };
@@ -126,6 +131,14 @@ public final class Conversion {
         steps.add(Phase.CONVERT, statement.subject(), statement.sql());
       }
     }
+  }
+
+  /** What a shard has gets its owner there too, as whom its indexes are built. */
+  private Set<Integer> foundationsAndRows() {
+    return outline.all(Statement.class).stream()
+        .filter(each -> each.stage() == Stage.FOUNDATION || !outline.rowsOf(each.owner()).isEmpty())
+        .map(Statement::owner)
+        .collect(Collectors.toSet());
   }
 
   private void add(Constraint constraint) {

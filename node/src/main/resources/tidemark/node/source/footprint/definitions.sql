@@ -65,6 +65,11 @@ WITH locked AS MATERIALIZED (
 ), statement(stage, owner, rank, subject, sql) AS (
   SELECT 'FOUNDATION', 0::oid, 0::oid, 'schema ' || quote_ident(nspname), format('CREATE SCHEMA IF NOT EXISTS %I', nspname) FROM space
   UNION ALL
+  -- Indexes are built, and materialized views filled, with the rights of their owner, which must not be ours.
+  SELECT DISTINCT 'FOUNDATION', 0::oid, 0::oid, 'role ' || role::regrole,
+         format('DO %L', format('BEGIN IF to_regrole(%L) IS NULL THEN CREATE ROLE %1$s NOLOGIN; END IF; END', role::regrole))
+  FROM owned WHERE role IS NOT NULL
+  UNION ALL
   SELECT 'FOUNDATION', 0, oid, 'extension ' || extname,
          format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace)
   FROM pg_extension WHERE extname <> 'plpgsql'
@@ -122,7 +127,7 @@ WITH locked AS MATERIALIZED (
     ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
   FROM rel r JOIN pg_policy p ON polrelid = r.oid
   UNION ALL
-  SELECT 'ACCESS', oid, 0, 'row security on ' || name, format('ALTER TABLE %s %s', name, concat_ws(', ',
+  SELECT 'RULE', oid, 0, 'row security on ' || name, format('ALTER TABLE %s %s', name, concat_ws(', ',
          CASE WHEN relrowsecurity THEN 'ENABLE ROW LEVEL SECURITY' END, CASE WHEN relforcerowsecurity THEN 'FORCE ROW LEVEL SECURITY' END))
   FROM rel WHERE relrowsecurity OR relforcerowsecurity
   UNION ALL
