@@ -35,7 +35,7 @@ public final class Database {
       """
       SET search_path = pg_catalog; %s;
       SET xmloption = content; SET array_nulls = on; SET standard_conforming_strings = on;
-      SET quote_all_identifiers = off; SET row_security = off; SET jit = off;
+      SET quote_all_identifiers = off; SET row_security = off; SET jit = off; SET constraint_exclusion = partition;
       SET statement_timeout = 0; SET lock_timeout = 0; SET idle_session_timeout = 0;
       SET idle_in_transaction_session_timeout = 0; SET default_transaction_read_only = off;
       SET default_transaction_isolation = 'read committed'; SET synchronous_commit = on;

@@ -1,7 +1,9 @@
 package tidemark.node.postgres;
 
+import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 
@@ -23,14 +25,14 @@ public final class RowRoom implements AutoCloseable {
   }
 
   /** Waits for room to read the table's rows that meet the condition, in the session's snapshot. */
-  public static RowRoom reserve(Session session, String table, String condition)
-      throws SQLException, InterruptedIOException {
+  public static RowRoom reserve(Session session, Sandbox sandbox, String table, String condition)
+      throws IOException, SQLException {
     Optional<String> size = session.first(ESTIMATE, row -> row.getString(1), table);
     if (size.isEmpty()) {
       return new RowRoom(0);
     }
     String largest = "SELECT coalesce(max(%s), 0) FROM ONLY %s WHERE %s";
-    long bytes = session.number(largest.formatted(size.get(), table, condition));
+long bytes = sandbox.run(largest.formatted(size.get(), table, condition), List.of("int8"), session::number);
     int megabytes = (int) Math.min(ALL_MEGABYTES, bytes >> 20);
     try {
       if (megabytes > 0) {

@@ -10,6 +10,7 @@ import tidemark.core.schema.Table;
 import tidemark.node.load.Loader;
 import tidemark.node.postgres.Pages;
 import tidemark.node.postgres.RowRoom;
+import tidemark.node.postgres.Sandbox;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.replica.Installation;
@@ -105,7 +106,8 @@ public final class PeerSnapshot {
     String query =
         "COPY (SELECT %s FROM ONLY %s WHERE %s) TO STDOUT"
             .formatted(piece.columns(), piece.table(), piece.condition());
-    RowRoom room = RowRoom.reserve(session, piece.table(), piece.condition());
+    RowRoom room =
+        RowRoom.reserve(session, Sandbox.none(session), piece.table(), piece.condition());
     try (room) {
       session.copyOut(query, load.rows()::write);
     }

@@ -3,8 +3,10 @@ package tidemark.node.source;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -16,6 +18,7 @@ import tidemark.core.schema.Table;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Pages;
 import tidemark.node.postgres.RowRoom;
+import tidemark.node.postgres.Sandbox;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.source.footprint.SourceCatalog;
@@ -61,9 +64,10 @@ final class PostgresSnapshot implements Source.Snapshot {
     this.slot = slot;
     this.export = export;
     present = database.open(scope, "check");
-    Session session = begin();
-    horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
-    nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())");
+Session session = reader();
+session.execute(export.begin());
+horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
+nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())");
     catalog = reader.read(session);
     for (Table table : catalog.tables()) {
       storage.put(table.id(), storage(session, table));
@@ -152,9 +156,13 @@ final class PostgresSnapshot implements Source.Snapshot {
     BitSet places = new BitSet();
     locking(
         table,
-        session -> {
+        (session, sandbox) -> {
           ByteBuffer rows =
-              ByteBuffer.wrap(session.first(query, row -> row.getBytes(1)).orElseThrow());
+              ByteBuffer.wrap(
+                  sandbox.run(
+                      query,
+                      List.of("bytea"),
+                      sql -> session.first(sql, row -> row.getBytes(1)).orElseThrow()));
           while (rows.hasRemaining()) {
             places.set(pages.place(Integer.toUnsignedLong(rows.getInt()), rows.getShort()));
           }
@@ -167,15 +175,20 @@ final class PostgresSnapshot implements Source.Snapshot {
       throws IOException, SQLException {
     Pages pages = pages(table);
     String query =
-        "COPY (SELECT %s, ctid FROM ONLY %s WHERE %s AND %s) TO STDOUT"
+        "SELECT %s, ctid FROM ONLY %s WHERE %s AND %s"
             .formatted(
                 Sql.columns(table), Sql.name(table), pages.condition(piece), writtenSince(since));
+    List<String> columns =
+        new ArrayList<>(table.columns().stream().map(Table.Column::name).toList());
+    columns.add("ctid");
     locking(
         table,
-        session -> {
-          RowRoom room = RowRoom.reserve(session, Sql.name(table), pages.condition(piece));
+        (session, sandbox) -> {
+          RowRoom room = RowRoom.reserve(session, sandbox, Sql.name(table), pages.condition(piece));
           try (room) {
-            session.copyOut(query, row -> passOn(row, pages, rows));
+sandbox.run(query, sandbox.typesOf(columns), sql -> {
+session.copyOut("COPY (" + sql + ") TO STDOUT", row -> passOn(row, pages, rows));
+return true; });
           }
         });
   }
@@ -206,7 +219,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   }
 
   private interface Reading {
-    void from(Session session) throws IOException, SQLException;
+    void from(Session session, Sandbox sandbox) throws IOException, SQLException;
   }
 
   /** Locks are held for one piece only, so that the source's own DDL never waits long for us. */
@@ -214,10 +227,12 @@ final class PostgresSnapshot implements Source.Snapshot {
     if (!storage.get(table.id()).published()) {
       throw new SQLException("table " + table.qualifiedName() + " is not published yet", "40001");
     }
-    Session session = begin();
+    Session session = reader();
     try {
-      session.execute("LOCK ONLY " + Sql.name(table) + " IN ACCESS SHARE MODE");
-      reading.from(session);
+      Sandbox sandbox = Sandbox.of(session, Sql.name(table));
+      session.execute(export.begin() + "; LOCK ONLY " + Sql.name(table) + " IN ACCESS SHARE MODE");
+      checkUnaltered(table); // Another's table may have taken the name.
+      reading.from(session, sandbox);
       checkUnaltered(table);
     } catch (IOException | SQLException e) {
       session.connection().abort(Runnable::run);
@@ -243,14 +258,13 @@ final class PostgresSnapshot implements Source.Snapshot {
     return storage.get(table.id()).pages();
   }
 
-  private Session begin() throws SQLException {
+  private Session reader() throws SQLException {
     Session session = idle.poll();
     if (session == null) {
       session = database.open(scope, "copy");
       session.execute(UNATTENDED);
       readers.add(session.backendPid());
     }
-    session.execute(export.begin());
     return session;
   }
 

@@ -60,7 +60,9 @@ final class Scan {
     }
     Map<Long, Sum> sums = new ConcurrentHashMap<>();
     read(
-        buckets.part(columns.keyHash()) + ", count(*), sum(" + columns.rowHash() + ")",
+        "(%s)::int8, count(*), sum(%s)"
+            .formatted(buckets.part(columns.keyHash()), columns.rowHash()),
+        List.of("int8", "int8", "numeric"),
         "WHERE " + buckets.holds(columns.keyHash()) + " GROUP BY 1",
         row ->
             sums.merge(
@@ -76,6 +78,7 @@ final class Scan {
     Map<Row, Long> rows = new ConcurrentHashMap<>();
     read(
         String.join(", ", columns.keyHash(), columns.keyTexts(), columns.hashes(), "count(*)"),
+        List.of("int8", "text[]", "int8[]", "int8"),
         "WHERE " + buckets.holds(columns.keyHash()) + " GROUP BY 1, 2, 3",
         row -> rows.merge(row(row), row.getLong(4), Long::sum));
     return rows;
@@ -102,7 +105,8 @@ final class Scan {
         List.of((Long[]) row.getArray(3).getArray()));
   }
 
-  private void read(String select, String rest, Session.RowReader<?> taker) throws Exception {
+  private void read(String select, List<String> result, String rest, Session.RowReader<?> taker)
+      throws Exception {
     List<Task> pieces = new ArrayList<>();
     for (String relation : place.relations()) {
       long pages = side.inSnapshot(session -> Pages.countOf(session, relation));
@@ -116,23 +120,10 @@ final class Scan {
                     Pages.between(page, page + PAGES_PER_PIECE),
                     place.condition(),
                     rest);
-        pieces.add(() -> side.inSnapshot(session -> each(session, query, taker)));
+        pieces.add(() -> side.read(relation, query, result, taker));
       }
     }
     side.runAll(pieces);
   }
 
-  /** Not as a prepared statement: a generated column's expression may hold a question mark. */
-  private static boolean each(Session session, String query, Session.RowReader<?> taker)
-      throws SQLException {
-    try (var statement = session.connection().createStatement()) {
-      statement.setEscapeProcessing(false);
-      try (ResultSet rows = statement.executeQuery(query)) {
-        while (rows.next()) {
-          taker.read(rows);
-        }
-      }
-    }
-    return true;
-  }
 }

@@ -1,10 +1,14 @@
 package tidemark.node.verify;
 
+import java.io.IOException;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Sandbox;
 import tidemark.node.postgres.Session;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Task;
@@ -25,7 +29,7 @@ final class Side {
 
   @FunctionalInterface
   interface Query<T> {
-    T run(Session session) throws SQLException;
+    T run(Session session) throws IOException, SQLException;
   }
 
   private final Scope scope;
@@ -49,11 +53,36 @@ final class Side {
   }
 
   <T> T inSnapshot(Query<T> query) throws SQLException {
-    return run(begin, query);
+    return run(session -> within(session, begin, query));
+  }
+
+  /** Runs a query of one table in the snapshot. {@code result} has the types of its columns. */
+  void read(String table, String query, List<String> result, Session.RowReader<?> taker)
+      throws SQLException {
+    run(
+        session -> {
+          Sandbox sandbox = Sandbox.of(session, table);
+          return within(
+              session, begin, same -> sandbox.run(query, result, sql -> each(same, sql, taker)));
+        });
+  }
+
+  /** Not as a prepared statement: a generated column's expression may hold a question mark. */
+  private static boolean each(Session session, String query, Session.RowReader<?> taker)
+      throws SQLException {
+    try (Statement statement = session.connection().createStatement()) {
+      statement.setEscapeProcessing(false);
+      try (ResultSet rows = statement.executeQuery(query)) {
+        while (rows.next()) {
+          taker.read(rows);
+        }
+      }
+    }
+    return true;
   }
 
   <T> T atPresent(Query<T> query) throws SQLException {
-    return run("BEGIN READ ONLY", query);
+    return run(session -> within(session, "BEGIN READ ONLY", query));
   }
 
   void runAll(List<Task> tasks) throws Exception {
@@ -62,7 +91,19 @@ final class Side {
     }
   }
 
-  private <T> T run(String start, Query<T> query) throws SQLException {
+  private static <T> T within(Session session, String start, Query<T> query)
+      throws IOException, SQLException {
+    try {
+      session.execute(start);
+      return query.run(session);
+    } finally {
+      if (!session.connection().isClosed()) {
+        session.execute("ROLLBACK");
+      }
+    }
+  }
+
+  private <T> T run(Query<T> query) throws SQLException {
     try {
       Session session = idle.poll();
       if (session == null) {
@@ -70,17 +111,16 @@ final class Side {
         session.execute(PLANS);
       }
       try {
-        session.execute(start);
         return query.run(session);
       } finally {
         if (!session.connection().isClosed()) {
-          session.execute("ROLLBACK");
           idle.add(session);
         }
       }
     } catch (SQLException e) {
-      throw new SQLException(
-          "reading " + name + " failed: " + Database.firstLine(e), e.getSQLState(), e);
+throw new SQLException("reading " + name + " failed: " + Database.firstLine(e), e.getSQLState(), e);
+} catch (IOException e) {
+throw new SQLException("reading " + name + " failed: " + e.getMessage(), e);
     }
   }
 }
