@@ -74,3 +74,6 @@ An independent check found them. Both came of taking a guess for a figure.
   and is still connecting looks the same, and the lag began again from zero. Now every source is asked (`LogGauge`), and the guess is gone.
   The price: a gate that cannot reach a quiet source reports a lag that is not there, and says why.
 - A new gate counted the lag from its own start until it knew better. During a pause that could last. It now gives no figure until it has one.
+
+A later check set the source's clock an hour ahead for 8 s. Commit times only grow, so for an hour every commit had no age, and a backlog of 55 s
+that moved showed as 120 ms. The gate now keeps the ends of the log that it has seen, and the lag is at least the age of the first one not reached.

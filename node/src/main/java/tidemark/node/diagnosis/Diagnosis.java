@@ -160,7 +160,7 @@ public final class Diagnosis {
         lag.consistent().toString(),
         site.head().map(DatabaseUri::toString).orElse(null),
         site.isOpen(),
-        lag.isKnown() ? millis : null,
+        lag.isKnown(System.currentTimeMillis()) ? millis : null,
         new Hindrance(hub, site, upstream, tables()).find(lag, millis).orElse(null));
   }
 

@@ -55,7 +55,7 @@ record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> 
     if (lag.consistent().lsn().equals(Lsn.ZERO)) {
       return blame(REPLICA, "it has yet to answer this gate");
     }
-    return lag.isKnown()
+    return lag.isKnown(System.currentTimeMillis())
         ? Optional.empty()
         : blame(SOURCE, "this gate has yet to see the replica reach the end of its log");
   }

@@ -1,6 +1,9 @@
 package tidemark.node.diagnosis;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -10,10 +13,12 @@ import tidemark.core.log.Moment;
 /**
  * How far one site is behind, judged from looks at it. The age of its last commit is an upper
  * bound, but grows while the source is quiet. So the lag is no more than the time since a moment
- * whose whole log the site is known to have.
+ * whose whole log the site is known to have. That age rests on two clocks, so the lag is also no
+ * less than the time since the source was seen to have log that the site still lacks.
  */
 final class Lag {
   private static final long STUCK_NANOS = Duration.ofMillis(800).toNanos();
+  private static final int MOST_CHASED = 2048;
 
   /** At this time of ours, the source had no commit beyond this LSN. */
   record End(long nanos, Lsn lsn) {}
@@ -29,8 +34,8 @@ final class Lag {
    */
   private OptionalLong wholeNanos = OptionalLong.empty();
 
-  /** An end that the site had not reached when it was seen. */
-  private Optional<End> chased = Optional.empty();
+  /** Ends that the site has yet to reach, the lowest first. */
+  private final Deque<End> chased = new ArrayDeque<>();
 
   private final long begunNanos;
 
@@ -45,9 +50,33 @@ final class Lag {
       contentNanos = nowNanos;
     }
     consistent = published.max(consistent); // A server with an old disk shows nothing meanwhile.
-    chased.filter(this::hasReached).ifPresent(this::reached);
-    end.filter(this::hasReached).ifPresent(this::reached);
-    chased = chased.filter(old -> !hasReached(old)).or(() -> end);
+    while (!chased.isEmpty() && hasReached(chased.getFirst())) {
+      reached(chased.removeFirst());
+    }
+    end.ifPresent(this::chase);
+  }
+
+  private void chase(End end) {
+    if (hasReached(end)) {
+      reached(end);
+    } else if (chased.isEmpty() || !chased.getLast().lsn().covers(end.lsn())) {
+      if (chased.size() == MOST_CHASED) {
+        thinOut();
+      }
+      chased.add(end);
+    }
+  }
+
+  /** Keeps the first, and then ends that are evenly apart in time. */
+  private void thinOut() {
+    long gapNanos = (chased.getLast().nanos() - chased.getFirst().nanos()) / (MOST_CHASED / 2);
+    List<End> all = List.copyOf(chased);
+    chased.clear();
+    for (End end : all) {
+      if (chased.isEmpty() || end.nanos() - chased.getLast().nanos() > gapNanos) {
+        chased.add(end);
+      }
+    }
   }
 
   private boolean hasReached(End end) {
@@ -71,9 +100,13 @@ final class Lag {
     return TimeUnit.NANOSECONDS.toMillis(nowNanos - contentNanos);
   }
 
-  /** Otherwise {@link #millis} is only the time since the looks began, and it may be far more. */
-  boolean isKnown() {
-    return wholeNanos.isPresent() || consistent.micros() != 0;
+  /**
+   * Otherwise {@link #millis} is no more than the time since the looks began, and it may be far
+   * more. A commit that is dated in the future has no age.
+   */
+  boolean isKnown(long epochMillis) {
+    return wholeNanos.isPresent()
+        || (consistent.micros() != 0 && consistent.micros() / 1000 <= epochMillis);
   }
 
   long millis(long nowNanos, long epochMillis) {
@@ -81,8 +114,12 @@ final class Lag {
     if (consistent.micros() == 0) {
       return sinceWhole;
     }
-    // By another clock than ours, which must not hide that the site stands still if it runs ahead.
-    long age = Math.max(standingMillis(nowNanos), epochMillis - consistent.micros() / 1000);
+    long sinceLacking =
+        chased.isEmpty() ? 0 : TimeUnit.NANOSECONDS.toMillis(nowNanos - chased.getFirst().nanos());
+    long age =
+        Math.max(
+            Math.max(standingMillis(nowNanos), sinceLacking),
+            epochMillis - consistent.micros() / 1000);
     return wholeNanos.isPresent() ? Math.min(age, sinceWhole) : age;
   }
 

@@ -71,6 +71,19 @@ class LagTest {
     assertThat(lag.consistent()).isEqualTo(commit(200, HOUR));
   }
 
+  @Test
+  void aCommitDatedInTheFutureDoesNotHideABacklogThatMoves() {
+    look(HOUR, commit(100, 9 * HOUR), 200);
+    assertThat(lag.isKnown(HOUR)).isFalse();
+
+    // The source writes two bytes a second, and the site takes one.
+    for (long second = 1; second <= 10_000; second++) {
+      look(HOUR + second * 1000, commit(199 + second, 9 * HOUR), 200 + 2 * second);
+    }
+
+    assertThat(millis(HOUR + 10_000_000)).isBetween(4_980_000L, 5_001_000L);
+  }
+
   private void look(long now, Moment consistent, long end) {
     lag.look(nanos(now), consistent, Optional.of(new Lag.End(nanos(now), new Lsn(end))));
   }
