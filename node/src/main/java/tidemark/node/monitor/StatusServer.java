@@ -3,15 +3,19 @@ package tidemark.node.monitor;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.security.Identity;
@@ -30,6 +34,9 @@ public final class StatusServer {
           "no-store",
           "Allow",
           "GET, HEAD");
+
+  private static final Pattern UNNAMED_HOST =
+      Pattern.compile("(?i)(localhost|[0-9.]+|\\[[0-9a-f:.]+])(:\\d+)?");
 
   private StatusServer() {}
 
@@ -82,13 +89,25 @@ public final class StatusServer {
     return server;
   }
 
+  private static Routes.Answer route(HttpExchange exchange, Routes routes)
+      throws IOException, InterruptedException {
+    if (!Set.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
+      return Routes.Answer.text(405, "nothing can be changed here");
+    }
+    // A web page can have its own name resolve to loopback, and would then read this one.
+    boolean local =
+        !(exchange instanceof HttpsExchange)
+            && exchange.getLocalAddress().getAddress().isLoopbackAddress();
+    String host = Objects.toString(exchange.getRequestHeaders().getFirst("Host"), "localhost");
+    return local && !UNNAMED_HOST.matcher(host).matches()
+        ? Routes.Answer.text(403, "ask for localhost, or for an IP address")
+        : routes.get(exchange.getRequestURI());
+  }
+
   private static void answer(HttpExchange exchange, Routes routes) throws IOException {
     try (exchange) {
       boolean head = exchange.getRequestMethod().equals("HEAD");
-      Routes.Answer answer =
-          head || exchange.getRequestMethod().equals("GET")
-              ? routes.get(exchange.getRequestURI())
-              : Routes.Answer.text(405, "nothing can be changed here");
+      Routes.Answer answer = route(exchange, routes);
       HEADERS.forEach(exchange.getResponseHeaders()::set);
       exchange.getResponseHeaders().set("Content-Type", answer.type());
       exchange.sendResponseHeaders(answer.code(), head ? -1 : answer.body().length);

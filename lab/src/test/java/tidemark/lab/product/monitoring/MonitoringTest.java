@@ -1,5 +1,6 @@
 package tidemark.lab.product.monitoring;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.lab.product.fixture.Commands.finish;
 import static tidemark.lab.product.fixture.Replication.PATIENCE;
@@ -14,6 +15,7 @@ import static tidemark.lab.product.monitoring.StatusPage.serve;
 import static tidemark.lab.product.monitoring.StatusPage.status;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.util.List;
@@ -49,6 +51,13 @@ class MonitoringTest {
       assertThat(replication.run().log()).contains(page.toString()).doesNotContain("WARN", "ERROR");
       assertThat(get(page, "readyz?lag=soon").statusCode()).isEqualTo(400);
       assertThat(send(HttpRequest.newBuilder(page).DELETE()).statusCode()).isEqualTo(405);
+      try (Socket rebound = new Socket(page.getHost(), page.getPort())) {
+        rebound
+            .getOutputStream()
+            .write("GET /status HTTP/1.0\r\nHost: example.org\r\n\r\n".getBytes(UTF_8));
+        assertThat(new String(rebound.getInputStream().readAllBytes(), UTF_8))
+            .startsWith("HTTP/1.1 403");
+      }
 
       try (ReplicaLock lock = ReplicaLock.onRow(replica, "holds", 7)) {
         source.execute("UPDATE holds SET v = 1");
