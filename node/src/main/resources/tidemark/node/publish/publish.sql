@@ -9,7 +9,8 @@ WITH proposal AS (
 UPDATE tidemark.consistent c
 SET lsn = CASE WHEN met AND c.lsn >= since THEN greatest(c.lsn, p.lsn) ELSE c.lsn END,
     micros = CASE WHEN met AND c.lsn >= since THEN greatest(c.micros, p.micros) ELSE c.micros END,
-    writer = pg_current_xact_id()
+    -- It never falls: a rival's statement that waited for this one would no longer find the row.
+    writer = greatest(c.writer, pg_current_xact_id())
 FROM proposal p
 WHERE c.writer >= (SELECT writer FROM tidemark.consistent ORDER BY writer DESC LIMIT 1)
 RETURNING c.lsn, c.micros, (SELECT number FROM tidemark_data.catalog WHERE lsn <= c.lsn ORDER BY number DESC LIMIT 1){cursors}
