@@ -1,9 +1,11 @@
 package tidemark.node.replica.layout;
 
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -67,6 +69,16 @@ public final class Indexes {
       }
     }
     return complete;
+  }
+
+  /** How many there are of each table, on its current rows and on undo together. */
+  public static Map<Integer, Integer> countByTable(Session session) throws SQLException {
+    Map<Integer, Integer> counts = new HashMap<>();
+    session.list(
+        "SELECT split_part(relname, '_', 3)::oid::int4, count(*) FROM pg_class WHERE relkind = 'i'"
+            + " AND relnamespace = 'tidemark_data'::regnamespace AND relname ~ '^index_[0-9a-f]+_[0-9]+$' GROUP BY 1",
+        row -> counts.put(row.getInt(1), row.getInt(2)));
+    return counts;
   }
 
   private Set<String> missing(String storage) throws SQLException {
