@@ -80,6 +80,10 @@ final class Reviser {
    * names in it, so it counts as dropped; the command describes anew those that it saw.
    */
   private void renameSchema(String from, String to) {
+    if (to.matches("tidemark(|_data|_portions|_retired_.*)")) {
+      return; // The replica's own. The source refuses those tables, so they are closed where they
+      // are.
+    }
     tables.replaceAll((id, table) -> table.schema().equals(from) ? table.in(to) : table);
     parents.replaceAll((id, parent) -> parent.schema().equals(from) ? parent.in(to) : parent);
     types.values().removeIf(type -> type.isIn(from));

@@ -74,11 +74,17 @@ final class Channel {
   }
 
   void committed(Position stored) {
+    // A revision that fails is tried again after arriving anew, which is no end of its trouble.
+    Progress before = claim.orElseThrow().position().progress();
+    boolean onlyArrived =
+        worker().isAtBarrier()
+            && stored.progress().applied().equals(before.applied())
+            && stored.progress().ordinal() == before.ordinal();
     claim = Optional.of(new Claim(worker(), stored, relay()));
     note(stored.progress());
     strikes = 0;
     rests = 0;
-    trouble = "";
+    trouble = onlyArrived ? trouble : "";
   }
 
   private void note(Progress stored) {

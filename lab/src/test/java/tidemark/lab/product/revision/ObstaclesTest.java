@@ -6,6 +6,11 @@ import static tidemark.lab.product.fixture.Replication.eventually;
 import static tidemark.lab.product.fixture.Replication.refusal;
 import static tidemark.lab.product.revision.Revisions.SCHEMA;
 
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.SideBySide;
@@ -31,6 +36,10 @@ class ObstaclesTest {
               "INSERT INTO witness VALUES (2); ALTER TABLE t DROP c",
               "INSERT INTO witness VALUES (3)");
       replication.assertStoppedBecause("cannot follow ALTER TABLE", "Drop your own views");
+      for (int look = 0; look < 5; look++) {
+        assertThat(replication.cluster().status().path("summary").asText())
+            .doesNotContain("still applying");
+      }
       assertThat(replica.rows("TABLE witness")).containsExactly("1");
       assertThat(replica.rows("SELECT c FROM t")).hasSize(2);
       replica.execute("DROP VIEW mine");
@@ -68,6 +77,65 @@ class ObstaclesTest {
               assertThat(replication.cluster().status().path("warnings").toString())
                   .contains("public.t stays closed", "Rename the column"));
       replication.source().execute("ALTER TABLE t RENAME _tm_from TO since");
+      replication.awaitOpen();
+      replication.assertSame();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aReaderCannotStopIt() throws SQLException {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      replication.catchUp();
+      try (Connection connection = replication.replica().connect();
+          Statement reader = connection.createStatement()) {
+        reader.execute("SELECT pg_advisory_lock(hashtext('tidemark revisions'))");
+        reader.execute("CREATE TEMP VIEW mine AS TABLE t");
+        replication.assertSameAfter("ALTER TABLE t ADD c int", "ALTER TABLE t DROP v");
+
+        reader.execute("CREATE TEMP TABLE own (whole t)");
+        replication.assertSameAfter(
+            "ALTER TABLE t ADD d int DEFAULT 1", "ALTER TABLE t ALTER c TYPE int8");
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void anIndexThatCameAndWentIsNotInTheWayOfLaterRows() {
+    try (Replication replication = Replication.of(SCHEMA)) {
+      replication.assertSameAfter("CREATE INDEX ON witness ((k + 1))");
+      for (int k = 3; k < 6; k++) {
+        replication.assertSameAfter(
+            "CREATE INDEX brief ON t ((1 / (k - %1$d))); DROP INDEX brief; INSERT INTO t VALUES (%1$d)"
+                .formatted(k));
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void whatWouldNotFitOnTheReplicaClosesOnlyItsTable() {
+    try (Replication replication =
+        Replication.of(SCHEMA, "CREATE SCHEMA s; CREATE TABLE s.t (k int PRIMARY KEY)")) {
+      replication.catchUp();
+      String columns =
+          IntStream.range(0, 1600)
+              .mapToObj(i -> "c" + i + " bool")
+              .collect(Collectors.joining(", "));
+
+      replication
+          .source()
+          .execute(
+              "CREATE TABLE wide (" + columns + "); INSERT INTO wide DEFAULT VALUES",
+              "ALTER SCHEMA s RENAME TO tidemark; INSERT INTO tidemark.t VALUES (1)",
+              "CREATE TYPE tidemark.progress AS ENUM ('a'); CREATE TABLE typed (p tidemark.progress[])",
+              "INSERT INTO typed VALUES ('{a}'); INSERT INTO witness VALUES (1)");
+      replication.catchUp();
+      assertThat(replication.replica().rows("TABLE witness")).hasSize(1);
+      assertThat(refusal(replication.replica(), "TABLE s.t")).isEqualTo("40001");
+
+      replication.source().execute("DROP TABLE wide", "ALTER SCHEMA tidemark RENAME TO back");
       replication.awaitOpen();
       replication.assertSame();
     }

@@ -50,7 +50,9 @@ public final class HeadSession {
             "loginTimeout", Double.toString(silence.toMillis() / 1e3));
     session = new Database("head", uri).open(scope, "head", timeouts);
     session.execute(
-        "SET client_min_messages = error; BEGIN; SELECT pg_advisory_xact_lock(hashtext('tidemark head'))");
+        "SET client_min_messages = error; BEGIN;"
+            // Any reader can hold this lock, so a head that has readers does without.
+            + " SELECT pg_advisory_xact_lock(hashtext('tidemark head')) WHERE to_regclass('tidemark_data.head') IS NULL");
     if (!session.has("tidemark_data.head") && new Fitness(session).contents().isEmpty()) {
       session.impatient(SILENCE).execute(layout.install());
     }

@@ -20,8 +20,11 @@ import tidemark.node.replica.layout.Difference;
  * published everywhere. The storage can be ahead of the consistent LSN, as its rows are.
  */
 public final class Revisions {
-  /** Keeps barriers, sweeping and going back out of each other's way. */
-  static final String EXCLUSIVELY = "SELECT pg_advisory_xact_lock(hashtext('tidemark revisions'))";
+  /**
+   * Keeps barriers, sweeping and going back out of each other's way. Any reader could hold an
+   * advisory lock.
+   */
+  static final String EXCLUSIVELY = "SELECT FROM tidemark_data.setup FOR NO KEY UPDATE";
 
   private static final String SELECT = "SELECT number, lsn, catalog FROM tidemark_data.catalog ";
 

@@ -24,6 +24,8 @@ import tidemark.node.replica.layout.Difference;
  * are made anew, with the privileges that they had.
  */
 public final class Views {
+  private static final String TEMPORARY_DEPENDENTS =
+      Sql.load(Views.class, "temporary-dependents.sql");
 
   /** {@code identity} stays the same when the column is renamed, and differs if it is retyped. */
   private record Shown(String identity, int typeOid, String name) {}
@@ -129,7 +131,9 @@ public final class Views {
                 next.get().columns().stream().map(Shown::name).toArray(String[]::new),
                 old.qualified()));
       }
-      aside.add("DROP VIEW IF EXISTS " + old.qualified());
+      // Any reader can make a temporary view, which must not be a way to stop the replica.
+      boolean cascade = session.holds(TEMPORARY_DEPENDENTS, old.qualified());
+      aside.add(cascade ? drop(old.qualified()) : "DROP VIEW IF EXISTS " + old.qualified());
     }
     aside.addAll(inPlace);
     session.execute(String.join(";\n", aside));

@@ -15,7 +15,20 @@ FROM ({selected}) c LEFT JOIN ({tables}) t USING (oid), LATERAL (VALUES
        JOIN pg_class r ON r.oid = element.typrelid
      WHERE attrelid = c.oid AND atttypid >= 16384 AND r.relkind <> 'c'),
    'A column''s type is the row type of a table, which the replica does not have.', 'Use a composite type'),
-  (t.nspname IN ('tidemark', 'tidemark_data'),
+  (t.oid IS NOT NULL AND (SELECT count(*) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped) > 1594,
+   'It has more than 1,594 columns, which leaves no room for Tidemark''s own.', 'Split it'),
+  (t.oid IS NOT NULL AND EXISTS (
+     WITH RECURSIVE used(oid) AS (
+       SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid AND atttypid >= 16384
+       UNION
+       SELECT part.oid FROM used JOIN pg_type y USING (oid), LATERAL (
+         SELECT y.typelem UNION ALL SELECT y.typbasetype
+         UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = y.typrelid AND attnum > 0
+         UNION ALL SELECT unnest(ARRAY[rngtypid, rngsubtype, rngmultitypid]) FROM pg_range WHERE y.oid IN (rngtypid, rngmultitypid)) part(oid)
+       WHERE part.oid >= 16384)
+     SELECT FROM used JOIN pg_type y USING (oid) WHERE typnamespace::regnamespace::text ~ '^tidemark($|_data$|_portions$|_retired_)'),
+   'A column''s type is in a schema whose name is Tidemark''s own.', 'Move the type to another schema'),
+  (t.nspname ~ '^tidemark($|_data$|_portions$|_retired_)',
    'Its schema''s name is Tidemark''s own.', 'Move it to another schema')
 ) checks(failed, detail, fix)
 WHERE failed
