@@ -64,10 +64,10 @@ final class PostgresSnapshot implements Source.Snapshot {
     this.slot = slot;
     this.export = export;
     present = database.open(scope, "check");
-Session session = reader();
-session.execute(export.begin());
-horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
-nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())");
+    Session session = reader();
+    session.execute(export.begin());
+    horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
+    nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())");
     catalog = reader.read(session);
     for (Table table : catalog.tables()) {
       storage.put(table.id(), storage(session, table));
@@ -186,9 +186,13 @@ nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())
         (session, sandbox) -> {
           RowRoom room = RowRoom.reserve(session, sandbox, Sql.name(table), pages.condition(piece));
           try (room) {
-sandbox.run(query, sandbox.typesOf(columns), sql -> {
-session.copyOut("COPY (" + sql + ") TO STDOUT", row -> passOn(row, pages, rows));
-return true; });
+            sandbox.run(
+                query,
+                sandbox.typesOf(columns),
+                sql -> {
+                  session.copyOut("COPY (" + sql + ") TO STDOUT", row -> passOn(row, pages, rows));
+                  return true;
+                });
           }
         });
   }

@@ -125,5 +125,4 @@ final class Scan {
     }
     side.runAll(pieces);
   }
-
 }

@@ -118,9 +118,10 @@ final class Side {
         }
       }
     } catch (SQLException e) {
-throw new SQLException("reading " + name + " failed: " + Database.firstLine(e), e.getSQLState(), e);
-} catch (IOException e) {
-throw new SQLException("reading " + name + " failed: " + e.getMessage(), e);
+      throw new SQLException(
+          "reading " + name + " failed: " + Database.firstLine(e), e.getSQLState(), e);
+    } catch (IOException e) {
+      throw new SQLException("reading " + name + " failed: " + e.getMessage(), e);
     }
   }
 }
