@@ -99,7 +99,10 @@ final class Lineage {
     return landmarks.isBetweenTransactions();
   }
 
-  /** How much of the log up to the gate the next check can do without. For the reader's thread. */
+  /**
+   * How far the slot may be released: up to the gate, but never past the last known commit from
+   * which the next check could start. For the reader's thread.
+   */
   Lsn releasable(Moment gate) {
     if (gate.micros() <= notedLandmark().commit().micros()) {
       releasable = gate.lsn();

@@ -13,6 +13,7 @@ import tidemark.core.publish.Proposal;
 import tidemark.node.gate.Checkpoint;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.replica.Installation;
 import tidemark.node.replica.Replica;
 import tidemark.node.replica.UnbuiltException;
 import tidemark.node.replica.revision.Revisions;
@@ -57,9 +58,8 @@ public final class PublishSession {
         .orElseThrow();
   }
 
-  /** The lowest LSN that its rows can show. After a build from the source, that lies ahead. */
   public Lsn floor() throws SQLException {
-    return new Lsn(session.number("SELECT collected FROM tidemark_data.shard"));
+    return new Installation(session).floor();
   }
 
   /** Lets readers in, until the server next starts. */

@@ -24,7 +24,7 @@ import tidemark.node.task.Scope;
  * A copy as it stands at one instant: its rows, their old versions, and its workers' cursors. A
  * database that is filled from it goes on from the queues exactly as the peer would have.
  */
-public final class PeerSnapshot {
+final class PeerSnapshot {
   private static final List<String> BOOKKEEPING =
       List.of(
           "tidemark_data.channel",
@@ -41,7 +41,7 @@ public final class PeerSnapshot {
           + " WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND attname !~ '^_tm_dropped_'";
 
   /** Some pages of one of the peer's tables. */
-  public record Piece(String table, String columns, String condition, long bytes) {}
+  record Piece(String table, String columns, String condition, long bytes) {}
 
   private final Scope scope;
   private final Replica peer;
@@ -50,7 +50,7 @@ public final class PeerSnapshot {
   private final Revisions.Entry revision;
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
-  public PeerSnapshot(Scope scope, Replica peer) throws SQLException, UnbuiltException {
+  PeerSnapshot(Scope scope, Replica peer) throws SQLException, UnbuiltException {
     this.scope = scope;
     this.peer = peer;
     holder = peer.open(scope, "peer");
@@ -67,17 +67,17 @@ public final class PeerSnapshot {
     }
   }
 
-  public Installation.Stored stored() throws SQLException {
+  Installation.Stored stored() throws SQLException {
     return new Installation(holder).stored().orElseThrow();
   }
 
   /** The catalog that the peer's storage has. */
-  public Revisions.Entry revision() {
+  Revisions.Entry revision() {
     return revision;
   }
 
   /** Several threads may copy these at once. */
-  public List<Piece> pieces() throws SQLException {
+  List<Piece> pieces() throws SQLException {
     List<String> tables = new ArrayList<>(BOOKKEEPING);
     for (Table table : revision.catalog().tables()) {
       tables.addAll(List.of(new Layout(table).current(), new Layout(table).undo()));
@@ -94,7 +94,7 @@ public final class PeerSnapshot {
   }
 
   /** Returns the number of rows. */
-  public long copy(Piece piece, Loader loader) throws IOException, SQLException {
+  long copy(Piece piece, Loader loader) throws IOException, SQLException {
     Session session = idle.poll();
     if (session == null) {
       session = peer.open(scope, "peer").impatient(Duration.ofMinutes(1));
@@ -120,7 +120,7 @@ public final class PeerSnapshot {
    * connection which holds the snapshot. What the peer's last revision set aside is not copied, so
    * the target has no state from before that.
    */
-  public void attach(Installation target, Installation.Stored attempt) throws SQLException {
+  void attach(Installation target, Installation.Stored attempt) throws SQLException {
     target.attach(
         attempt,
         stored().setup().orElseThrow(),

@@ -42,7 +42,7 @@ import tidemark.node.task.Task;
 /**
  * Fills copies anew while the queues are running. The caller sees to it that they keep the frames.
  */
-public final class Rebuild {
+final class Rebuild {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuild.class);
 
   /**
@@ -51,10 +51,10 @@ public final class Rebuild {
    * @param cursors for each channel, a place that its queue has already reached
    * @param admission as it stood before the snapshot was asked for
    */
-  public record Start(Moment gate, Map<Integer, Offset> cursors, Optional<Admission> admission) {}
+  record Start(Moment gate, Map<Integer, Offset> cursors, Optional<Admission> admission) {}
 
   /** The caller's hold on the queues. */
-  public interface Queues {
+  interface Queues {
     /** Waits until capture has read the log up to an LSN, and lets go of whatever it queues. */
     void skipTo(Lsn lsn) throws Exception;
 
@@ -72,7 +72,7 @@ public final class Rebuild {
   private final Setup setup;
   private final Leadership leadership;
 
-  public Rebuild(Config config, Archive archive, Leadership leadership) {
+  Rebuild(Config config, Archive archive, Leadership leadership) {
     this.config = config;
     this.archive = archive;
     setup = archive.setup();
@@ -83,7 +83,7 @@ public final class Rebuild {
    * Gives an empty database the tables, without rows or an LSN. A reader that has no other copy to
    * ask is then refused with an error to retry on, and not told that there is no such table.
    */
-  public void holdPlace(Scope scope, Copy copy) throws Exception {
+  void holdPlace(Scope scope, Copy copy) throws Exception {
     Installation target = Installation.open(scope, copy.uri(), "setup");
     if (target.stored().isEmpty()
         && target.fitness().copyProblems(config.apply().connections()).isEmpty()) {
@@ -93,7 +93,7 @@ public final class Rebuild {
   }
 
   /** The peer holds the same shard, and goes on applying. The copy gets its cursors too. */
-  public void fromPeer(Scope scope, Copy copy, Copy peer, Consumer<CopyProgress> progress)
+  void fromPeer(Scope scope, Copy copy, Copy peer, Consumer<CopyProgress> progress)
       throws Exception {
     PeerSnapshot snapshot = new PeerSnapshot(scope, new Replica(config, peer, setup.queues()));
     LOG.info("building copy {} from {}", copy.name(), peer.name());
@@ -122,8 +122,7 @@ public final class Rebuild {
    * to its LSN. No chunk before the cursors is missed either: the snapshot is taken after they were
    * chosen, and lies beyond the end of every transaction that was open by then.
    */
-  public void fromSource(
-      Scope scope, List<Copy> copies, Queues queues, Consumer<CopyProgress> progress)
+  void fromSource(Scope scope, List<Copy> copies, Queues queues, Consumer<CopyProgress> progress)
       throws Exception {
     LOG.info("building {} from the source", copies.stream().map(Copy::name).toList());
     Source source = Source.of(config);
@@ -151,13 +150,11 @@ public final class Rebuild {
     Catalog built =
         new InitialCopy(snapshot, new Router(catalog, setup.plan()), loaders, progress)
             .run(scope, snapshot.lsn(), InitialCopy.connections(config));
-    // The other copies must close those tables too, and until then this one shows nothing.
-    Lsn floor =
-        built.closed().equals(catalog.closed())
-            ? snapshot.lsn()
-            : recopying
-                .orElseThrow()
-                .announce(new Revision.Close(List.copyOf(built.closed().keySet())));
+    Lsn floor = snapshot.lsn();
+    if (!built.closed().equals(catalog.closed())) {
+      // The other copies must close those tables too, and until then this one shows nothing.
+      floor = recopying.orElseThrow().announce(closing(built));
+    }
     checkAdmitted(scope, start); // Capture could not know yet how far these rows reach.
     for (Target target : targets) {
       attach(target, snapshot.lsn(), start, floor);
@@ -198,11 +195,15 @@ public final class Rebuild {
   private Catalog catalogAt(Lsn snapshot, Queues queues, Recopying recopying) throws Exception {
     queues.keepTo(snapshot);
     Catalog catalog = archive.at(snapshot);
-    Revision.Close close = new Revision.Close(List.copyOf(catalog.closed().keySet()));
+    Revision.Close close = closing(catalog);
     if (!close.tables().isEmpty()) {
       recopying.announce(close);
     }
     return close.applyTo(catalog).catalog();
+  }
+
+  private static Revision.Close closing(Catalog catalog) {
+    return new Revision.Close(List.copyOf(catalog.closed().keySet()));
   }
 
   private static void check(Source.Snapshot snapshot, Start start) {

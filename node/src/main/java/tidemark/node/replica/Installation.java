@@ -213,6 +213,13 @@ public final class Installation {
         : session.first("SELECT lsn FROM tidemark.consistent", row -> new Lsn(row.getLong(1)));
   }
 
+  /**
+   * The lowest LSN that the copy's rows can show. After a build from the source, that lies ahead.
+   */
+  public Lsn floor() throws SQLException {
+    return new Lsn(session.number("SELECT collected FROM tidemark_data.shard"));
+  }
+
   /** How many frames of each channel's queue the replica has taken in, wholly or in part. */
   public List<Long> framesTaken() throws SQLException {
     return session

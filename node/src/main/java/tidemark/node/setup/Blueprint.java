@@ -20,10 +20,10 @@ import tidemark.node.replica.view.Views;
  * The statements by which a first start shapes an empty database, as one script for an operator to
  * read. The rows, and Tidemark's record of its own progress, are left out.
  */
-public final class Blueprint {
+final class Blueprint {
   private Blueprint() {}
 
-  public static String ofCopy(Catalog catalog, boolean behindHead) {
+  static String ofCopy(Catalog catalog, boolean behindHead) {
     List<String> script = new ArrayList<>(List.of(Installation.script()));
     catalog.types().stream().map(Type::statement).forEach(script::add);
     for (Table table : catalog.tables()) {
@@ -43,7 +43,7 @@ public final class Blueprint {
     return join(script);
   }
 
-  public static String ofHead(HeadLayout head, Catalog catalog) {
+  static String ofHead(HeadLayout head, Catalog catalog) {
     ReversibleScript tables = head.steps(from(catalog), new Views(from(catalog)), Lsn.ZERO);
     return join(List.of(head.install(), tables.forward()));
   }

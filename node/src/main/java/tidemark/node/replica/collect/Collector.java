@@ -69,7 +69,7 @@ public final class Collector {
   public void run(Supplier<Bounds> allowed) throws SQLException, InterruptedException {
     Revisions.Entry revision = revisions.latest();
     // A snapshot may have begun to wait before this collector's first round.
-    recent.add(new Lsn(session.number("SELECT collected FROM tidemark_data.shard")));
+    recent.add(new Installation(session).floor());
     for (List<?> last = List.of(); ; ) {
       long started = System.nanoTime();
       Lsn consistent = new Installation(session).consistent().orElse(Lsn.ZERO);
@@ -81,10 +81,7 @@ public final class Collector {
       if (!state.equals(last)) {
         last = state;
         emptyAt.values().removeIf(inserts -> inserts < 0);
-        // Before the deletes, so that a snapshot which misses a version also refuses those who need
-        // it.
-        session.call(
-            "UPDATE tidemark_data.shard SET collected = greatest(collected, ?)", versions.bits());
+        raiseFloor(versions);
         session.execute(
             "VACUUM (SKIP_LOCKED) tidemark.consistent"
                 + (pin.holds() ? "" : ", tidemark_data.channel"));
@@ -126,6 +123,14 @@ public final class Collector {
       recent.removeFirst();
     }
     return PastSnapshot.isWanted(session) ? recent.getFirst() : consistent;
+  }
+
+  /**
+   * Comes before the deletes, so that a snapshot which misses a version also refuses the readers
+   * who need it.
+   */
+  private void raiseFloor(Lsn floor) throws SQLException {
+    session.call("UPDATE tidemark_data.shard SET collected = greatest(collected, ?)", floor.bits());
   }
 
   private void sweep(Lsn retired, Lsn forgotten) throws SQLException {
