@@ -13,7 +13,7 @@ import tidemark.core.log.Lsn;
 
 /** One of a crowd. It puts its questions to the views, and some to plain tables as well. */
 final class Visitor implements AutoCloseable {
-  /** So that comparing adds little to the load that is being measured. */
+  /** Only one question in so many also goes to plain tables, to add little to the measured load. */
   private static final int TIMED_ONE_IN = 4;
 
   private final Connection connection;

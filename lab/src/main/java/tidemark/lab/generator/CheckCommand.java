@@ -108,7 +108,7 @@ final class CheckCommand implements Callable<Integer> {
     }
   }
 
-  /** Timed from the moment that the generator has the backlog, which takes it a while to count. */
+  /** Rows a second, from when the generator has the backlog: making it does not count. */
   private long drain(GeneratorSource source, Checker checker) {
     long before = source.counts().rows();
     Lsn end = source.buildBacklog(backlog);

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.LoadedSource;
+import tidemark.lab.checker.LoadedSource.Counts;
 import tidemark.lab.checker.Question;
 import tidemark.lab.checker.Truth;
 import tidemark.lab.generator.Control.Action;
@@ -81,7 +82,9 @@ public final class GeneratorSource implements LoadedSource {
     return new Lsn(schedule.lsn());
   }
 
-  /** When the generator had the last backlog. Working out where that ends takes us longer. */
+  /**
+   * When the generator confirmed the last backlog, which is before {@link #buildBacklog} returned.
+   */
   synchronized long steeredMicros() {
     return steeredMicros;
   }

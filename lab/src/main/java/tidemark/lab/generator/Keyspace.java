@@ -66,7 +66,9 @@ final class Keyspace {
         + (spec.reuseAfter() == 0 ? nextSerial : Math.min(nextSerial, spec.reuseAfter()));
   }
 
-  /** A table to interpolate in, since a power for each row would cost more than all the rest. */
+  /**
+   * Zipf's ranks, to interpolate in: computing a power for each row would cost more than the row.
+   */
   private static double[] zipfQuantiles(long keys, double skew) {
     double rise = Math.abs(1 - skew) < 1e-6 ? 1e-6 : 1 - skew;
     double top = StrictMath.pow(keys + 1.0, rise) - 1;

@@ -109,7 +109,9 @@ final class Questions implements Question.Source {
         ";", Arrays.stream(sums).filter(Objects::nonNull).sorted().map(String::valueOf).toList());
   }
 
-  /** Values are random, so a remainder makes one of them a reference to the other table. */
+  /**
+   * The tables have no foreign key. A random value, modulo the other table's size, serves as one.
+   */
   private Question join(Cursor.Checkpoint here, int count) {
     Rows outer = layout.rows().get(growing);
     Rows inner = layout.rows().get(updated);

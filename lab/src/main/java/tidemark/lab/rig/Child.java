@@ -12,7 +12,7 @@ import tidemark.core.ProblemException;
 
 /** A process that can be stopped, killed, paused and started again, with its output in a file. */
 public final class Child {
-  /** Ends that suit a program: {@code gentle} asks for a clean stop, {@code last} sweeps it up. */
+  /** The signal that asks a program for a clean stop, and the one that the sweeper ends it with. */
   record Signals(String gentle, String last) {
     static final Signals USUAL = new Signals("TERM", "KILL");
   }

@@ -38,7 +38,7 @@ public final class Wire implements AutoCloseable {
     /** What the callers send. */
     REQUESTS,
     ANSWERS,
-    /** The answers do, but late. */
+    /** Everything gets through, but the answers are late. */
     SLOW,
     EVERYONE
   }
@@ -89,7 +89,7 @@ public final class Wire implements AutoCloseable {
     }
   }
 
-  /** Returns whether it is to be late. */
+  /** Waits while the cut stops this traffic, and returns whether it has to be delayed as well. */
   private synchronized boolean awaitPassage(Connection connection, boolean request)
       throws InterruptedException {
     boolean late = cut == Cut.SLOW && !request;

@@ -25,7 +25,8 @@ final class Blackout {
   }
 
   /**
-   * Each server has its turn, so one of them is ZooKeeper's leader, and each client loses its own.
+   * Called for each server in turn, which is sure to hit ZooKeeper's leader and every client's
+   * server.
    */
   private static void pause(Run run, List<Machine> servers) {
     double since = run.event("pause " + servers.stream().map(Machine::name).toList());

@@ -38,7 +38,7 @@ final class Stall {
     recover(run, run.event("the lock is released"));
   }
 
-  /** By the replica's own rows. With a skew there would be more. */
+  /** The channels that have not got past {@code bound}, by the replica's progress rows. */
   private static List<Integer> behind(Run run, Lsn bound) {
     String sql = "SELECT channel FROM tidemark.progress WHERE reach_lsn <= '%s'".formatted(bound);
     return run.scene().replica().rows(sql).stream().map(Integer::valueOf).toList();

@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import tidemark.lab.StartsEarly;
 
-/** Apply is down in these, so the frames are needed, and exist nowhere but in the queues. */
+/** Queue nodes lose their disks while apply is down, so the frames exist nowhere else. */
 @StartsEarly
 class EmptyDiskTest {
   private static final String FILLED = "queue: this node has caught up, fetching [1-9]";

@@ -28,7 +28,9 @@ import tidemark.node.Json;
 /** {@code verify} starts again on a table whose schema changes under it. */
 class VerifyAcrossChangesTest {
 
-  /** It has the source's snapshot, and asks a copy how far it is. */
+  /**
+   * Finds a {@code verify} that has its snapshot of the source, and waits for a copy to get there.
+   */
   private static final String WAITING_FOR_THE_LSN =
       "SELECT FROM pg_stat_activity WHERE application_name = 'tidemark verify'"
           + " AND datname = current_database() AND query ~ '^SELECT collected'";

@@ -24,7 +24,7 @@ import tidemark.node.publish.PublishSession;
 import tidemark.node.replica.Replica;
 import tidemark.node.task.Scope;
 
-/** What is left out for speed, and that nothing rests on it. */
+/** Work that Tidemark leaves out for speed is really left out, and no promise depends on it. */
 class ShortCutsTest {
   private static final String TABLES =
       "CREATE TABLE busy (k int PRIMARY KEY); CREATE TABLE quiet (k int PRIMARY KEY)";

@@ -20,7 +20,7 @@ import tidemark.lab.rig.Scratch;
 
 /** A real Chromium without a window, to which no name resolves: the page must work offline. */
 final class Browser implements AutoCloseable {
-  /** It warns that it has no DevTools classes, which are not used. */
+  /** Kept to silence Selenium, which warns about DevTools classes that we do not use. */
   private static final Logger SELENIUM = Logger.getLogger("org.openqa.selenium");
 
   private final Scratch scratch;
@@ -56,7 +56,7 @@ final class Browser implements AutoCloseable {
     driver.get(page.toString());
   }
 
-  /** Of all that match and are shown, taken in one step, since the page redraws itself. */
+  /** The text of each visible match. One script reads them all, since the page redraws itself. */
   List<String> texts(String selector) {
     Object texts =
         driver.executeScript(

@@ -50,7 +50,7 @@ final class Prometheus {
     return changed;
   }
 
-  /** These fire, and no others. */
+  /** Expects these alerts to fire on the scrape, and no others. */
   void expectAlerts(String scrape, String... names) {
     List<Map<String, Object>> firing = new ArrayList<>();
     for (String name : names) {
@@ -59,7 +59,7 @@ final class Prometheus {
     add(scrape, List.of(check("group by (alertname) (ALERTS{alertstate='firing'})", firing)));
   }
 
-  /** Each has some result. */
+  /** Expects each query to find something in the scrape. */
   void expectAnswers(String scrape, List<String> queries) {
     List<Map<String, Object>> one = List.of(Map.of("labels", "{}", "value", 1));
     add(scrape, queries.stream().map(query -> check("group(" + query + ")", one)).toList());

@@ -184,7 +184,7 @@ class ReaderTest {
     }
   }
 
-  /** Of the last statement. */
+  /** Runs the script, and returns the first value of its last statement. */
   private static String value(Statement session, String script) throws SQLException {
     int last = script.lastIndexOf(';');
     session.execute(script.substring(0, last + 1));

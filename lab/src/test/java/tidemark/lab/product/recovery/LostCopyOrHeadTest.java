@@ -42,7 +42,7 @@ class LostCopyOrHeadTest {
       END $$
       """;
 
-  /** Its lease is all that stops such a head, since the fence does not reach its copy. */
+  /** The new head cannot fence the copy that is cut off, so only the lease stops the old head. */
   @SideBySide
   @Test
   @EnabledOnOs(OS.LINUX)
@@ -100,7 +100,7 @@ class LostCopyOrHeadTest {
     }
   }
 
-  /** Its other channels go on, so only that one's frames are trimmed from under it. */
+  /** The copy's other channels go on, so it loses only the blocked one's frames to trimming. */
   @SideBySide
   @Test
   void aCopyWithOneBlockedChannelIsGivenUpAndLaterBuiltAnew() throws SQLException {
@@ -128,7 +128,7 @@ class LostCopyOrHeadTest {
     }
   }
 
-  /** It could answer no read, and lacks the views for the tables' newer shapes. */
+  /** Such a copy could answer no read, and lacks the views for the tables' newer shapes. */
   @SideBySide
   @Test
   void aHeadIsNotMovedToACopyThatIsBelowWhatWasPublished() throws SQLException {

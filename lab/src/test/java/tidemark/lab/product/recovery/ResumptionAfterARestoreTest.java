@@ -43,7 +43,7 @@ class ResumptionAfterARestoreTest {
     }
   }
 
-  /** The image has all of that attempt's footprint but the slot, and not the update. */
+  /** The image has all that Tidemark installed except the slot, and lacks the later update. */
   @SideBySide
   @Test
   void anImageFromWhileTheSlotWasBeingMadeIsCopiedAnew() throws SQLException {

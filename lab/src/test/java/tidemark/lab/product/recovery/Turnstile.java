@@ -9,7 +9,8 @@ import tidemark.lab.rig.Database;
 /** Holds a first copy between two of its pieces, so that a test can crash it there. */
 final class Turnstile {
   /**
-   * Few rows to a page, so that the first two tables have several pieces. They go in this order.
+   * Few rows to a page, so that the first two tables have several pieces. The tables are copied in
+   * the order of their names.
    */
   static final String TABLES =
       """
@@ -45,7 +46,7 @@ final class Turnstile {
 
   private Turnstile() {}
 
-  /** Pieces count from 0 up, and a table's indexes from -1 down. */
+  /** Lets the pieces in this range commit. Pieces count from 0 up, and indexes from -1 down. */
   static void allow(Database copy, int from, int below) {
     copy.execute("COMMENT ON DATABASE %s IS '{%d, %d}'".formatted(copy.name(), below, from));
   }

@@ -65,7 +65,7 @@ class SourceFaultsTest {
     }
   }
 
-  /** Such a commit is sent only the first time, so its absence afterwards proves nothing. */
+  /** PostgreSQL sends such a commit only once, so missing it on a second reading is no fork. */
   @SideBySide
   @Test
   void aCrashAfterAStreamedTransactionThatCommittedNothing() throws IOException, SQLException {

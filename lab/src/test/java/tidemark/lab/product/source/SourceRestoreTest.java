@@ -80,7 +80,9 @@ class SourceRestoreTest {
     }
   }
 
-  /** It has the start time that it had, as it would have if its memory had been restored too. */
+  /**
+   * The server reports an unchanged start time, as if its memory had been restored with its disk.
+   */
   @SideBySide
   @Test
   void aSourceThatIsSetBackWithoutARestartStopsIt() {
