@@ -3,9 +3,11 @@ package tidemark.lab.product.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.lab.product.fixture.Copies.awaitFollowing;
 import static tidemark.lab.product.fixture.Replication.PATIENCE;
-import static tidemark.lab.product.fixture.Replication.contents;
 import static tidemark.lab.product.fixture.Replication.eventually;
 import static tidemark.lab.product.fixture.Replication.refusal;
+import static tidemark.lab.product.recovery.Rebuilds.cluster;
+import static tidemark.lab.product.recovery.Rebuilds.lose;
+import static tidemark.lab.product.recovery.Rebuilds.replicate;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -21,7 +23,6 @@ import tidemark.lab.StartsEarly;
 import tidemark.lab.checker.CheckReport;
 import tidemark.lab.checker.Checker;
 import tidemark.lab.generator.GeneratorSource;
-import tidemark.lab.product.fixture.Copies;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
@@ -121,38 +122,6 @@ class RebuildTest {
     }
   }
 
-  /**
-   * The snapshot lies many caps beyond capture. In step, the other shard's frames fill them too.
-   */
-  @SideBySide
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aCopyIsLostWhileTheQueuesAreAtTheirCap(int shards) {
-    Database source = Servers.newDatabase();
-    source.execute(
-        "CREATE TABLE t (k int PRIMARY KEY, v text); INSERT INTO t SELECT generate_series(1, 100)");
-    try (Site site = Site.start(new Site.Layout(shards, 1, shards - 1, false), Site::smallServer);
-        Replication replication =
-            replicate(
-                source,
-                site,
-                cluster(source.uri(), site).set("queue.cap", "1MB").set("apply.skew", "256kB"))) {
-      replication.catchUp();
-      site.copies().get(0).postgres().halt();
-      for (int i = 0; i < 30; i++) {
-        source.execute("UPDATE t SET v = repeat('%d', 5000)".formatted(i % 10));
-      }
-      eventually(() -> assertThat(replication.run().log()).contains("have reached their cap"));
-
-      lose(site.copiesOf(0));
-
-      replication.assertSame();
-      assertThat(replication.run().log().lines().filter(line -> line.endsWith("from the source")))
-          .as("it does not take a try for each cap")
-          .hasSizeBetween(1, 4);
-    }
-  }
-
   @SideBySide
   @Test
   void aCopyThatIsAheadOfTheGateDoesNotAnswer() {
@@ -208,41 +177,6 @@ class RebuildTest {
   }
 
   @SideBySide
-  @Test
-  void aSecondSiteThatFillsTheQueuesIsGivenUpAndFilledWhenItReturns() {
-    Database source = Servers.newDatabase();
-    source.execute(
-        "CREATE TABLE t (k int PRIMARY KEY, v text); INSERT INTO t SELECT generate_series(1, 100)");
-    try (Site first = Site.start(new Site.Layout(2, 1, 1, false), Site::smallServer);
-        Site second = Site.start("second", Site.Layout.ONE_SERVER, Site::smallServer);
-        Replication replication =
-            replicate(
-                source,
-                first,
-                cluster(source.uri(), first)
-                    .site(second)
-                    .set("queue.cap", "16MB")
-                    .set("apply.give-up", "3s"))) {
-      replication.catchUp();
-      awaitFollowing(replication.cluster());
-      Site.Server remote = second.servers().get(0);
-      remote.postgres().stop();
-      for (int i = 0; i < 10; i++) {
-        source.execute("UPDATE t SET v = repeat('%d', 50000)".formatted(i));
-      }
-      replication.assertSame();
-      assertThat(Copies.states(replication.cluster())).contains("given up");
-
-      remote.postgres().restart();
-      String reached =
-          "SELECT 1 / (tidemark.consistent_lsn() >= '%s')::int".formatted(replication.sourceLsn());
-      eventually(() -> assertThat(refusal(remote.database(), reached)).isEmpty());
-      assertThat(contents(remote.database(), source)).isEqualTo(contents(source, source));
-      assertThat(replication.run().log()).contains("building [second] from the source");
-    }
-  }
-
-  @SideBySide
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void theSchemaChangesBeforeAndWhileACopyIsBuilt(int copies) {
@@ -287,23 +221,5 @@ class RebuildTest {
     load.awaitProgress();
     awaitFollowing(replication.cluster());
     load.awaitProgress();
-  }
-
-  private static void lose(List<Site.Server> servers) {
-    servers.stream().map(Site.Server::postgres).filter(Postgres::isAlive).forEach(Postgres::halt);
-    for (Site.Server server : servers) {
-      server.wipe();
-      server.postgres().restart();
-    }
-  }
-
-  private static Replication replicate(Database source, Site site, LocalCluster.Builder cluster) {
-    return new Replication(source, site.heads().get(0).database(), cluster.start());
-  }
-
-  private static LocalCluster.Builder cluster(String source, Site site) {
-    return Replication.usual(LocalCluster.between(source, site))
-        .channels(4)
-        .set("queue.rollover", "1MB");
   }
 }
