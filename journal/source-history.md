@@ -49,7 +49,7 @@ stream. It is renewed every minute, because a smart shutdown waits for every ses
 
 ## What went wrong
 - The first version checked only after a restart of the source, and took the last commit from the copies and from a note every 5 s. It
-  missed a server set back with its memory, and a young image while the copies were away. `SourceFaultsTest` has both.
+  missed a server set back with its memory, and a young image while the copies were away. `SourceRestoreTest` has both.
 - Another cluster at the address was a configuration error, which ended the process, and with it `status`.
 - The test that removes the data directory of a forked, sharded replica found that heads refused any rebuilt queues: they knew
   their replicator by the queues' id.
