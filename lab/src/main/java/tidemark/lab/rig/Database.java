@@ -68,13 +68,18 @@ public record Database(int port, String name) {
 
   /** Of a replica. Empty while it refuses reads, or is away. */
   Optional<Lsn> consistentLsn() {
-    try (Connection connection = connect();
-        Statement statement = connection.createStatement();
-        ResultSet result = statement.executeQuery("SELECT tidemark.consistent_lsn()")) {
-      result.next();
-      return Optional.of(Lsn.parse(result.getString(1)));
+    try (Connection connection = connect()) {
+      return Optional.of(consistentLsn(connection));
     } catch (SQLException refused) {
       return Optional.empty();
+    }
+  }
+
+  static Lsn consistentLsn(Connection replica) throws SQLException {
+    try (Statement statement = replica.createStatement();
+        ResultSet result = statement.executeQuery("SELECT tidemark.consistent_lsn()")) {
+      result.next();
+      return Lsn.parse(result.getString(1));
     }
   }
 

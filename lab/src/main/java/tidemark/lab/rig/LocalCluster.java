@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
@@ -241,20 +242,22 @@ public final class LocalCluster implements AutoCloseable {
     awaitLsn(Lsn.ZERO, patience);
   }
 
-  /** Waits until readers see {@code lsn}. Fails at once if a node that is running now ends. */
+  /**
+   * Waits until a new reader sees {@code lsn}. Fails at once if a node that is running now ends.
+   */
   public void awaitLsn(Lsn lsn, Duration patience) {
     List<Child> running = nodes().stream().filter(Child::isAlive).toList();
-    boolean reached =
-        Wait.until(
-            patience,
-            () -> {
-              (running.isEmpty() ? nodes() : running).forEach(Child::requireAlive);
-              return consistentLsn().filter(seen -> seen.covers(lsn)).isPresent();
-            });
-    if (!reached) {
-      String goal = lsn.equals(Lsn.ZERO) ? "become readable" : "reach " + lsn;
-      throw new ProblemException(
-          "the replica did not %s in %d s".formatted(goal, patience.toSeconds()), logTails(), "");
+    try (LsnWatch watch = new LsnWatch(heads)) {
+      BooleanSupplier reached =
+          () -> {
+            (running.isEmpty() ? nodes() : running).forEach(Child::requireAlive);
+            return watch.sees(lsn) && consistentLsn().filter(seen -> seen.covers(lsn)).isPresent();
+          };
+      if (!Wait.until(patience, reached)) {
+        String goal = lsn.equals(Lsn.ZERO) ? "become readable" : "reach " + lsn;
+        throw new ProblemException(
+            "the replica did not %s in %d s".formatted(goal, patience.toSeconds()), logTails(), "");
+      }
     }
   }
 
