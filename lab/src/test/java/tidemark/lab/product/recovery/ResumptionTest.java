@@ -117,7 +117,7 @@ class ResumptionTest {
     server.halt();
     server.restart();
     allow(first, -1, 100);
-    eventually(
+    Turnstile.eventuallyOnTheCopy(
         () ->
             assertThat(first.rows("SELECT 1 FROM pg_indexes WHERE tablename ~ '^current_z_last'"))
                 .hasSize(1));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.lab.product.fixture.Copies.currentTable;
 import static tidemark.lab.product.fixture.Replication.eventually;
 
+import java.sql.SQLException;
+import tidemark.core.ProblemException;
 import tidemark.lab.rig.Database;
 
 /** Holds a first copy between two of its pieces, so that a test can crash it there. */
@@ -53,7 +55,7 @@ final class Turnstile {
 
   /** Some pieces of the keyed table are done, and another is held up. */
   static void awaitStopped(Database copy) {
-    eventually(
+    eventuallyOnTheCopy(
         () -> {
           assertThat(
                   copy.rows(
@@ -73,5 +75,25 @@ final class Turnstile {
     return copy.value(
         "SELECT string_agg(concat(tableoid, ctid, xmin), ' ' ORDER BY ctid) FROM %s WHERE %s < 20"
             .formatted(stored, table.equals("b_keyed") ? "u" : "n"));
+  }
+
+  /**
+   * Repeats the statements until their assertions hold. Each new attempt at the copy ends all
+   * sessions that hold a snapshot, as it must, and so now and then one of the test's own. Only that
+   * failure is passed over.
+   */
+  static void eventuallyOnTheCopy(Runnable statements) {
+    eventually(
+        () -> {
+          try {
+            statements.run();
+          } catch (ProblemException failure) {
+            if (!(failure.getCause() instanceof SQLException cause
+                && "57P01".equals(cause.getSQLState()))) {
+              throw failure;
+            }
+            throw new AssertionError(failure);
+          }
+        });
   }
 }
