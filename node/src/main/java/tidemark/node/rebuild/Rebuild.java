@@ -128,6 +128,7 @@ final class Rebuild {
     Source source = Source.of(config);
     Optional<Recopying> recopying = source.recopying(scope, setup.slot());
     if (recopying.isPresent()) {
+      checkAdmitted(scope, queues.hold());
       // Capture will have to read up to the snapshot, and its backlog may not fit into the queues.
       progress.accept(CopyProgress.before("waiting for capture to catch up"));
       queues.skipTo(present(scope, source));
