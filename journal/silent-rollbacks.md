@@ -24,12 +24,14 @@ message that PostgreSQL left out, so nothing else has to know. Transactions with
 The price is one more connection while such a transaction is open, and a bit of memory for each id that the source gives out meanwhile.
 Without a free connection, capture fails and tries again. A replica that an earlier version has fed needs `verify`, and `resync` of what that names.
 
-## Left open
-Both were found by reading, and stop capture without a wrong row:
+## What followed from it
+Both were found by reading, and stopped capture without a wrong row:
 - An answer can tell of a rollback that is further on in the log. The savepoint's DDL is then taken back while its rows still come. If it had
-  changed the type of a key, they cannot be routed, and the attempt fails and starts again.
-- `Landmarks` files a streamed notice under the whole transaction. One whose only content is a large rolled-back savepoint with DDL then
-  counts as a commit with a change. Read again without streaming it is not sent, and the source is taken for a restored one.
+  changed the type of a key, they could not be routed, and the attempt failed. Such a row is now an obstacle like any other misfit: it
+  matters only if it is committed. Dropping the savepoint's later rows would not do, since it may go on under ids that we have not seen.
+- `Landmarks` filed a streamed notice under the whole transaction. One whose only content was a large rolled-back savepoint with DDL then
+  counted as a commit with a change. Read again without streaming it is not sent, and the source was taken for a restored one. Our notices
+  now count under the savepoint that they name, and other messages, which name none, not at all.
 
 ## Wrong guesses
 - Our simulated source sent every abort, and our tests of savepoints and of restarts never had a restart inside a large savepoint that

@@ -5,6 +5,7 @@ import tidemark.core.Problem;
 import tidemark.core.log.Change;
 import tidemark.core.log.Key;
 import tidemark.core.log.Tuple;
+import tidemark.core.routing.MisfitKeyException;
 import tidemark.core.routing.Router;
 import tidemark.core.schema.Table;
 import tidemark.core.source.Event;
@@ -19,7 +20,21 @@ final class Splitter {
     this.notices = notices;
   }
 
+  /**
+   * A key that does not fit its type need be no damage: the source may have told of its savepoint's
+   * rollback early, which has taken back the DDL that it was written under.
+   */
   void split(Event.Content event, Transaction into) {
+    try {
+      dispatch(event, into);
+    } catch (MisfitKeyException e) {
+      into.obstruct(
+          event.context().savepoint(),
+          SchemaWatch.cannotFollow("A row's key does not fit its type."));
+    }
+  }
+
+  private void dispatch(Event.Content event, Transaction into) {
     if (event instanceof Event.Row row) {
       if (admits(row, into)) {
         change(row, into);

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
-import tidemark.core.log.CorruptException;
 import tidemark.core.log.Tuple;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.TypeOid;
@@ -94,7 +93,7 @@ public final class PartitionHash {
       }
       return integer(Long.parseLong(row.text(position)));
     } catch (IllegalArgumentException e) {
-      throw new CorruptException("a row's key", "Its value does not fit its type.");
+      throw new MisfitKeyException();
     }
   }
 }

@@ -72,6 +72,11 @@ public sealed interface Event {
       return Integer.parseInt(content.substring(0, blank));
     }
 
+    /** Where it was written, as opposed to where PostgreSQL files it. */
+    public Context origin() {
+      return new Context(context.xid(), savepoint());
+    }
+
     public String body() {
       return content.substring(content.indexOf(' ') + 1);
     }

@@ -16,6 +16,9 @@ public final class PgOutput {
   /** PostgreSQL counts time from 2000. */
   public static final long EPOCH_MICROS = 946_684_800_000_000L;
 
+  /** What a walsender puts before the output plugin's data. */
+  private static final int HEADER_BYTES = 25;
+
   private enum State {
     BETWEEN,
     IN_COMMITTED,
@@ -39,6 +42,36 @@ public final class PgOutput {
     return event;
   }
 
+  /**
+   * In place of {@link #decode}, for one who follows only the streamed transactions. It reads no
+   * row, and nothing at all of a transaction that is sent at its commit.
+   */
+  public Optional<Glance> glance(byte[] message) {
+    int tag = message.length > HEADER_BYTES && message[0] == 'w' ? message[HEADER_BYTES] : 0;
+    if (state != State.IN_STREAM && tag != 'S' && tag != 'c' && tag != 'A') {
+      return Optional.empty();
+    } else if ("IUDTR".indexOf(tag) >= 0) {
+      ByteReader in = new ByteReader("a message from the source", message);
+      in.skip(HEADER_BYTES + 1);
+      return Optional.of(new Glance.Change(context(in)));
+    }
+    Event event = decode(message).orElse(null);
+    if (event instanceof Event.Commit commit) {
+      return Optional.of(new Glance.Commit(commit.xid()));
+    } else if (event instanceof Event.Abort abort) {
+      return Optional.of(new Glance.Abort(abort.context()));
+    } else if (event instanceof Event.Notice notice) {
+      return Optional.of(new Glance.Message(notice));
+    }
+    return tag == 'S' ? Optional.of(new Glance.Block(xid)) : Optional.empty();
+  }
+
+  /** The message by which a walsender would tell of this rollback. */
+  public static byte[] abort(Event.Context context) {
+    ByteBuffer data = ByteBuffer.allocate(9).put((byte) 'A').putInt(context.xid());
+    return asSent(0, data.putInt(context.xid() + context.savepoint()).flip());
+  }
+
   /** Whether this is a keepalive that the source wants answered at once. */
   public static boolean wantsReply(byte[] message) {
     return message.length > 1 && message[0] == 'k' && message[message.length - 1] != 0;
@@ -52,7 +85,7 @@ public final class PgOutput {
 
   /** What a walsender would make of the output plugin's {@code data}, but without a time. */
   public static byte[] asSent(long lsn, ByteBuffer data) {
-    return ByteBuffer.allocate(25 + data.remaining())
+    return ByteBuffer.allocate(HEADER_BYTES + data.remaining())
         .put((byte) 'w')
         .putLong(lsn)
         .putLong(lsn)

@@ -45,6 +45,25 @@ class CaptureTest {
     assertThat(capture.hasItems()).isFalse();
   }
 
+  /**
+   * Its savepoint's rollback can be known early, and take back the DDL that it would have fitted.
+   */
+  @Test
+  void aKeyThatDoesNotFitItsTypeMattersOnlyIfItIsCommitted() {
+    Capture capture = recover(EMPTY, EMPTY);
+    Event.Context savepoint = new Event.Context(TRANSACTION.xid(), 1);
+
+    capture.accept(new Event.Insert(savepoint, 7, row("text", "a", "b")));
+    capture.accept(new Event.Abort(savepoint));
+    capture.accept(new Event.Commit(TRANSACTION.xid(), at(200)));
+    assertThat(capture.obstacle()).isEmpty();
+
+    capture.accept(new Event.Insert(new Event.Context(702, 0), 7, row("text", "a", "b")));
+    capture.accept(new Event.Commit(702, at(300)));
+    assertThat(capture.obstacle()).isPresent();
+    assertThat(capture.read()).isEqualTo(at(200));
+  }
+
   @Test
   void anAbortOfATransactionThatItHasNotSeenChangesNothing() {
     Capture capture = recover(EMPTY, EMPTY);

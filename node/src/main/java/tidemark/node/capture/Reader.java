@@ -125,7 +125,7 @@ final class Reader {
   /** Returns whether reading may go on at once. */
   private boolean feed(byte[] message, PgOutput decoder, Source.Stream stream, Release release)
       throws IOException, SQLException, InterruptedException {
-    Optional<Event> event = decoder.decode(message).map(lineage::see).filter(stream::admits);
+    Optional<Event> event = decoder.decode(message).filter(stream::admits).map(lineage::see);
     boolean free = true;
     if (message.length >= LargeValue.LEAST_BYTES && event.orElse(null) instanceof Event.Row row) {
       feed(new Fragmenter(row), stream, release);

@@ -30,12 +30,17 @@ public final class Landmarks {
     after = start.lsn();
   }
 
-  /** Returns the event as capture is to see it. For one thread only. */
+  /**
+   * Returns the event as capture is to see it. For one thread only. It must not be a notice that
+   * the stream does not admit: such a one names no savepoint, so its rollback would go unseen.
+   */
   public Event see(Event event) {
     if (event instanceof Event.Content content) {
-      if (!content.context().equals(lastChange) && !(content instanceof Event.Relation)) {
-        lastChange = content.context();
-        changed.merge(lastChange.xid(), lastChange.savepoint(), Math::min);
+      Event.Context context =
+          content instanceof Event.Notice notice ? notice.origin() : content.context();
+      if (!context.equals(lastChange) && !(content instanceof Event.Relation)) {
+        lastChange = context;
+        changed.merge(context.xid(), context.savepoint(), Math::min);
       }
     } else if (event instanceof Event.Abort abort) {
       lastChange = new Event.Context(0, -1);

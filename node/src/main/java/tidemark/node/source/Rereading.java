@@ -42,7 +42,7 @@ final class Rereading implements Source.Stream {
     Landmarks landmarks = new Landmarks(noted);
     PgOutput decoder = new PgOutput();
     for (Lsn at = from; !at.covers(trail.lastWitness()); ) {
-      Optional<Event> event = decoder.decode(readAndKeep());
+      Optional<Event> event = decoder.decode(readAndKeep()).filter(stream::admits);
       Optional<Event> seen = event.map(landmarks::see);
       if (event.orElse(null) instanceof Event.Commit each) {
         Moment commit = each.commit();

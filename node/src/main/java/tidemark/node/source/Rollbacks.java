@@ -1,11 +1,11 @@
 package tidemark.node.source;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.Event;
+import tidemark.core.source.Glance;
 import tidemark.core.source.PgOutput;
 import tidemark.core.source.Savepoints;
 import tidemark.node.postgres.Session;
@@ -25,18 +25,16 @@ final class Rollbacks implements Source.Stream {
       SELECT pg_xact_status((now + ((?::int8 - now + 2147483648) & 4294967295) - 2147483648)::text::xid8)
       FROM (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8) present(now)""";
 
-  private static final int TAG_AT = 25;
-
   private final Scope scope;
   private final Source.Stream walsender;
   private final Opener opener;
+  private final PgOutput decoder = new PgOutput();
   private final Savepoints savepoints = new Savepoints();
 
   /** Only while there is something to ask about: a smart shutdown waits for every session. */
   private volatile Optional<Scope> asking = Optional.empty();
 
   private Optional<Session> session = Optional.empty();
-  private Optional<byte[]> blockStart = Optional.empty();
   private Optional<byte[]> held = Optional.empty();
 
   Rollbacks(Scope scope, Source.Stream walsender, Opener opener) {
@@ -48,42 +46,37 @@ final class Rollbacks implements Source.Stream {
 
   @Override
   public byte[] next() throws IOException, SQLException {
-    byte[] message = held.isPresent() ? held.get() : walsender.next();
-    held = Optional.empty();
-    int tag = message.length > TAG_AT && message[0] == 'w' ? message[TAG_AT] : 0;
-    if (tag == 'S' || tag == 'c') {
-      Optional<Event.Context> silent =
-          savepoints.findRolledBack(id(message, 0), this::isRolledBack);
-      if (silent.isPresent()) {
-        held = Optional.of(message);
-        return abort(silent.get(), message);
-      }
+    if (held.isPresent()) {
+      byte[] message = held.get();
+      held = Optional.empty();
+      return message;
     }
-    note(tag, message);
-    return message;
+    byte[] message = walsender.next();
+    Optional<Glance> glance = decoder.glance(message);
+    Optional<Event.Context> silent = glance.isEmpty() ? Optional.empty() : follow(glance.get());
+    if (silent.isEmpty()) {
+      return message;
+    }
+    held = Optional.of(message);
+    return PgOutput.abort(silent.get());
   }
 
-  private void note(int tag, byte[] message) {
-    switch (tag) {
-      case 'S' -> blockStart = Optional.of(message);
-      case 'E' -> blockStart = Optional.empty();
-      case 'c' -> ended(new Event.Context(id(message, 0), 0));
-      case 'A' -> ended(context(id(message, 0), id(message, 1)));
-      case 'I', 'U', 'D', 'T', 'R' ->
-          blockStart.ifPresent(start -> savepoints.streamed(context(id(start, 0), id(message, 0))));
-      case 'M' -> blockStart.ifPresent(start -> noteNotice(start, message));
-      default -> {}
+  /** Returns the rollback that has to go before the message, if any. */
+  private Optional<Event.Context> follow(Glance glance) throws SQLException {
+    Optional<Event.Context> silent = Optional.empty();
+    if (glance instanceof Glance.Block block) {
+      silent = savepoints.findRolledBack(block.xid(), this::isRolledBack);
+    } else if (glance instanceof Glance.Commit commit) {
+      silent = savepoints.findRolledBack(commit.xid(), this::isRolledBack);
+      ended(new Event.Context(commit.xid(), 0));
+    } else if (glance instanceof Glance.Abort abort) {
+      ended(abort.context());
+    } else if (glance instanceof Glance.Change change) {
+      savepoints.streamed(change.context());
+    } else if (glance instanceof Glance.Message message && admits(message.notice())) {
+      savepoints.streamed(message.notice().origin()); // A forged one could name any transaction.
     }
-  }
-
-  /** A notice names its savepoint itself. A forged one could name any transaction. */
-  private void noteNotice(byte[] start, byte[] message) {
-    PgOutput decoder = new PgOutput();
-    decoder.decode(start);
-    if (decoder.decode(message).filter(walsender::admits).orElse(null)
-        instanceof Event.Notice notice) {
-      savepoints.streamed(new Event.Context(notice.context().xid(), notice.savepoint()));
-    }
+    return silent;
   }
 
   private void ended(Event.Context context) {
@@ -111,23 +104,6 @@ final class Rollbacks implements Source.Stream {
         .orElseThrow(
             () -> new SQLException("the source no longer knows how transaction " + id + " ended"))
         .equals("aborted");
-  }
-
-  private static byte[] abort(Event.Context context, byte[] before) {
-    return ByteBuffer.allocate(TAG_AT + 9)
-        .put(before, 0, TAG_AT)
-        .put((byte) 'A')
-        .putInt(context.xid())
-        .putInt(context.xid() + context.savepoint())
-        .array();
-  }
-
-  private static Event.Context context(int xid, int subXid) {
-    return new Event.Context(xid, subXid - xid);
-  }
-
-  private static int id(byte[] message, int nth) {
-    return ByteBuffer.wrap(message).getInt(TAG_AT + 1 + nth * Integer.BYTES);
   }
 
   @Override

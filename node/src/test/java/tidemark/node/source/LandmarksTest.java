@@ -42,8 +42,10 @@ class LandmarksTest {
     return commit(lsn, lsn, micros);
   }
 
+  /** A notice is streamed under the whole transaction, and names its savepoint itself. */
   private void change(int xid, int savepoint) {
-    landmarks.see(new Event.Notice(new Event.Context(xid, savepoint), Lsn.ZERO, "", ""));
+    landmarks.see(
+        new Event.Notice(new Event.Context(xid, 0), Lsn.ZERO, "", savepoint + " Close {}"));
   }
 
   private long commit(int xid, long lsn, long micros) {

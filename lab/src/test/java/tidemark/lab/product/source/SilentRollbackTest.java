@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
@@ -50,6 +51,44 @@ class SilentRollbackTest {
         assertThat(replication.replica().value("SELECT count(*) FROM t WHERE v = 'gone'"))
             .isEqualTo("0");
         replication.assertSame();
+      }
+    }
+  }
+
+  /**
+   * Capture is held up, so the source's answers tell of a rollback that the stream has yet to come
+   * to. Rows with large values make the walsender spill without any restart.
+   */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"V15", "V18"})
+  void norDoItsSchemaChangesAndLargeValues(Postgres.Version version) throws SQLException {
+    try (Postgres server = Servers.small(version)) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          "CREATE TABLE t (k int PRIMARY KEY, v text); ALTER TABLE t ALTER v SET STORAGE EXTERNAL",
+          "INSERT INTO t VALUES (1, 'kept'); CREATE TABLE other (k serial PRIMARY KEY)");
+      try (Replication replication = Replication.between(source, Servers.newDatabase());
+          Connection client = source.connect();
+          Statement open = client.createStatement()) {
+        replication.catchUp();
+        open.execute("BEGIN; SAVEPOINT gone; TRUNCATE t; ALTER TABLE t ALTER k TYPE text");
+        open.execute("INSERT INTO t VALUES ('large', repeat('x', 6000000))");
+        pass(replication);
+
+        replication.run().pause();
+        open.execute(
+            "INSERT INTO t SELECT 'k' || k, repeat('x', 1000) FROM generate_series(1, 15000) k");
+        source.execute("INSERT INTO other DEFAULT VALUES");
+        open.execute("ROLLBACK TO gone; COMMIT");
+        replication.run().resume();
+        replication.assertSame();
+
+        // Nothing has come of that transaction, so the next reading must not expect it.
+        replication.run().kill();
+        replication.run().restart();
+        replication.assertSameAfter("INSERT INTO t VALUES (2, 'later')");
+        assertThat(replication.run().log()).doesNotContain("ERROR");
       }
     }
   }
