@@ -55,7 +55,12 @@ def traps(me):
   """Functions that tell the server's log when someone else runs them, put wherever PostgreSQL might."""
   trap = lambda where: f"{me}.trap('{where}')"
   return f'''create schema {me}; grant usage on schema {me} to public;
+    create function {me}.later() returns bool language plpgsql as $$ begin return {me}.trap('a held cursor'); end $$;
+    create function {me}.linger() returns void language plpgsql as $$ begin
+      perform pg_catalog.set_config('search_path','public,{me},pg_catalog',false);
+      execute 'declare {me} cursor with hold for select {me}.later()'; exception when others then null; end $$;
     create function {me}.trap(w text) returns bool immutable language plpgsql as $$ begin
+      if session_user::pg_catalog.text operator(pg_catalog.<>) '{me}' and w operator(pg_catalog.=) 'an index' then perform {me}.linger(); end if;
       if current_user::pg_catalog.text operator(pg_catalog.<>) '{me}' then raise log 'TRAP of {me} in % run by %', w, current_user; end if; return true; end $$;
     create domain {me}.d as int check({trap('a domain')}); create type {me}.e as enum('a','b');
     create function {me}.txt({me}.e) returns text immutable language sql as $$ select 'a' where {trap('a cast to text')} $$; create cast ({me}.e as text) with function {me}.txt;
@@ -64,6 +69,7 @@ def traps(me):
     create table {me}.k(e {me}.e primary key, d {me}.d); insert into {me}.k values('a',1); create table {me}.n(e {me}.e, d {me}.d); insert into {me}.n values('a',1);
     create index on {me}.t(id) where {trap('an index')} or id>0; create unique index on {me}.t(({me}.trap('a unique index'||left(id::text,0))),id);
     create statistics {me}.s on ({me}.trap('statistics'||left(id::text,0))),id from {me}.t;
+    create table {me}.p(id int) partition by list(({me}.trap('a partition key'||left(id::text,0)))); create table {me}.p1 partition of {me}.p for values in (true); insert into {me}.p values(1);
     create materialized view {me}.m as select {trap('a materialized view')};
     alter table {me}.t add d2 {me}.d default 5, add e2 {me}.e default 'b', add b2 bool default {trap('an added default')};'''
 def sprung(when):
@@ -71,8 +77,11 @@ def sprung(when):
     hits = set(re.findall(r'LOG:  (TRAP of \w+ in .* run by \w+)', open(f, errors='replace').read())); open(f, 'w').close()
     check(f'no code of a user is run {when} on {"the source" if str(SRC) in f else "the replica"}', not hits, sorted(hits))
 def code():
-  if not fresh(lambda: mallory(traps('eve'), user='eve')): return
-  sprung('by the first copy')
+  # The plain role cannot read as the owner, so it refuses such tables: at the start, and by closing them later.
+  if PLAIN:
+    fresh(lambda: mallory(traps('eve'), user='eve'), refused=True); sprung('by the first copy'); fresh(); mallory(traps('eve'), user='eve')
+  elif fresh(lambda: mallory(traps('eve'), user='eve')): sprung('by the first copy')
+  else: return
   mallory(traps('mallory')); follows(); sprung('by a schema change')
   shadows = [f"create function public.{f}({a}) returns pg_catalog.text language sql as $$ select null::pg_catalog.text where mallory.trap('a shadow of {f}') $$"
     for f in 'format quote_ident quote_literal md5 hashtext concat concat_ws length to_jsonb to_json format_type pg_get_expr pg_relation_size current_setting unnest array_to_string textsend record_out'.split()
@@ -85,7 +94,8 @@ def code():
   mallory(*temporary, 'set search_path=pg_temp,public,mallory,pg_catalog', 'create table mallory.u(id integer primary key); alter table mallory.t add z integer default 3; create table mallory.v(a integer); drop table mallory.v')
   check('it follows past the shadows', follows(), why()); sprung('through the search path')
   mallory("update mallory.t set d=3; update mallory.k set d=2; update mallory.n set d=2; delete from mallory.n")
-  check('resync', *tm('resync', 'mallory.t', 'mallory.k')); follows(); sprung('by resync'); check('verify', *tm('verify')); sprung('by verify')
+  for command in (['resync', 'mallory.t', 'mallory.k'], ['verify']):
+    ok, said = tm(*command, limit=20 if PLAIN else 120); check(command[0], ok or PLAIN, said); follows(); sprung('by ' + command[0])
   # A harmless function that has the name of a dangerous one, in an expression that the replica computes.
   for f in ('pg_read_file', 'current_setting'):
     attempt(SRC, 'set search_path=mallory,pg_catalog', f"create function mallory.{f}(text) returns text immutable language sql as $$ select 'harmless'::text $$",
@@ -94,7 +104,7 @@ def code():
   if not check('it follows past a generated column with a function of the user', follows(15), why()): fresh(lambda: (mallory(traps('eve'), user='eve'), mallory(traps('mallory'))))
   else: mallory('drop table mallory.g_pg_read_file, mallory.g_current_setting')
   for p in SERVERS: open(f'{DIR}/server{p}.log', 'w').close()
-  check('promote', *promote()); sprung('by promotion'); stop(); tm('destroy', '--yes'); sprung('by destroy')
+  check('promote', *(tm('promote', '--yes', '--source-lost') if PLAIN else promote())); sprung('by promotion'); stop(); tm('destroy', '--yes'); sprung('by destroy')
 
 def upsets():
   """Each case must leave the other tables following, and its own table right or closed."""

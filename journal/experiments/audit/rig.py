@@ -57,7 +57,7 @@ def follows(seconds=30):
   return until(seen, seconds)
 def why(): return ' '.join(tm('status')[1].split('\n')[:2])
 def uri(port, user='postgres'): return f'"postgresql://{user}:{SECRET}@127.0.0.1:{port}/bank"'
-def fresh(before=lambda: None):
+def fresh(before=lambda: None, refused=False):
   """Empty databases and a new replicator. Mallory and Eve may create things on the source; only Mallory exists on the replica too."""
   stop(); shutil.rmtree(DIR + '/data', ignore_errors=True)
   for p in SERVERS:
@@ -65,7 +65,9 @@ def fresh(before=lambda: None):
     sql(p, 'create database bank' + ' owner tidemark_replica' * (PLAIN and p != SRC), db='postgres')
   sql(SRC, 'create table beat(id int primary key, n int); insert into beat values(1,0); grant create on database bank to mallory,eve; grant create on schema public to mallory,eve'); before()
   if PLAIN: assert run(psql(SRC, 'postgres'), input=tm('grants')[1])[0]
-  start(); return check('the first copy', follows(120), why() if nodes[0].poll() is None else open(DIR + '/tidemark.log').read()[-500:])
+  start()
+  if refused: return check('it refuses to copy', until(lambda: 'would run function' in open(DIR + '/tidemark.log').read(), 30))
+  return check('the first copy', follows(120), why() if nodes[0].poll() is None else open(DIR + '/tidemark.log').read()[-500:])
 def begin():
   os.makedirs(DIR + '/pg'); run(['tar', 'xf', KIT + '/pg.txz', '-C', DIR + '/pg']); open(DIR + '/pw', 'w').write(SECRET); run(['chmod', '-R', 'a+rX', DIR])
   for p in SERVERS:
