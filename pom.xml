@@ -70,8 +70,8 @@
             <!-- Tests start nodes as child processes, on the test's own class path. -->
             <useManifestOnlyJar>false</useManifestOnlyJar>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-            <!-- For the tests that run a queue node in their own process. -->
-            <argLine>--add-opens=java.base/java.io=ALL-UNNAMED</argLine>
+            <!-- For the tests that run a queue node, or read a walsender, in their own process. -->
+            <argLine>--add-opens=java.base/java.io=ALL-UNNAMED --add-opens=java.base/java.net=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED</argLine>
           </configuration>
         </plugin>
         <plugin>

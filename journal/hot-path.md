@@ -68,6 +68,8 @@ and lag's p99 fell from 29.0 and 30.8 to 28.3 and 26.4. A server that reuses its
 - The queue's fsync has a p99 of 10 ms. Grouping its journal's writes by time did not change that.
 - **Merging a hot key's updates** (rule 6) was not built. It would save only the undo rows of versions that one batch both makes and
   replaces, and promotion, `verify` and heads all rely on every LSN being exact.
+- Capture's collector stops it for 3.5 to 5 ms twice a second, most of that in waking 13 to 23 threads for each of its phases. With one or two threads the
+  pauses were 2.3 to 2.6 ms, but p99 did not move (23.4 and 23.9 ms against 23.8, one run each), so the default stays.
 - Idle, with 50 tables, `run` takes 0.09 cores and the two servers 0.025, spread over twenty timers. None is over 0.006.
 
 ## Wrong guesses

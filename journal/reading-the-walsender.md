@@ -53,16 +53,48 @@ Single runs of 2.5 s on a busy machine: from 8 kB on, the differences are noise.
 distance leaves fewer packets. At the bank's load, one run each, p99 lag was 1,183 ms with the first choice (and a costlier load), 83 ms with
 16 kB and 4 ms, and 53 ms with 32 kB and 8 ms.
 
-A small window can still stick as described above, and did: with bursts of 1.9 kB rows, the segment size came to 13,699 bytes and the window to 13,692,
-and each burst took 10 s. The first detector missed that, because only the first of a probe's reads waits. Now five probes in a row end the connection, and the
-process goes on with the 128 kB buffer and 25 ms. That has been seen to work once, and has no test.
+With 16 kB and 7 ms, three short runs at the bank's load had a p99 of 56, 126 and 220 ms, against 93, 164 and 358 for the baseline.
 
-We took 16 kB and 7 ms. In three runs at the bank's load that gave a p99 of 56, 126 and 220 ms, against 93, 164 and 358 for the baseline, which has the first choice.
-So the goal of 50 ms is missed, and the gain is not proved.
+## A window that cannot stick
+That window still stuck: with bursts of 1.9 kB rows, the segment size came to 13,699 bytes and the window to 13,692, and each burst took 10 s.
+At first we detected it, and reconnected with a wide window and 18 ms more lag. But the cause is the segment size, and a receiver can bound that
+with `TCP_MAXSEG`. Java has no such option, so `SegmentLimit` reaches into the JDK; where that fails, the socket is an ordinary one.
 
-**What is left** is PostgreSQL's: 5 to 7 µs for each row, about 40% of it in a `send` for each message and a `recv` for each record of the log. At the
-bank's load the walsender is therefore nearly always busy, and whatever slows it for a moment shows in the lag. Two walsenders that share out
-the tables would each still decode every record, and would need a second publication kept in step; that was not built.
-A backlog is [read in another way](catching-up.md).
+| Window, segment | Of 32 connections with bursts of all sizes: stuck, waited for a probe | The walsender's µs a row, two runs side by side |
+|---|---|---|
+| 16 kB, unbounded | 6, 13 | 7.8, 7.2 |
+| 16 kB, 5,000 | 0, 1 | 8.0, 7.5 |
+| **12 kB, 4,000** | 0, 0 | 8.1, 7.1 |
+| 8 kB, 2,500 | 0, 0 | 7.9, 7.5 |
 
-All this applies only to a source on the same machine; what helps over a network has not been measured.
+Ethernet's 1,460 bytes cost 40% more on a backlog. Emptying the window in one read, and not in the driver's 8 kB, cost 2 to 5% more; we had expected a gain.
+
+## Where the lag from PostgreSQL is
+Each stage noted the age of the commits that passed it. In a good run at the bank's load, with a p99 of 40 ms:
+
+| ms since the commit | Sent by the walsender | Cut | Mark | Lowest reach | Published |
+|---|---|---|---|---|---|
+| Median | 0.9 | 8.5 | 11.3 | 15.8 | 17.8 |
+| p99 | 15.9 | 23.3 | 26.7 | 31.8 | 33.1 |
+
+In the bad runs all that is added lies in the first column. **The walsender needs 0.82 to 1.0 cores here, depending on the host's other work.** So a tenth
+more cost for each row turns 40 ms into a second, and every hitch takes it many times as long to make up. Of the 5.0 µs that a row costs it on a backlog,
+about 2 are spent even if nothing is published, much of that in a `recv` for each record of the log.
+
+| Tried at the bank's load; runs of 22 to 30 s on three machines | The busiest walsender's cores | Lag p50 | p99, ms |
+|---|---|---|---|
+| One walsender, 16 kB, 7 ms | 0.82, 0.91, 0.95 | 23, 28, 33 | 40, 148, 367 |
+| 4 ms behind | 0.96 | 32 | 120 |
+| A Unix socket, read at once | 0.99 | 105 | 733 |
+| A Unix socket, read every 0.3 ms (the second on a disturbed host) | 0.90, 0.97 | 17, 2,976 | 65, 3,844 |
+| Two walsenders: one for inserts, one for the rest | 0.74, 0.82 | 24, 26 | 85, 66 |
+
+**Two walsenders were built, for the bank only, and rejected.** They are the steadiest, but they too miss 50 ms: in each run they stood still once or twice
+for 50 to 75 ms, once 15 s apart. That is when a walsender writes its snapshot and its slot to a disk that it shares with everything here; we did not prove
+that to be the cause. They take 60% more of the source's CPU, gain nothing where most changes are of one kind, and would need a second publication and a
+second stream of every large transaction kept in step. [The patch](experiments/walsender) is kept.
+
+Not built: binary values, which saved 7% on a backlog; and calling the decoder in SQL every few milliseconds, which costs half as much for each row but
+starts each time at the slot's `restart_lsn`. A backlog is [read in that way](catching-up.md).
+
+So **the goal of 50 ms is met only when the host leaves the walsender some room.** The pacing applies only to a source on the same machine.

@@ -26,13 +26,16 @@ import tidemark.node.postgres.AbortableSockets;
  * <p>Public because the driver makes it by name.
  */
 public final class PacedSockets extends AbortableSockets {
-  /** A window, and how far to stay behind: somewhat more than it takes to fill. */
-  private record Pace(int windowBytes, long behindMicros) {}
+  private static final int WINDOW_BYTES = 12 << 10;
 
-  private static final Pace QUICK = new Pace(16 << 10, 7000);
+  /**
+   * The window shrinks to less than half at times. If it no longer holds a segment, TCP sticks: it
+   * sends only when its probe timer fires, five times a second.
+   */
+  private static final int SEGMENT_BYTES = 4000;
 
-  /** Has room for two of loopback's largest segments, and so cannot stick. */
-  private static final Pace SAFE = new Pace(128 << 10, 25_000);
+  /** Somewhat longer than a busy walsender takes to fill the window. */
+  private static final long BEHIND_MICROS = 7000;
 
   private static final long STEP_MICROS = 1000;
 
@@ -41,21 +44,8 @@ public final class PacedSockets extends AbortableSockets {
 
   private static final long PERIOD_MICROS = 10_000;
 
-  /**
-   * A small window can shrink below the sender's segment size. TCP then sticks: it sends only when
-   * its probe timer fires, every 200 ms or more. Java can set neither number.
-   */
-  private static final long STUCK_MICROS = 150_000;
-
-  private static final int STUCK_READS = 5;
-
-  /** The driver asks for more than this only in the middle of a large message. */
-  private static final int LARGE_BYTES = 128 << 10;
-
   /** The driver keeps the socket to itself, but reads it on the thread that takes the messages. */
   private static final ThreadLocal<long[]> LAST_SENT = ThreadLocal.withInitial(() -> new long[1]);
-
-  private static volatile Pace pace = QUICK;
 
   /** To be told of each message, by the thread that has read it. */
   public static void arrived(byte[] message) {
@@ -64,23 +54,26 @@ public final class PacedSockets extends AbortableSockets {
 
   @Override
   public Socket createSocket() {
-    Pace chosen = pace;
     return new Abortable() {
+      private boolean paced;
+
+      /** Only before connecting are the two sizes bounds. */
       @Override
       public void connect(SocketAddress address, int timeout) throws IOException {
-        if (address instanceof InetSocketAddress inet
-            && !inet.isUnresolved()
-            && isLocal(inet.getAddress())) {
-          setReceiveBufferSize(chosen.windowBytes()); // Only before connecting is it a bound.
+        paced =
+            address instanceof InetSocketAddress inet
+                && !inet.isUnresolved()
+                && isLocal(inet.getAddress())
+                && SegmentLimit.set(this, SEGMENT_BYTES);
+        if (paced) {
+          setReceiveBufferSize(WINDOW_BYTES);
         }
         super.connect(address, timeout);
       }
 
       @Override
       public InputStream getInputStream() throws IOException {
-        return isLocal(getInetAddress())
-            ? new Paced(super.getInputStream(), chosen)
-            : super.getInputStream();
+        return paced ? new Paced(super.getInputStream()) : super.getInputStream();
       }
     };
   }
@@ -94,31 +87,22 @@ public final class PacedSockets extends AbortableSockets {
   }
 
   private static final class Paced extends FilterInputStream {
-    private final Pace own;
     private long periodMicros;
     private long periodBytes;
     private boolean busy;
-    private int stuckReads;
-    private long bytesSinceWait;
 
-    Paced(InputStream in, Pace own) {
+    Paced(InputStream in) {
       super(in);
-      this.own = own;
     }
 
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
-      long began = nowMicros();
-      long age = began - LAST_SENT.get()[0];
-      if (busy && age >= 0 && age < own.behindMicros()) {
-        LockSupport.parkNanos(1000 * (own.behindMicros() - age + STEP_MICROS));
+      long age = nowMicros() - LAST_SENT.get()[0];
+      if (busy && age >= 0 && age < BEHIND_MICROS) {
+        LockSupport.parkNanos(1000 * (BEHIND_MICROS - age + STEP_MICROS));
       }
       int read = in.read(buffer, offset, length);
-      long now = nowMicros();
-      count(read, now);
-      // An idle source is silent too, but what it sent last came at once.
-      boolean behind = length > LARGE_BYTES || age > STUCK_MICROS;
-      checkNotStuck(behind, now - began > STUCK_MICROS, read);
+      count(read, nowMicros());
       return read;
     }
 
@@ -129,17 +113,6 @@ public final class PacedSockets extends AbortableSockets {
         busy = periodBytes * PERIOD_MICROS / elapsed > BUSY_BYTES;
         periodMicros = now;
         periodBytes = 0;
-      }
-    }
-
-    /** What one probe lets through takes several reads, and only the first of them waits. */
-    private void checkNotStuck(boolean behind, boolean waited, int bytes) throws IOException {
-      bytesSinceWait = waited ? bytes : bytesSinceWait + bytes;
-      boolean flows = !behind || bytesSinceWait > LARGE_BYTES;
-      stuckReads = flows ? 0 : stuckReads + (waited ? 1 : 0);
-      if (stuckReads >= STUCK_READS && own.equals(QUICK)) {
-        pace = SAFE;
-        throw new IOException("the connection has become slow; the next will have a wider window");
       }
     }
   }
