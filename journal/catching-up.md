@@ -36,3 +36,9 @@ given up in the same way, but not while capture is throttled, and not in the mid
 
 SQL does not honour `synchronized_standby_slots`, so the plan does. The price is on the source: 2 to 2.5 cores and not 1, for well under half as long.
 The slot's `restart_lsn` stands nearly still until the end, so the source keeps the whole backlog that long. The figures are in [performance](../docs/performance.md).
+
+## A takeover in a large transaction
+An outside check killed capture while 5 million rows were being streamed. The decoders took 23 s to find that they could not help, since a call
+returns nothing until it is done. Nothing on the source tells beforehand: by its bytes and its transaction ids, such a backlog can look like the bank's.
+But the last capture knew, so it now says so in its note in ZooKeeper, and the next goes straight to a walsender. A large transaction that begins
+while no capture runs still costs that one try.

@@ -31,7 +31,8 @@ If the note is lost with the data directory, the timeline is taken to be the one
 A transaction with nothing for us is sent if it was streamed early and otherwise not, so only commits with a surviving change count.
 
 **It is nearly free.** Starting a stream is what costs, since the source decodes from the slot's `restart_lsn`. So the check keeps its
-messages, and capture goes on with the same stream (`Rereading`). Only beyond 16 MB does the source decode twice.
+messages, and capture goes on with the same stream (`Rereading`). At first that was only up to 16 MB, in memory. Behind a transaction of
+5 million rows the source then decoded 800 MB twice, for 30 s each. Now the rest goes to a temporary file, up to 2 GB (`Spool`).
 
 ## What cannot be closed
 - **A restore in the middle of a connection that survives it.** A server set back with its memory sends bytes that we have already

@@ -82,7 +82,8 @@ final class Lineage {
     boolean ask = !before.equals(Optional.of(now)) || !queued.lsn().covers(noted.get().copied());
     Trail.Copies copies = copies(ask ? extents(scope) : List.of());
     try {
-      log.checkContinues(new Trail(before, landmark(), queued, copies), resume.lsn());
+      log.checkContinues(
+          new Trail(before, landmark(), queued, copies, amidLargeTransaction()), resume.lsn());
     } catch (ProblemException e) {
       refusal = Optional.of(new Refusal(now, e, System.nanoTime()));
       throw e;
@@ -126,7 +127,7 @@ final class Lineage {
   }
 
   private void note(Source.Incarnation incarnation, Lsn copied) throws Exception {
-    Admission next = new Admission(incarnation, landmark(), copied);
+    Admission next = new Admission(incarnation, landmark(), copied, amidLargeTransaction());
     if (!noted.equals(Optional.of(next))) {
       next.write(leadership);
       noted = Optional.of(next);
@@ -136,6 +137,13 @@ final class Lineage {
   private Trail.Landmark landmark() {
     Trail.Landmark known = notedLandmark();
     return landmarks.latest().filter(seen -> !known.commit().covers(seen.commit())).orElse(known);
+  }
+
+  private boolean amidLargeTransaction() {
+    return landmarks
+        .amidLargeTransaction()
+        .or(() -> noted.map(Admission::amidLargeTransaction))
+        .orElse(false);
   }
 
   private Trail.Landmark notedLandmark() {

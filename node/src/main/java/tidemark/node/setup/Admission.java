@@ -13,8 +13,13 @@ import tidemark.node.source.Trail;
  *
  * @param landmark a recent commit, which the next connection has to show
  * @param copied how far the copies had come when they were last asked
+ * @param amidLargeTransaction a hint for the next capture, on how best to read
  */
-public record Admission(Source.Incarnation incarnation, Trail.Landmark landmark, Lsn copied) {
+public record Admission(
+    Source.Incarnation incarnation,
+    Trail.Landmark landmark,
+    Lsn copied,
+    boolean amidLargeTransaction) {
   private static final String PATH = "/admission";
 
   public static Optional<Admission> read(Coordinator coordinator) throws Exception {

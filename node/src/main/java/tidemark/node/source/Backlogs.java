@@ -58,6 +58,11 @@ final class Backlogs {
     return read.covers(planned) && plan(session, slot, read, LONGEST_STRETCH_BYTES).isPresent();
   }
 
+  /** Decoders would find a large transaction there only after decoding all of it. */
+  synchronized void shunFrom(Lsn lsn) {
+    shunned = shunned.max(new Lsn(lsn.bits() + LONGEST_STRETCH_BYTES));
+  }
+
   /**
    * Leaves that stretch to the walsender, and after each failure more of the log behind it, so that
    * failed tries never cost much.

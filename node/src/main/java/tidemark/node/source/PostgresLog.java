@@ -75,6 +75,9 @@ final class PostgresLog implements Source.Log {
       throw SlotProblems.forked(read, trail.furthest());
     }
     checkReaches(trail.furthest());
+    if (trail.amidLargeTransaction()) {
+      backlogs.shunFrom(resume);
+    }
     // Up to where we have released it, this slot has been read by us, and so has this log.
     Lsn released = PostgresSource.released(session, slot);
     if (!released.covers(trail.copies().born())) {
@@ -89,9 +92,10 @@ final class PostgresLog implements Source.Log {
     Scope rereading = scope.own(new Scope());
     Source.Stream stream = start(rereading, from);
     // The slot's last holder may have moved it meanwhile.
-    Rereading again = new Rereading(stream, from.max(PostgresSource.released(session, slot)));
+    Rereading again =
+        new Rereading(rereading, stream, from.max(PostgresSource.released(session, slot)));
     again.check(trail);
-    if (again.hasAllFrom(resume)) {
+    if (again.rewindTo(resume)) {
       reread = Optional.of(again);
     } else {
       rereading.close();

@@ -1,16 +1,16 @@
 package tidemark.node.source;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayDeque;
 import java.util.Optional;
-import java.util.Queue;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.source.Event;
 import tidemark.core.source.PgOutput;
+import tidemark.node.task.Scope;
 
 /**
  * Reads again what was read but not yet released. A server that was set back to an image keeps its
@@ -20,16 +20,18 @@ import tidemark.core.source.PgOutput;
  * kept, and once they have passed, capture goes on with this very stream.
  */
 final class Rereading implements Source.Stream {
-  private static final long KEPT_BYTES = 16 << 20;
+  /** Room for a batch of some ten million rows, which would take a minute to decode again. */
+  private static final Spool.Limits KEPT =
+      new Spool.Limits(16 << 20, 2L << 30, Path.of(System.getProperty("java.io.tmpdir")));
 
   private final Source.Stream stream;
   private final Lsn from;
-  private final Queue<byte[]> kept = new ArrayDeque<>();
-  private long readBytes;
+  private final Spool kept;
 
-  Rereading(Source.Stream stream, Lsn from) {
+  Rereading(Scope scope, Source.Stream stream, Lsn from) {
     this.stream = stream;
     this.from = from;
+    kept = scope.own(new Spool(KEPT));
   }
 
   /** Fails unless the commits are those that the trail tells of. */
@@ -77,26 +79,22 @@ final class Rereading implements Source.Stream {
 
   private byte[] readAndKeep() throws IOException, SQLException {
     byte[] message = stream.next();
-    readBytes += message.length;
-    if (readBytes <= KEPT_BYTES) {
-      kept.add(message);
-    } else {
-      kept.clear();
-    }
+    kept.add(message);
     if (message[0] == 'k') {
       stream.release(Lsn.ZERO);
     }
     return message;
   }
 
-  /** Whether this can serve as the stream from there on. */
-  boolean hasAllFrom(Lsn lsn) {
-    return readBytes <= KEPT_BYTES && lsn.covers(from);
+  /** Ends the check. Returns whether this can serve as the stream from there on. */
+  boolean rewindTo(Lsn lsn) {
+    return lsn.covers(from) && kept.rewind();
   }
 
   @Override
   public byte[] next() throws IOException, SQLException {
-    return kept.isEmpty() ? stream.next() : kept.remove();
+    Optional<byte[]> message = kept.take();
+    return message.isPresent() ? message.get() : stream.next();
   }
 
   @Override

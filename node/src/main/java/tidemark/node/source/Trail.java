@@ -10,9 +10,14 @@ import tidemark.core.log.Moment;
  * @param incarnation who sent the last of it; not known when the queues are new
  * @param noted a commit that was in it, or where the queues began
  * @param queued the highest mark of any queue. Its time is the one that {@link Landmarks} gave.
+ * @param amidLargeTransaction whether the last reader probably stopped in one
  */
 public record Trail(
-    Optional<Source.Incarnation> incarnation, Landmark noted, Moment queued, Copies copies) {
+    Optional<Source.Incarnation> incarnation,
+    Landmark noted,
+    Moment queued,
+    Copies copies,
+    boolean amidLargeTransaction) {
 
   /**
    * A commit to be found again.

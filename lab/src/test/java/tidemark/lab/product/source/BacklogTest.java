@@ -73,6 +73,34 @@ class BacklogTest {
     }
   }
 
+  /** Decoders would get through all of it before they gave up, and then the walsender again. */
+  @SideBySide
+  @Test
+  void afterAStopInALargeTransactionNoDecoderIsTried() throws SQLException {
+    try (Postgres server = Postgres.start();
+        Replication replication = Pairing.NEW_TO_OLD.start(create(server)).replication();
+        Connection connection = replication.source().connect();
+        Statement open = connection.createStatement()) {
+      Database source = replication.source();
+      replication.catchUp();
+      open.execute(
+          "BEGIN; INSERT INTO t (v) SELECT repeat('x', 100) FROM generate_series(1, 150000)");
+      // The slot passes a quiet source's last commit only once capture has noted where it stands.
+      source.execute("UPDATE n SET v = v + 1");
+      String released =
+          "SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn >= '%s'"
+              .formatted(source.rows("SELECT pg_current_wal_flush_lsn()").get(0));
+      eventually(() -> assertThat(source.rows(released)).hasSize(1));
+      replication.run().kill();
+      open.execute("COMMIT");
+      writeSegments(source, 8);
+      replication.run().restart();
+
+      replication.assertSameAfter(WRITES);
+      assertThat(replication.run().log()).doesNotContain("decoding a backlog");
+    }
+  }
+
   private static Database create(Postgres server) {
     Database source = server.createDatabase("source");
     source.execute(TABLES);
