@@ -121,7 +121,8 @@ BEGIN
   FROM unnest(progress::tidemark_data.channel[]) WITH ORDINALITY n,
        LATERAL (SELECT ctid AS tid FROM tidemark_data.channel
                 WHERE channel = n.channel AND applied_lsn = applied_before[n.ordinality] AND commits = n.commits - 1 LIMIT 1) stored
-  WHERE c.ctid = stored.tid AND c.epoch = n.epoch AND c.commits = n.commits - 1;
+  -- IS TRUE hides "commits" from the key's index, all of which the planner would read for it when it expects few rows.
+  WHERE c.ctid = stored.tid AND (c.epoch = n.epoch AND c.commits = n.commits - 1) IS TRUE;
   GET DIAGNOSTICS done = ROW_COUNT;
   IF done <> cardinality(progress) THEN
     RAISE 'another worker has moved this channel' USING ERRCODE = 'TM001';
