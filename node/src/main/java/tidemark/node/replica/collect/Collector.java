@@ -4,9 +4,11 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import tidemark.core.log.Lsn;
@@ -28,6 +30,7 @@ import tidemark.node.task.Scope;
  */
 public final class Collector {
   private static final long PAUSE_MILLIS = 1000;
+  private static final long LONGEST_PAUSE_MILLIS = 5000;
 
   static final String PATIENCE = "SET lock_timeout = '1s'";
 
@@ -51,6 +54,7 @@ public final class Collector {
   /** For each table that is known to be empty, its count of inserts at that time. */
   private final Map<String, Long> emptyAt = new HashMap<>();
 
+  private final Set<String> unvacuumed = new HashSet<>();
   private final Map<String, TableStatistics> analyzedAt = new HashMap<>();
   private final Deque<Lsn> recent = new ArrayDeque<>();
   private final Map<String, String> firstLive = new HashMap<>();
@@ -100,9 +104,9 @@ public final class Collector {
       for (Table table : revision.catalog().tables()) {
         tend(new Layout(table), versions);
       }
-      // Collecting never takes more than half a core.
-      Thread.sleep(
-          Math.max(PAUSE_MILLIS, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started)));
+      // About half a core at most. But a long round means that it is behind, and a rest would add to that.
+      long worked = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started);
+      Thread.sleep(Math.min(LONGEST_PAUSE_MILLIS, Math.max(PAUSE_MILLIS, worked)));
     }
   }
 
@@ -144,7 +148,8 @@ public final class Collector {
   private void collect(String name, Lsn bound) throws SQLException {
     TableStatistics now = statistics.get(name);
     long known = emptyAt.getOrDefault(name, Long.MAX_VALUE);
-    if (known == now.inserts() || known < 0) {
+    boolean vacuumIsDue = !pin.holds() && unvacuumed.remove(name);
+    if ((known == now.inserts() || known < 0) && !vacuumIsDue) {
       return;
     }
     String table = "tidemark_data." + name;
@@ -153,15 +158,17 @@ public final class Collector {
     String rest =
         pin.holds() ? "%s WHERE ctid >= '%s'".formatted(table, from) : table + " WHERE true";
     tolerateLock("DELETE FROM " + rest + " AND _tm_to <= " + bound.bits());
-    if (!pin.holds()) {
+    if (pin.holds()) {
+      unvacuumed.add(name);
+    } else {
       boolean shrink = now.bytes() > SHRINK_ABOVE_BYTES && !name.startsWith("undo_");
       tolerateLock(
           "VACUUM (SKIP_LOCKED, INDEX_CLEANUP ON, TRUNCATE %s) %s".formatted(shrink, table));
     }
     Optional<String> left = firstRow(rest);
     firstLive.put(name, left.orElse(from));
-    // What is left lies above the bound, or is yet to be vacuumed: -1 has it wait for a change.
-    emptyAt.put(name, left.isEmpty() && !pin.holds() ? now.inserts() : -1);
+    // What is left lies above the bound: -1 has it wait for a change.
+    emptyAt.put(name, left.isEmpty() ? now.inserts() : -1);
   }
 
   private Optional<String> firstRow(String rows) throws SQLException {
@@ -189,7 +196,7 @@ public final class Collector {
     int wanted = pin.fillfactor(layout.name("current"), now);
     if (wanted != now.fillfactor()) {
       tolerateLock(
-          "SET LOCAL lock_timeout = '2s'; ALTER TABLE %s SET (fillfactor = %d)"
+          "SELECT set_config('lock_timeout', '2s', true); ALTER TABLE %s SET (fillfactor = %d)"
               .formatted(layout.current(), wanted));
     }
   }
