@@ -202,4 +202,4 @@ END $$;
 {status}
 GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
 GRANT SELECT ON tidemark.consistent, tidemark.serving, tidemark.progress TO PUBLIC;
-GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.readable, tidemark.lsn, tidemark.floor, tidemark.overtaken, tidemark.consistent_lsn TO PUBLIC;
+GRANT EXECUTE ON FUNCTION tidemark.guard, tidemark.readable, tidemark.lsn, tidemark.floor, tidemark.lingering, tidemark.overtaken, tidemark.consistent_lsn TO PUBLIC;

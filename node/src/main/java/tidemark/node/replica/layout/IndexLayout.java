@@ -24,7 +24,7 @@ public record IndexLayout(Layout layout) {
             .collect(Collectors.joining(", "));
     // Any other key may already be as long as an index allows.
     boolean hasRoom =
-        table.key().size() < MOST_INDEX_COLUMNS
+        table.key().size() + 2 <= MOST_INDEX_COLUMNS
             && table.key().stream().allMatch(c -> layout.hasFixedLength(c.position()));
     // Undo's many versions of a busy row would make the key look far from unique, and joins large.
     String unique =
@@ -33,7 +33,7 @@ public record IndexLayout(Layout layout) {
             : "; ALTER TABLE ONLY %s ALTER %s SET (n_distinct_inherited = -1)"
                 .formatted(layout.versions(), key);
     return "CREATE UNIQUE INDEX ON %s (%s); CREATE INDEX ON %s (%s)%s"
-        .formatted(layout.current(), key, layout.undo(), hasRoom ? key + ", _tm_to" : key, unique);
+        .formatted(layout.current(), key, layout.undo(), hasRoom ? key + ", _tm_to, _tm_from" : key, unique);
   }
 
   /** One of the source's indexes, on the current rows and on those in undo. */

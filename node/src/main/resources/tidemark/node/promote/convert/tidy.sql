@@ -9,5 +9,5 @@ END $$;
 DROP TABLE IF EXISTS tidemark.definitions, tidemark.serving, tidemark.consistent CASCADE;
 DROP FOREIGN TABLE IF EXISTS tidemark.fence CASCADE;
 DROP PROCEDURE IF EXISTS tidemark.wait_for_lsn;
-DROP FUNCTION IF EXISTS tidemark.guard, tidemark.guard_planning, tidemark.lsn, tidemark.floor, tidemark.overtaken, tidemark.readable, tidemark.readable_planning, tidemark.uptime,
+DROP FUNCTION IF EXISTS tidemark.guard, tidemark.guard_planning, tidemark.lsn, tidemark.floor, tidemark.lingering, tidemark.overtaken, tidemark.readable, tidemark.readable_planning, tidemark.uptime,
   tidemark.fan_out, tidemark.fanned_out, tidemark.permitted, tidemark.permitted_planning, tidemark.refuse_feeding CASCADE
