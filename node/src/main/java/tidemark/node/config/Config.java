@@ -56,9 +56,15 @@ public record Config(
    * @param giveUp how long a copy may stand still before the queues stop keeping frames for it
    * @param retention how long shards keep the versions that a reader's snapshot may need
    * @param evictAfter how long readers may hold up a schema change before they are ended
+   * @param compactWithin how long the compaction of a bloated table may hold up readers and workers
    */
   public record Apply(
-      int connections, Skew skew, Duration giveUp, Duration retention, Duration evictAfter) {}
+      int connections,
+      Skew skew,
+      Duration giveUp,
+      Duration retention,
+      Duration evictAfter,
+      Duration compactWithin) {}
 
   public List<Copy> copies() {
     return sites.stream().flatMap(site -> site.copies().stream()).toList();

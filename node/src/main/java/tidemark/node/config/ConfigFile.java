@@ -207,7 +207,8 @@ public final class ConfigFile {
             section.get("skew", value -> Quantity.skew(Section.text(value))).orElse(Skew.UNLIMITED),
             section.get("give-up", ConfigFile::duration).orElse(Duration.ofMinutes(1)),
             section.get("retention", ConfigFile::duration).orElse(Duration.ofSeconds(10)),
-            section.get("evict-after", ConfigFile::duration).orElse(Duration.ofSeconds(5)));
+            section.get("evict-after", ConfigFile::duration).orElse(Duration.ofSeconds(5)),
+            section.get("compact-within", ConfigFile::duration).orElse(Duration.ofSeconds(20)));
     return apply;
   }
 

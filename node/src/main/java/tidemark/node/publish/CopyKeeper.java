@@ -76,7 +76,9 @@ public final class CopyKeeper {
     scope.keepAfter(
         later,
         new Retry("collecting old rows on " + state.copy().name()),
-        inner -> new Collector(inner, replica).run(this::collectable));
+        inner ->
+            new Collector(inner, replica, term.config().apply().compactWithin())
+                .run(this::collectable));
     scope.keepAfter(
         later,
         new Retry("building indexes on " + state.copy().name()),

@@ -1,6 +1,7 @@
 package tidemark.node.replica.collect;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -60,14 +61,15 @@ public final class Collector {
   private final Map<String, String> firstLive = new HashMap<>();
   private Map<String, TableStatistics> statistics = Map.of();
 
-  public Collector(Scope scope, Replica replica) throws SQLException, UnbuiltException {
+  public Collector(Scope scope, Replica replica, Duration compactWithin)
+      throws SQLException, UnbuiltException {
     session = replica.open(scope, "collect");
     session.execute(
         PATIENCE
             + "; SET synchronous_commit = off; SET client_min_messages = error;"
             + " SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0");
     revisions = new Revisions(session);
-    compaction = new Compaction(session);
+    compaction = new Compaction(session, compactWithin);
   }
 
   public void run(Supplier<Bounds> allowed) throws SQLException, InterruptedException {
@@ -104,7 +106,8 @@ public final class Collector {
       for (Table table : revision.catalog().tables()) {
         tend(new Layout(table), versions);
       }
-      // About half a core at most. But a long round means that it is behind, and a rest would add to that.
+      // About half a core at most. But a long round means that it is behind, and a rest would add
+      // to that.
       long worked = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started);
       Thread.sleep(Math.min(LONGEST_PAUSE_MILLIS, Math.max(PAUSE_MILLIS, worked)));
     }
@@ -183,7 +186,8 @@ public final class Collector {
   private void compact(Layout layout) throws SQLException, InterruptedException {
     try {
       if (!pin.holds()) {
-        compaction.trim(layout.undo(), statistics.get(layout.name("undo")));
+        compaction.trimCurrent(layout.current(), statistics.get(layout.name("current")));
+        compaction.trimUndo(layout.undo(), statistics.get(layout.name("undo")));
       }
     } catch (SQLException e) {
       rethrowUnlessLocked(e);

@@ -7,12 +7,13 @@ import tidemark.node.postgres.Session;
 
 /** What the server has counted of one table of the storage, a second or so ago. */
 record TableStatistics(
-    long inserts, long updates, long deletes, long rows, long bytes, int fillfactor) {
+    long inserts, long updates, long deletes, long rows, long bytes, int fillfactor, long scans) {
 
   private static final String ALL =
       """
       SELECT relname, pg_stat_get_tuples_inserted(oid), pg_stat_get_tuples_updated(oid), pg_stat_get_tuples_deleted(oid),
-             pg_stat_get_live_tuples(oid), relpages * 8192::int8, substring(reloptions::text FROM 'fillfactor=(\\d+)')::int
+             pg_stat_get_live_tuples(oid), relpages * 8192::int8, substring(reloptions::text FROM 'fillfactor=(\\d+)')::int,
+             pg_stat_get_numscans(oid)
       FROM pg_class WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r'
       """;
 
@@ -29,7 +30,8 @@ record TableStatistics(
                     row.getLong(4),
                     row.getLong(5),
                     row.getLong(6),
-                    row.getInt(7))));
+                    row.getInt(7),
+                    row.getLong(8))));
     return all;
   }
 
