@@ -129,6 +129,25 @@ BEGIN
   END IF;
 END $$;
 
+-- Vacuum finds undo empty whenever its table has been quiet for a second. The planner then prices a scan of undo's whole
+-- index like one probe, and a join does that scan for each of its rows, while undo fills again: it may never end.
+-- So the planner is told of one row to a page. Before PostgreSQL 18, only a superuser can tell it.
+CREATE FUNCTION tidemark_data.seem_filled(undo regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  seen record;
+BEGIN
+  SELECT relname::text, relpages INTO seen FROM pg_class WHERE oid = undo AND relpages > 1 AND reltuples < relpages;
+  IF NOT FOUND THEN
+    RETURN;
+  END IF;
+  EXECUTE format('LOCK %s IN SHARE UPDATE EXCLUSIVE MODE NOWAIT', undo);
+  IF current_setting('server_version_num')::int >= 180000 THEN
+    PERFORM pg_restore_relation_stats('schemaname', 'tidemark_data'::text, 'relname', seen.relname, 'reltuples', seen.relpages::real);
+  ELSIF has_table_privilege('pg_class', 'UPDATE') THEN
+    UPDATE pg_class SET reltuples = relpages WHERE oid = undo;
+  END IF;
+END $$;
+
 CREATE FUNCTION tidemark_data.refuse() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   RAISE 'a shard cannot serve this snapshot' USING ERRCODE = '40001',

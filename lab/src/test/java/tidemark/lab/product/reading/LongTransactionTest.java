@@ -9,6 +9,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.lab.product.fixture.Copies;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
@@ -57,6 +59,30 @@ class LongTransactionTest {
 
       reader.execute("COMMIT");
       assertThat(value(reader, "EXECUTE one")).as("with the same plan").isEqualTo("1000");
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(Postgres.Version.class)
+  void aJoinProbesUndoByKeyThoughVacuumFoundItEmpty(Postgres.Version version) {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE t (k int8 PRIMARY KEY, other int8)",
+        "INSERT INTO t SELECT k, k FROM generate_series(1, 20000) k");
+    try (Postgres server = Servers.small(version);
+        Replication replication = Replication.between(source, server.createDatabase("replica"))) {
+      Database replica = replication.replica();
+      replication.catchUp();
+      replication.assertSameAfter("UPDATE t SET other = other + 1");
+      String undo = Copies.undoTable(replica, "t");
+      eventually(() -> assertThat(replica.rows("TABLE " + undo + " LIMIT 1")).isEmpty());
+      replica.execute("VACUUM " + undo);
+      String join = "EXPLAIN SELECT FROM t a JOIN t b ON b.k = a.other % 20000 WHERE a.k = 5";
+      eventually(
+          () ->
+              assertThat(String.join("\n", replica.rows(join)))
+                  .containsPattern("on undo_t_.*\n *Index Cond: \\(\\(k = \\("));
     }
   }
 

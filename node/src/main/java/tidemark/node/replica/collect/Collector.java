@@ -117,6 +117,9 @@ public final class Collector {
     // A barrier may have renamed or retired it a moment ago.
     if (statistics.containsKey(layout.name("undo"))) {
       collect(layout.name("undo"), bound);
+      if (statistics.get(layout.name("undo")).seemsEmpty()) {
+        seemFilled(layout.undo()); // After an autovacuum.
+      }
       analyze(layout);
       leaveRoom(layout);
       compact(layout);
@@ -164,14 +167,23 @@ public final class Collector {
     if (pin.holds()) {
       unvacuumed.add(name);
     } else {
-      boolean shrink = now.bytes() > SHRINK_ABOVE_BYTES && !name.startsWith("undo_");
+      boolean isUndo = name.startsWith("undo_");
+      boolean shrink = now.bytes() > SHRINK_ABOVE_BYTES && !isUndo;
       tolerateLock(
           "VACUUM (SKIP_LOCKED, INDEX_CLEANUP ON, TRUNCATE %s) %s".formatted(shrink, table));
+      if (isUndo) {
+        seemFilled(table);
+      }
     }
     Optional<String> left = firstRow(rest);
     firstLive.put(name, left.orElse(from));
     // What is left lies above the bound: -1 has it wait for a change.
     emptyAt.put(name, left.isEmpty() ? now.inserts() : -1);
+  }
+
+  /** To follow whatever counts an undo table's rows for the planner. See install.sql. */
+  private void seemFilled(String undo) throws SQLException {
+    tolerateLock("SELECT tidemark_data.seem_filled('" + undo + "')");
   }
 
   private Optional<String> firstRow(String rows) throws SQLException {
@@ -211,6 +223,7 @@ public final class Collector {
     TableStatistics then = analyzedAt.computeIfAbsent(layout.name("current"), name -> now);
     if (Math.abs(now.writes() - then.writes()) > ANALYZE_AFTER_WRITES + 2 * then.rows()) {
       tolerateLock("ANALYZE (SKIP_LOCKED) " + layout.versions());
+      seemFilled(layout.undo());
       analyzedAt.put(layout.name("current"), now);
     }
   }

@@ -57,7 +57,8 @@ final class Compaction {
   private record Manner(Duration watch, Duration lockWait, Duration limit, int mostUndoRows) {}
 
   private static final Manner POLITE =
-      new Manner(Duration.ofMillis(POLL_MILLIS), Duration.ofMillis(100), Duration.ofSeconds(5), 200_000);
+      new Manner(
+          Duration.ofMillis(POLL_MILLIS), Duration.ofMillis(100), Duration.ofSeconds(5), 200_000);
 
   private final Session session;
   private final Manner insistent;

@@ -7,13 +7,20 @@ import tidemark.node.postgres.Session;
 
 /** What the server has counted of one table of the storage, a second or so ago. */
 record TableStatistics(
-    long inserts, long updates, long deletes, long rows, long bytes, int fillfactor, long scans) {
+    long inserts,
+    long updates,
+    long deletes,
+    long rows,
+    long bytes,
+    int fillfactor,
+    long scans,
+    boolean seemsEmpty) {
 
   private static final String ALL =
       """
       SELECT relname, pg_stat_get_tuples_inserted(oid), pg_stat_get_tuples_updated(oid), pg_stat_get_tuples_deleted(oid),
              pg_stat_get_live_tuples(oid), relpages * 8192::int8, substring(reloptions::text FROM 'fillfactor=(\\d+)')::int,
-             pg_stat_get_numscans(oid)
+             pg_stat_get_numscans(oid), relpages > 1 AND reltuples < relpages
       FROM pg_class WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r'
       """;
 
@@ -31,7 +38,8 @@ record TableStatistics(
                     row.getLong(5),
                     row.getLong(6),
                     row.getInt(7),
-                    row.getLong(8))));
+                    row.getLong(8),
+                    row.getBoolean(9))));
     return all;
   }
 

@@ -33,7 +33,12 @@ public record IndexLayout(Layout layout) {
             : "; ALTER TABLE ONLY %s ALTER %s SET (n_distinct_inherited = -1)"
                 .formatted(layout.versions(), key);
     return "CREATE UNIQUE INDEX ON %s (%s); CREATE INDEX ON %s (%s)%s"
-        .formatted(layout.current(), key, layout.undo(), hasRoom ? key + ", _tm_to, _tm_from" : key, unique);
+        .formatted(
+            layout.current(),
+            key,
+            layout.undo(),
+            hasRoom ? key + ", _tm_to, _tm_from" : key,
+            unique);
   }
 
   /** One of the source's indexes, on the current rows and on those in undo. */
