@@ -97,7 +97,13 @@ public final class Ledgers implements AutoCloseable {
 
   /** Stops the ledger's writer for good, and settles which entry is its last. */
   LedgerHandle fence(long ledger) throws Exception {
-    return client().openLedger(ledger, DIGEST, NO_PASSWORD);
+    try {
+      return client().openLedger(ledger, DIGEST, NO_PASSWORD);
+    } catch (BKException.BKLedgerRecoveryException e) {
+      // The usual case is a node's own queue role, which listens only once it has read its journal.
+      throw new IOException(
+          "too few queue nodes answer; one that has just started may not be ready", e);
+    }
   }
 
   /** What a queue node asks of whoever writes to a ledger. It is the same for all of ours. */
