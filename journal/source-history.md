@@ -29,6 +29,7 @@ queues that were rebuilt. The copies are asked only then, or after a restart of 
 If the note is lost with the data directory, the timeline is taken to be the one on which the slot stands.
 
 A transaction with nothing for us is sent if it was streamed early and otherwise not, so only commits with a surviving change count.
+Others' logical messages are no change: they [name no savepoint](silent-rollbacks.md).
 
 **It is nearly free.** Starting a stream is what costs, since the source decodes from the slot's `restart_lsn`. So the check keeps its
 messages, and capture goes on with the same stream (`Rereading`). At first that was only up to 16 MB, in memory. Behind a transaction of
