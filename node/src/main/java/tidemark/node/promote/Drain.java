@@ -92,7 +92,7 @@ public final class Drain {
   }
 
   /** A status is not taken at one instant: it may name a capture and still lack its marks. */
-  private static boolean knowsTheGate(Status status) {
+  static boolean knowsTheGate(Status status) {
     return status.capture() != null
         && !status.capture().isEmpty()
         && !gate(status).equals(Lsn.ZERO);

@@ -57,6 +57,11 @@ class HostileOwnerTest {
         finish(replication.cluster().command("verify"), 0);
         assertThat(replication.run().log()).doesNotContain("sprung");
 
+        source.execute("ALTER TABLE t FORCE ROW LEVEL SECURITY");
+        assertThat(finish(replication.cluster().command("verify"), 1))
+            .as("as her, it might not see all rows")
+            .contains("would run function public.trap()");
+
         source.execute("SET ROLE mallory; CREATE MATERIALIZED VIEW filled AS SELECT trap()");
         assertThat(Promotions.promote(replication.cluster()).leftOut()).isEmpty();
         assertThat(replication.replica().rows("TABLE filled")).containsExactly("f");

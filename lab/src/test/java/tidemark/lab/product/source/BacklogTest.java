@@ -10,11 +10,14 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.core.log.Lsn;
 import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Wire;
 
 /** A backlog is decoded in stretches, by several sessions, and nothing falls between them. */
 class BacklogTest {
@@ -98,6 +101,73 @@ class BacklogTest {
 
       replication.assertSameAfter(WRITES);
       assertThat(replication.run().log()).doesNotContain("decoding a backlog");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aWalsenderThatFallsBehindIsGivenUpInMidStream() {
+    try (Postgres server = Postgres.start();
+        Wire wire = new Wire(server::port)) {
+      Database source = create(server);
+      Database slowed = new Database(wire.port(), source.name());
+      try (Replication replication = Replication.between(slowed, Servers.newDatabase())) {
+        replication.catchUp();
+        replication.assertSameAfter(WRITES);
+
+        // Over a minute's worth for this link, and beyond that a long log.
+        wire.set(Wire.Cut.SLOW);
+        source.execute(WRITES.replace("VALUES (i)", "VALUES (repeat('x', 150000))"));
+        writeSegments(source, 18);
+        eventually(() -> assertThat(replication.run().log()).contains("too far ahead"));
+        wire.set(Wire.Cut.NONE);
+
+        replication.assertSameAfter(WRITES);
+        assertThat(replication.run().log())
+            .contains("decoding a backlog")
+            .doesNotContain("takes over");
+      }
+    }
+  }
+
+  /** After a failover to that standby, the replica would have what the source has not. */
+  @SideBySide
+  @Test
+  void nothingIsDecodedThatASynchronizedStandbyLacks() {
+    try (Postgres server = Postgres.start();
+        Replication replication = Replication.between(create(server), Servers.newDatabase())) {
+      Database source = replication.source();
+      replication.catchUp();
+      replication.run().kill();
+      writeSegments(source, 6);
+      source.execute(
+          "SELECT pg_create_physical_replication_slot('standby', true)",
+          "SELECT pg_replication_slot_advance('standby', pg_current_wal_flush_lsn())",
+          "ALTER SYSTEM SET synchronized_standby_slots = standby",
+          "SELECT pg_reload_conf()");
+      Lsn limit =
+          Lsn.parse(
+              source.value(
+                  "SELECT restart_lsn FROM pg_replication_slots WHERE slot_name = 'standby'"));
+      writeSegments(source, 3);
+
+      replication.run().restart();
+
+      String count = "SELECT v FROM n";
+      eventually(
+          () ->
+              assertThat(Integer.parseInt(replication.replica().value(count)))
+                  .isGreaterThanOrEqualTo(1200));
+      assertThat(replication.run().log()).contains("decoding a backlog");
+      String waiting =
+          "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'WaitForStandbyConfirmation'";
+      eventually(() -> assertThat(source.rows(waiting)).isNotEmpty());
+      assertThat(limit.covers(Lsn.parse(replication.cluster().status().path("gate_lsn").asText())))
+          .isTrue();
+      assertThat(replication.replica().value(count)).isEqualTo("1200");
+
+      source.execute("ALTER SYSTEM RESET synchronized_standby_slots", "SELECT pg_reload_conf()");
+      replication.assertSame();
     }
   }
 
