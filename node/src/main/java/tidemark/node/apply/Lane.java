@@ -162,7 +162,9 @@ final class Lane {
         reads.put(
             channel,
             fed.isEmpty()
-                ? channel.queue.read(received.frames(), end, turn.batchBytes())
+                ? channel.tray.race(
+                    received.frames(),
+                    channel.queue.read(received.frames(), end, turn.batchBytes()))
                 : CompletableFuture.completedFuture(fed));
       }
     }

@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import tidemark.core.log.Frame;
 
@@ -15,6 +17,11 @@ final class Tray {
 
   /** Whether the worker's last frames were here, so that the next are worth a short wait. */
   private boolean served;
+
+  /** A read from the queue that is under way, and the index of the first frame that it is for. */
+  private record Race(long from, CompletableFuture<List<Frame>> read) {}
+
+  private Optional<Race> race = Optional.empty();
 
   Tray(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -29,7 +36,20 @@ final class Tray {
       frames.add(frame);
       bytes += frame.sizeBytes();
     }
+    settleRace();
     notifyAll();
+  }
+
+  /**
+   * Completes a read from the queue with the frame at {@code from}, should that be fed first. A
+   * feed that is a little late is often still the quicker way: a queue that is seldom read has to
+   * be found and connected to.
+   */
+  synchronized CompletableFuture<List<Frame>> race(long from, CompletableFuture<List<Frame>> read) {
+    race = Optional.of(new Race(from, read));
+    var unused = read.whenComplete((frames, failure) -> endRace());
+    settleRace();
+    return read;
   }
 
   /**
@@ -39,9 +59,7 @@ final class Tray {
   synchronized List<Frame> take(long from, long end, long deadlineNanos)
       throws InterruptedException {
     while (true) {
-      while (!frames.isEmpty() && frames.getFirst().start().frames() < from) {
-        remove();
-      }
+      dropBefore(from);
       long left = deadlineNanos - System.nanoTime();
       if (!frames.isEmpty() || !served || left <= 0) {
         break;
@@ -62,6 +80,26 @@ final class Tray {
     frames.clear();
     bytes = 0;
     served = false;
+  }
+
+  private void settleRace() {
+    if (race.isPresent()) {
+      dropBefore(race.get().from());
+      if (!frames.isEmpty() && frames.getFirst().start().frames() == race.get().from()) {
+        served |= race.get().read().complete(List.of(remove()));
+      }
+    }
+  }
+
+  /** Its frames must not be kept from the garbage collector. */
+  private synchronized void endRace() {
+    race = race.filter(open -> !open.read().isDone());
+  }
+
+  private void dropBefore(long index) {
+    while (!frames.isEmpty() && frames.getFirst().start().frames() < index) {
+      remove();
+    }
   }
 
   private Frame remove() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Moment;
@@ -35,6 +36,26 @@ class TrayTest {
     assertThat(take(0, 9)).containsExactly(0L, 1L, 2L, 3L);
     put(6);
     assertThat(take(6, 9)).containsExactly(6L);
+  }
+
+  @Test
+  void aLateFrameEndsTheWaitForTheQueue() throws InterruptedException {
+    CompletableFuture<List<Frame>> read = tray.race(2, new CompletableFuture<>());
+    put(1);
+    assertThat(read).isNotDone();
+    put(2, 3);
+    assertThat(read.getNow(List.of()))
+        .extracting(each -> each.start().frames())
+        .containsExactly(2L);
+    assertThat(take(3, 9)).containsExactly(3L);
+  }
+
+  @Test
+  void aFrameAfterAGapLeavesItToTheQueue() throws InterruptedException {
+    CompletableFuture<List<Frame>> read = tray.race(2, new CompletableFuture<>());
+    put(3);
+    assertThat(read.complete(List.of(frame(2)))).isTrue();
+    assertThat(take(3, 9)).containsExactly(3L);
   }
 
   private void put(long... indexes) {
