@@ -124,6 +124,7 @@ public final class GateRole {
     coordinator.awaitConnection();
     Setup setup = Setup.await(coordinator);
     Json.write(setup);
+    Json.write(new Diagnosis(config, new Hub(setup, config), new Lookout(config, self)).report());
     List<Copy> copies = config.copies();
     int trials = Math.min(MOST_TRIALS, copies.size() * (1 + copies.size() / 4));
     for (int i = 0; i < trials && leading.isEmpty(); i++) {
