@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.publish.Proposal;
@@ -40,8 +41,15 @@ public final class CopyKeeper {
     replica = new Replica(term.config(), state.copy(), hub.setup().queues());
   }
 
-  public void start(Scope scope) {
-    scope.keep(new Retry("publishing on " + state.copy().name(), this::failed), this::keep);
+  /** Its thread starts now, and its work once {@code go} is open. */
+  public void start(Scope scope, CountDownLatch go) {
+    String subject = "publishing on " + state.copy().name();
+    scope.spawn(
+        subject,
+        () -> {
+          go.await();
+          new Retry(subject, this::failed).run(this::keep);
+        });
   }
 
   private void failed(String reason) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import tidemark.core.ProblemException;
 import tidemark.core.publish.Proposal;
@@ -23,6 +24,7 @@ import tidemark.node.diagnosis.StatusPoster;
 import tidemark.node.gate.Exchange;
 import tidemark.node.gate.Hub;
 import tidemark.node.gate.Pause;
+import tidemark.node.gate.Placer;
 import tidemark.node.gate.SiteState;
 import tidemark.node.gate.Term;
 import tidemark.node.monitor.Report;
@@ -96,17 +98,10 @@ public final class GateRole {
       lookout.identify(hub.setup().id());
       Diagnosis diagnosis = new Diagnosis(config, hub, lookout);
       Pause pause = new Pause(term);
+      startKeepers(scope, term);
       synchronized (this) {
         open = Optional.of(new Open(scope, term, diagnosis, pause));
         notifyAll();
-      }
-      scope.keep(new Retry("placing channels"), unused -> hub.placer().run(leadership::nextEpoch));
-      for (SiteState site : hub.sites()) {
-        if (!site.site().heads().isEmpty()) {
-          new HeadKeeper(term, site).start(scope); // First, since it has the most steps to take.
-        }
-        site.copies().forEach(copy -> new CopyKeeper(term, site, copy).start(scope));
-        site.copies().forEach(copy -> new CopyBuilder(term, site, copy).start(scope));
       }
       scope.keep(new Retry("watching the lag"), unused -> diagnosis.keepObserving());
       scope.join();
@@ -114,6 +109,24 @@ public final class GateRole {
       leading = Optional.empty();
       open = Optional.empty();
     }
+  }
+
+  /**
+   * Starting a thread waits until that has had a processor. So the copies' keepers begin together,
+   * once all are there: the first ones at work would hold up the last by a second.
+   */
+  private static void startKeepers(Scope scope, Term term) {
+    Placer placer = term.hub().placer();
+    scope.keep(new Retry("placing channels"), unused -> placer.run(term.leadership()::nextEpoch));
+    CountDownLatch together = new CountDownLatch(1);
+    for (SiteState site : term.hub().sites()) {
+      if (!site.site().heads().isEmpty()) {
+        new HeadKeeper(term, site).start(scope); // At once, since it has the most steps to take.
+      }
+      site.copies().forEach(copy -> new CopyKeeper(term, site, copy).start(scope, together));
+      site.copies().forEach(copy -> new CopyBuilder(term, site, copy).start(scope));
+    }
+    together.countDown();
   }
 
   /**
