@@ -6,12 +6,12 @@ import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Properties;
 import java.util.concurrent.locks.LockSupport;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyDual;
 import tidemark.core.log.Lsn;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Reconnecting;
 import tidemark.node.source.PacedSockets;
 
 /**
@@ -33,7 +33,7 @@ final class CommitStream implements AutoCloseable {
 
   private final Database source;
   private final Listener listener;
-  private volatile Connection connection;
+  private final Reconnecting walsender;
   private volatile boolean open = true;
   private volatile String lastFailure = "";
   private long readThrough;
@@ -42,6 +42,7 @@ final class CommitStream implements AutoCloseable {
   private CommitStream(Database source, Listener listener) {
     this.source = source;
     this.listener = listener;
+    walsender = new Reconnecting(source::connectToWalsender);
   }
 
   static CommitStream start(Database source, boolean withBatches, Listener listener) {
@@ -67,16 +68,8 @@ final class CommitStream implements AutoCloseable {
   }
 
   private void follow() {
-    Properties properties = new Properties();
-    properties.setProperty("replication", "database");
-    properties.setProperty("assumeMinServerVersion", "15");
-    properties.setProperty("preferQueryMode", "simple");
-    properties.setProperty("options", "-c wal_sender_timeout=0");
-    // An eager reader would make this walsender take a whole core from what is being measured.
-    properties.setProperty("socketFactory", PacedSockets.class.getName());
     while (open) {
-      try (Connection current = source.connect(properties)) {
-        connection = current;
+      try (Connection current = walsender.get()) {
         String start =
             "START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s')"
                 .formatted(slot(source), new Lsn(readThrough), NAME);
@@ -138,12 +131,6 @@ final class CommitStream implements AutoCloseable {
   @Override
   public void close() {
     open = false;
-    try {
-      if (connection != null) {
-        connection.abort(Runnable::run);
-      }
-    } catch (SQLException alreadyBroken) {
-      // It is being thrown away.
-    }
+    walsender.drop();
   }
 }

@@ -1,6 +1,5 @@
 package tidemark.lab.bank;
 
-import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.postgresql.PGConnection;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Reconnecting;
 
 /** One connection that commits transfers, each exactly once, through restarts of the source. */
 final class Teller implements AutoCloseable {
@@ -19,15 +19,14 @@ final class Teller implements AutoCloseable {
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
   private static final int BULK = 200;
 
-  private final Database source;
+  private final Reconnecting source;
   private final BankLoad load;
   private final Consumer<Transfer> committed;
-  private volatile Connection connection;
   private volatile boolean open = true;
   private volatile String lastFailure = "";
 
   Teller(Database source, BankLoad load, Consumer<Transfer> committed) {
-    this.source = source;
+    this.source = new Reconnecting(source::connect);
     this.load = load;
     this.committed = committed;
   }
@@ -62,14 +61,15 @@ final class Teller implements AutoCloseable {
       commit(transfers.get(0));
       return;
     }
-    try (PreparedStatement call = connect().prepareStatement("CALL transfers(?)")) {
+    try (PreparedStatement call = source.get().prepareStatement("CALL transfers(?)")) {
       long[] all =
           transfers.stream().map(Teller::arguments).flatMapToLong(LongStream::of).toArray();
-      call.setArray(1, connection.unwrap(PGConnection.class).createArrayOf("bigint", all));
+      call.setArray(
+          1, call.getConnection().unwrap(PGConnection.class).createArrayOf("bigint", all));
       call.execute();
       transfers.forEach(committed);
     } catch (SQLException someMayHaveCommitted) {
-      disconnect();
+      source.drop();
       transfers.forEach(this::commit);
     }
   }
@@ -80,7 +80,8 @@ final class Teller implements AutoCloseable {
 
   private void commit(Transfer transfer) {
     while (open) {
-      try (PreparedStatement call = connect().prepareStatement("SELECT transfer(?, ?, ?, ?, ?)")) {
+      try (PreparedStatement call =
+          source.get().prepareStatement("SELECT transfer(?, ?, ?, ?, ?)")) {
         long[] arguments = arguments(transfer);
         for (int i = 0; i < arguments.length; i++) {
           call.setLong(i + 1, arguments[i]);
@@ -90,7 +91,7 @@ final class Teller implements AutoCloseable {
         // Its postings being there means that an attempt whose answer was lost did commit.
         if (!UNIQUE_VIOLATION.equals(failure.getSQLState())) {
           lastFailure = failure.toString();
-          disconnect();
+          source.drop();
           LockSupport.parkNanos(RETRY_NANOS);
           continue;
         }
@@ -106,27 +107,10 @@ final class Teller implements AutoCloseable {
     };
   }
 
-  private Connection connect() throws SQLException {
-    if (connection == null || connection.isClosed()) {
-      connection = source.connect();
-    }
-    return connection;
-  }
-
-  private void disconnect() {
-    try {
-      if (connection != null) {
-        connection.abort(Runnable::run);
-      }
-    } catch (SQLException alreadyBroken) {
-      // It is being thrown away.
-    }
-  }
-
   /** May be called from another thread. */
   @Override
   public void close() {
     open = false;
-    disconnect();
+    source.drop();
   }
 }

@@ -3,7 +3,6 @@ package tidemark.lab.bench;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Properties;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyDual;
 import tidemark.core.ProblemException;
@@ -44,15 +43,8 @@ final class Decoding {
         Math.rint(1e9 * (double) rows / (double) (peeked - began)));
   }
 
-  /** Through the sockets that Tidemark uses: a reader that is eager makes a walsender slower. */
   private void stream(Lsn end) {
-    Properties properties = new Properties();
-    properties.setProperty("replication", "database");
-    properties.setProperty("assumeMinServerVersion", "15");
-    properties.setProperty("preferQueryMode", "simple");
-    properties.setProperty("options", "-c wal_sender_timeout=0");
-    properties.setProperty("socketFactory", PacedSockets.class.getName());
-    try (Connection connection = source.connect(properties)) {
+    try (Connection connection = source.connectToWalsender()) {
       CopyDual copy = connection.unwrap(PGConnection.class).getCopyAPI().copyDual(START);
       long lsn = 0;
       while (lsn < end.bits()) {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.CheckReport.Kind;
+import tidemark.lab.rig.Reconnecting;
 
 /** One ordinary client, which reconnects after any error, to the next head. Owned by one thread. */
 final class Outsider implements AutoCloseable {
@@ -26,8 +27,10 @@ final class Outsider implements AutoCloseable {
   private final Heads heads;
   private final Findings findings;
   private final boolean loyal;
+  private final Reconnecting session = new Reconnecting(this::dial);
   private boolean answeredHere;
-  private volatile Connection connection;
+  private boolean isNew;
+  private Connection connection;
   private volatile boolean closed;
 
   Outsider(String replicaUri, Findings findings) {
@@ -78,7 +81,7 @@ final class Outsider implements AutoCloseable {
     if (failure.getCause() instanceof SocketTimeoutException) {
       heads.hung();
     }
-    disconnect();
+    session.drop();
     heads.moveOn();
   }
 
@@ -154,31 +157,25 @@ final class Outsider implements AutoCloseable {
   }
 
   private void connect() throws SQLException {
-    if (connection != null && !connection.isClosed()) {
-      connection.setNetworkTimeout(Runnable::run, heads.patienceMillis());
-      return;
-    }
-    answeredHere = false;
-    connection = heads.connect();
+    connection = session.get();
     connection.setNetworkTimeout(Runnable::run, heads.patienceMillis());
-    // A scan keeps to one core, so that checking leaves the machine to what is being checked.
-    execute("SET TimeZone = 'UTC'; SET max_parallel_workers_per_gather = 0");
+    if (isNew) {
+      isNew = false;
+      // A scan keeps to one core, so that checking leaves the machine to what is being checked.
+      execute("SET TimeZone = 'UTC'; SET max_parallel_workers_per_gather = 0");
+    }
   }
 
-  private void disconnect() {
-    try {
-      if (connection != null) {
-        connection.abort(Runnable::run);
-      }
-    } catch (SQLException alreadyBroken) {
-      // It is being thrown away.
-    }
+  private Connection dial() throws SQLException {
+    answeredHere = false;
+    isNew = true;
+    return heads.connect();
   }
 
   /** May be called from another thread, to end a read that is under way. */
   @Override
   public void close() {
     closed = true;
-    disconnect();
+    session.drop();
   }
 }

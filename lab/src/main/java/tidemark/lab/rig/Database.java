@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Properties;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
+import tidemark.node.source.PacedSockets;
 
 /** One database of a {@link Postgres}, reached as its superuser. */
 public record Database(int port, String name) {
@@ -27,6 +28,20 @@ public record Database(int port, String name) {
   public Connection connect(Properties properties) throws SQLException {
     String url = "jdbc:postgresql://127.0.0.1:%d/%s?user=postgres".formatted(port, name);
     return DriverManager.getConnection(url, properties);
+  }
+
+  /**
+   * Connects for logical replication, through the sockets that Tidemark uses. With an eager reader
+   * a walsender is slower, and takes a whole core from what is being measured.
+   */
+  public Connection connectToWalsender() throws SQLException {
+    Properties properties = new Properties();
+    properties.setProperty("replication", "database");
+    properties.setProperty("assumeMinServerVersion", "15");
+    properties.setProperty("preferQueryMode", "simple");
+    properties.setProperty("options", "-c wal_sender_timeout=0");
+    properties.setProperty("socketFactory", PacedSockets.class.getName());
+    return connect(properties);
   }
 
   /** Runs each statement in a transaction of its own. */
