@@ -68,86 +68,86 @@ public final class BenchCommand implements Callable<Integer> {
     Map<String, Result> results = new LinkedHashMap<>();
     try (CopyTrial trial = new CopyTrial(options.version(), options.rows)) {
       trial.writeHistory();
-      try (Stage stage = new Stage(options.version(), options.layout())) {
-        LocalCluster.Builder cluster = cluster(trial.sourceUri(), stage);
+      try (Scene scene = new Scene(options.version(), options.layout())) {
+        LocalCluster.Builder cluster = cluster(trial.sourceUri(), scene);
         options.settings.forEach(cluster::set);
-        results.put("tidemark", trial.tidemark(stage, cluster));
+        results.put("tidemark", trial.tidemark(scene, cluster));
       }
       if (options.peersToRun().contains(Peer.NATIVE)) {
-        try (Stage stage = new Stage(options.version(), Site.Layout.ONE_SERVER)) {
-          results.put("native", trial.subscription(stage));
+        try (Scene scene = new Scene(options.version(), Site.Layout.ONE_SERVER)) {
+          results.put("native", trial.subscription(scene));
         }
       }
     }
     return results;
   }
 
-  private LocalCluster.Builder cluster(String source, Stage stage) {
-    return LocalCluster.between(source, stage.site())
+  private LocalCluster.Builder cluster(String source, Scene scene) {
+    return LocalCluster.between(source, scene.site())
         .shape(Shape.parse(options.cluster))
         .channels(options.channels);
   }
 
-  private Bank openBank(Stage stage) {
-    return stage.openBank(options.bankLoad(), options.sourceSettings, options.lagLogBytes());
+  private Bank openBank(Scene scene) {
+    return scene.openBank(options.bankLoad(), options.sourceSettings, options.lagLogBytes());
   }
 
   private Result fromBank() {
-    try (Stage stage = new Stage(options.version(), options.layout())) {
-      openBank(stage);
-      return tidemark(stage, Readers.DEFAULT);
+    try (Scene scene = new Scene(options.version(), options.layout())) {
+      openBank(scene);
+      return tidemark(scene, Readers.DEFAULT);
     }
   }
 
   private Result fromGenerator() {
     Workload workload = options.generatorWorkload();
-    try (Stage stage = new Stage(options.version(), options.layout())) {
-      stage.startGenerator(workload);
-      return tidemark(stage, workload.readers());
+    try (Scene scene = new Scene(options.version(), options.layout())) {
+      scene.startGenerator(workload);
+      return tidemark(scene, workload.readers());
     }
   }
 
-  private Result tidemark(Stage stage, Readers readers) {
-    stage.configureReplica(options.replicaSettings);
-    LoadedSource source = stage.source();
-    LocalCluster.Builder cluster = cluster(source.uri(), stage).plan(source.plan(options.channels));
+  private Result tidemark(Scene scene, Readers readers) {
+    scene.configureReplica(options.replicaSettings);
+    LoadedSource source = scene.source();
+    LocalCluster.Builder cluster = cluster(source.uri(), scene).plan(source.plan(options.channels));
     options.settings.forEach(cluster::set);
     try (Replicator replicator = new TidemarkCluster(cluster.start());
-        Checker checker = Checker.start(stage.site().uri(), source.truth(), readers)) {
-      return new Trial("tidemark", stage, replicator, checker).run(options.phases());
+        Checker checker = Checker.start(scene.site().uri(), source.truth(), readers)) {
+      return new Trial("tidemark", scene, replicator, checker).run(options.phases());
     }
   }
 
   private Result subscriptions(Peer peer) {
     BankLoad load = options.bankLoad();
-    try (Stage stage = new Stage(options.version(), Site.Layout.ONE_SERVER)) {
-      Bank bank = openBank(stage);
+    try (Scene scene = new Scene(options.version(), Site.Layout.ONE_SERVER)) {
+      Bank bank = openBank(scene);
       Replicator replicator =
           peer == Peer.FILTERED
-              ? Subscriptions.filtered(bank.database(), stage.replica(), load)
-              : Subscriptions.one(bank.database(), stage.replica(), load);
-      return peer(peer, stage, bank, replicator);
+              ? Subscriptions.filtered(bank.database(), scene.replica(), load)
+              : Subscriptions.one(bank.database(), scene.replica(), load);
+      return peer(peer, scene, bank, replicator);
     }
   }
 
   private Result physicalStandby() {
-    try (Stage stage = new Stage(options.version())) {
-      Bank bank = openBank(stage);
-      PhysicalStandby standby = PhysicalStandby.start(stage.bankServer(), bank.database());
-      stage.adoptReplica(standby.server(), bank.database().name());
-      return peer(Peer.PHYSICAL, stage, bank, standby);
+    try (Scene scene = new Scene(options.version())) {
+      Bank bank = openBank(scene);
+      PhysicalStandby standby = PhysicalStandby.start(scene.bankServer(), bank.database());
+      scene.adoptReplica(standby.server(), bank.database().name());
+      return peer(Peer.PHYSICAL, scene, bank, standby);
     }
   }
 
-  private Result peer(Peer peer, Stage stage, Bank bank, Replicator replicator) {
+  private Result peer(Peer peer, Scene scene, Bank bank, Replicator replicator) {
     Readers usual = Readers.DEFAULT;
     // Its LSN moves within a transaction, so reads are single statements.
     Readers readers =
         new Readers(usual.connections(), usual.perSecond(), usual.mix(), 0, usual.scanTime());
     TornReads torn = new TornReads(bank.truthWithoutLsn());
     try (replicator;
-        Checker checker = Checker.start(stage.replica().uri(), torn, readers)) {
-      Result result = new Trial(name(peer), stage, replicator, checker).run(options.phases());
+        Checker checker = Checker.start(scene.replica().uri(), torn, readers)) {
+      Result result = new Trial(name(peer), scene, replicator, checker).run(options.phases());
       return result.with(torn.report());
     }
   }
@@ -176,7 +176,7 @@ public final class BenchCommand implements Callable<Integer> {
     try {
       return new BenchReport.Machine(
           Runtime.getRuntime().availableProcessors(),
-          Stage.memoryMb(),
+          Scene.memoryMb(),
           System.getProperty("java.version"),
           Files.getFileStore(Scratch.parent()).type());
     } catch (IOException e) {

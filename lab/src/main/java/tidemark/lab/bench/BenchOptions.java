@@ -211,6 +211,13 @@ final class BenchOptions {
     require(warmUp >= 0, "--warm-up cannot be negative");
     require(channels >= 1, "--channels must be at least 1");
     require(rate.stream().allMatch(each -> each > 0), "--rate must be above 0");
+    checkSource();
+    require(layout().shards() <= channels, "--shards must be at most --channels");
+    Shape.parse(cluster);
+    version();
+  }
+
+  private void checkSource() {
     if (source == Source.POSTGRES) {
       require(workload.equals("bank"), "--workload needs --source generator");
       bankLoad();
@@ -223,9 +230,6 @@ final class BenchOptions {
           "the decode and source phases need --source postgres");
       require(peersToRun().isEmpty(), "--peers needs --source postgres");
     }
-    require(layout().shards() <= channels, "--shards must be at most --channels");
-    Shape.parse(cluster);
-    version();
   }
 
   List<Peer> peersToRun() {

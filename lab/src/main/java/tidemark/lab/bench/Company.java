@@ -63,15 +63,15 @@ final class Company implements AutoCloseable {
   private final Future<?> sampling;
   private final Future<?> stalling;
 
-  Company(Phases phases, Stage stage, Checker checker, Supplier<Map<String, Usage>> usageByRole) {
+  Company(Phases phases, Scene scene, Checker checker, Supplier<Map<String, Usage>> usageByRole) {
     Plan plan = phases.company().orElseThrow();
     this.usageByRole = usageByRole;
-    replica = stage.replica();
+    replica = scene.replica();
     crowd =
         checker.admit(
             plan.crowd(),
             new Crowd.Venue(replica.uri(), onPlainTables()),
-            ((GeneratorSource) stage.source()).questions());
+            ((GeneratorSource) scene.source()).questions());
     sampling = clock.scheduleAtFixedRate(this::sample, 0, SAMPLE_SECONDS, TimeUnit.SECONDS);
     long stallMillis = phases.length().toMillis() * 2 / 3;
     stalling = clock.schedule(() -> stall(plan.stall()), stallMillis, TimeUnit.MILLISECONDS);

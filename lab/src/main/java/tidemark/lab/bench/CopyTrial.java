@@ -45,7 +45,7 @@ final class CopyTrial implements AutoCloseable {
 
   CopyTrial(Postgres.Version version, long rows) {
     this.rows = rows;
-    server = Stage.startServer(version, 1);
+    server = Scene.startServer(version, 1);
     source = server.createDatabase("bank");
   }
 
@@ -80,13 +80,13 @@ final class CopyTrial implements AutoCloseable {
   }
 
   /** Starting its processes is part of the time. */
-  Result tidemark(Stage stage, LocalCluster.Builder builder) {
+  Result tidemark(Scene scene, LocalCluster.Builder builder) {
     Map<String, Usage> roles = new LinkedHashMap<>();
-    Meter meter = start("tidemark", stage, roles);
+    Meter meter = start("tidemark", scene, roles);
     try (LocalCluster cluster = builder.start()) {
       cluster.awaitReadable(PATIENCE);
       roles.putAll(cluster.usageByRole());
-      Result result = finish(meter, stage);
+      Result result = finish(meter, scene);
       cluster.nodesWith("capture").stream()
           .flatMap(node -> node.log().lines())
           .filter(line -> line.contains(" took ") || line.contains("copied "))
@@ -96,13 +96,13 @@ final class CopyTrial implements AutoCloseable {
   }
 
   /** Set up for speed: all tables at once, and in binary where the version can. */
-  Result subscription(Stage stage) {
-    Database replica = stage.replica();
+  Result subscription(Scene scene) {
+    Database replica = scene.replica();
     Bank.createTables(replica, 0);
     replica.execute(
         "ALTER SYSTEM SET max_sync_workers_per_subscription = 3", "SELECT pg_reload_conf()");
     source.execute("CREATE PUBLICATION native FOR TABLE " + String.join(", ", TABLES));
-    Meter meter = start("native", stage, Map.of());
+    Meter meter = start("native", scene, Map.of());
     replica.execute(
         "CREATE SUBSCRIPTION native CONNECTION '%s' PUBLICATION native".formatted(source.uri())
             + " WITH (binary = true, synchronous_commit = off)");
@@ -111,28 +111,28 @@ final class CopyTrial implements AutoCloseable {
     if (!Wait.until(PATIENCE, () -> replica.value(copied).equals("t"))) {
       throw new ProblemException("the native subscription is stuck", "Never true: " + copied, "");
     }
-    return finish(meter, stage);
+    return finish(meter, scene);
   }
 
-  private Meter start(String name, Stage stage, Map<String, Usage> roles) {
+  private Meter start(String name, Scene scene, Map<String, Usage> roles) {
     server.database("postgres").execute("CHECKPOINT");
-    stage.checkpoint();
+    scene.checkpoint();
     System.err.println(name + ": copying");
     return new Meter(
         () -> {
           Map<String, Usage> usage = new LinkedHashMap<>(Map.of("source", server.usage()));
           usage.putAll(roles);
-          usage.put("replica", stage.replicaUsage());
+          usage.put("replica", scene.replicaUsage());
           return usage;
         });
   }
 
-  private Result finish(Meter meter, Stage stage) {
+  private Result finish(Meter meter, Scene scene) {
     double seconds = meter.seconds();
     BenchReport.Copy copy =
         new BenchReport.Copy(
             rows, rounded(seconds), Math.rint((double) rows / seconds), meter.costs());
-    List<String> found = digests(stage.replica());
+    List<String> found = digests(scene.replica());
     List<Violation> wrong =
         found.equals(digests)
             ? List.of()

@@ -108,7 +108,7 @@ final class PhysicalStandby implements Replicator {
     return Map.of();
   }
 
-  /** Its server is the stage's replica, and goes with the stage. */
+  /** Its server is the scene's replica, and goes with the scene. */
   @Override
   public void close() {}
 

@@ -8,7 +8,6 @@ import tidemark.lab.rig.Child;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Usage;
 import tidemark.node.config.Config;
-import tidemark.node.config.ConfigFile;
 import tidemark.node.monitor.PauseClient;
 
 /** Tidemark as one of the bench's replicators. */
@@ -57,7 +56,7 @@ record TidemarkCluster(LocalCluster cluster) implements Replicator {
 
   private void ask(Request request) {
     try {
-      request.send(ConfigFile.read(Optional.of(cluster.configFile()), ConfigFile.Flags.NONE));
+      request.send(cluster.config());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -40,17 +40,17 @@ final class Trial {
   private static final Duration AFTER_A_BATCH = Duration.ofSeconds(10);
 
   private final String name;
-  private final Stage stage;
+  private final Scene scene;
   private final LoadedSource source;
   private final Replicator replicator;
   private final Checker checker;
   private Lsn end = Lsn.ZERO;
   private Optional<Decoding> decoding = Optional.empty();
 
-  Trial(String name, Stage stage, Replicator replicator, Checker checker) {
+  Trial(String name, Scene scene, Replicator replicator, Checker checker) {
     this.name = name;
-    this.stage = stage;
-    this.source = stage.source();
+    this.scene = scene;
+    this.source = scene.source();
     this.replicator = replicator;
     this.checker = checker;
   }
@@ -101,17 +101,12 @@ final class Trial {
   }
 
   private Lag lag(Phases phases) {
-    tell(
-        "lag for %d s after %d s of warm-up"
-            .formatted(phases.length().toSeconds(), phases.warmUp().toSeconds()));
-    stage.checkpoint();
-    source.startLoad();
-    Wait.sleep(phases.warmUp());
+    warmUp(phases);
     Meter meter = new Meter(this::usageByRole);
     try (LagProbe probe = checker.probeLag(source);
         Company company =
             phases.company().isPresent()
-                ? new Company(phases, stage, checker, this::usageByRole)
+                ? new Company(phases, scene, checker, this::usageByRole)
                 : null) {
       Counts before = source.counts();
       commitP99Ms();
@@ -143,6 +138,15 @@ final class Trial {
     }
   }
 
+  private void warmUp(Phases phases) {
+    tell(
+        "lag for %d s after %d s of warm-up"
+            .formatted(phases.length().toSeconds(), phases.warmUp().toSeconds()));
+    scene.checkpoint();
+    source.startLoad();
+    Wait.sleep(phases.warmUp());
+  }
+
   /** Null for the generator, which commits on the dot. */
   private Double commitP99Ms() {
     return source instanceof Bank bank ? rounded(bank.takeCommitP99Ms()) : null;
@@ -164,7 +168,7 @@ final class Trial {
       await(source.buildBacklog(missing));
     }
     // Lets the slot's restart point move up, so that the drain does not decode the lag phase again.
-    stage.checkpoint();
+    scene.checkpoint();
     Wait.sleep(TICK);
     replicator.stopCapture();
   }
@@ -172,7 +176,7 @@ final class Trial {
   private Drain drain(Phases phases) {
     stopCaptureAfter(phases.beforeBacklog());
     if (phases.wanted().contains(Phase.DECODE) && replicator instanceof TidemarkCluster) {
-      decoding = Optional.of(new Decoding(stage.bank().database()));
+      decoding = Optional.of(new Decoding(scene.bank().database()));
     }
     return drain(phases.backlog(), () -> {}, replicator::startCapture);
   }
@@ -193,7 +197,7 @@ final class Trial {
   private Throughput throughput(long transactions) {
     tell("running the source at its limit");
     int each = Math.toIntExact(Math.max(1, transactions / 5));
-    stage.checkpoint();
+    scene.checkpoint();
     sprint(each); // After a checkpoint, the first change of each page logs all of it.
     await(end);
     double attached = sprint(each);
@@ -208,7 +212,7 @@ final class Trial {
   }
 
   private double sprint(int transactions) {
-    double perSecond = stage.bank().sprint(transactions);
+    double perSecond = scene.bank().sprint(transactions);
     end = source.stopLoad();
     return perSecond;
   }
@@ -220,7 +224,7 @@ final class Trial {
     end = transactions > 1 ? source.buildBacklog(transactions - 1) : first;
     Counts after = source.counts();
     whenBuilt.run();
-    stage.checkpoint();
+    scene.checkpoint();
     tell("draining it");
     Meter meter = new Meter(this::usageByRole);
     start.run();
@@ -281,9 +285,9 @@ final class Trial {
 
   private Map<String, Usage> usageByRole() {
     Map<String, Usage> usage = new LinkedHashMap<>();
-    usage.put("source", stage.sourceUsage());
+    usage.put("source", scene.sourceUsage());
     usage.putAll(replicator.usageByRole());
-    usage.put("replica", stage.replicaUsage());
+    usage.put("replica", scene.replicaUsage());
     usage.put("bench", Usage.ofThisProcess());
     return usage;
   }

@@ -49,15 +49,7 @@ class MonitoringTest {
       Database replica = replication.replica();
       URI page = awaitAllWell(replication);
       assertThat(replication.run().log()).contains(page.toString()).doesNotContain("WARN", "ERROR");
-      assertThat(get(page, "readyz?lag=soon").statusCode()).isEqualTo(400);
-      assertThat(send(HttpRequest.newBuilder(page).DELETE()).statusCode()).isEqualTo(405);
-      try (Socket rebound = new Socket(page.getHost(), page.getPort())) {
-        rebound
-            .getOutputStream()
-            .write("GET /status HTTP/1.0\r\nHost: example.org\r\n\r\n".getBytes(UTF_8));
-        assertThat(new String(rebound.getInputStream().readAllBytes(), UTF_8))
-            .startsWith("HTTP/1.1 403");
-      }
+      assertBadRequestsAreRefused(page);
 
       try (ReplicaLock lock = ReplicaLock.onRow(replica, "holds", 7)) {
         source.execute("UPDATE holds SET v = 1");
@@ -79,6 +71,18 @@ class MonitoringTest {
       assertThat(replication.run().log().lines().filter(line -> line.contains("WARN")))
           .as("the same trouble is logged once a minute")
           .hasSizeBetween(2, 8);
+    }
+  }
+
+  private static void assertBadRequestsAreRefused(URI page) throws Exception {
+    assertThat(get(page, "readyz?lag=soon").statusCode()).isEqualTo(400);
+    assertThat(send(HttpRequest.newBuilder(page).DELETE()).statusCode()).isEqualTo(405);
+    try (Socket rebound = new Socket(page.getHost(), page.getPort())) {
+      rebound
+          .getOutputStream()
+          .write("GET /status HTTP/1.0\r\nHost: example.org\r\n\r\n".getBytes(UTF_8));
+      assertThat(new String(rebound.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 403");
     }
   }
 

@@ -19,7 +19,7 @@ import tidemark.lab.rig.Usage;
 import tidemark.lab.workload.Workload;
 
 /** A fresh source and an empty replica, set up in the same way for every replicator. */
-final class Stage implements AutoCloseable {
+final class Scene implements AutoCloseable {
   private final Postgres.Version version;
   private final List<Postgres> servers = new ArrayList<>();
   private final Deque<Runnable> closers = new ArrayDeque<>();
@@ -32,12 +32,12 @@ final class Stage implements AutoCloseable {
   private Supplier<Usage> sourceUsage;
 
   /** For a replica that is made from the source, and so comes after it. */
-  Stage(Postgres.Version version) {
+  Scene(Postgres.Version version) {
     this.version = version;
   }
 
-  /** The stage is of no use until it has been given a source. */
-  Stage(Postgres.Version version, Site.Layout layout) {
+  /** The scene is of no use until it has been given a source. */
+  Scene(Postgres.Version version, Site.Layout layout) {
     this(version);
     site = Site.start(layout, () -> startServer(version, layout.shards() * layout.copies()));
     closers.push(site::close);
