@@ -42,6 +42,9 @@ public final class PublishSession {
     this.channels = channels.stream().mapToInt(Integer::intValue).toArray();
     queues = replica.queues();
     session = replica.openForKeys(scope, "publish");
+    // A dump that was restored into a younger server has a writer that no snapshot would see.
+    session.execute(
+        "UPDATE tidemark.consistent SET writer = pg_current_xact_id() WHERE writer > pg_snapshot_xmax(pg_current_snapshot())");
   }
 
   public Moment publish(Proposal proposal) throws SQLException {

@@ -236,6 +236,9 @@ final class PostgresSnapshot implements Source.Snapshot {
       Sandbox sandbox = Sandbox.of(session, Sql.name(table));
       session.execute(export.begin() + "; LOCK ONLY " + Sql.name(table) + " IN ACCESS SHARE MODE");
       checkUnaltered(table); // Another's table may have taken the name.
+      synchronized (present) {
+        sandbox.confirm(present);
+      }
       reading.from(session, sandbox);
       checkUnaltered(table);
     } catch (IOException | SQLException e) {

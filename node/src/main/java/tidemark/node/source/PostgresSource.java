@@ -8,10 +8,13 @@ import java.util.Map;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Sandbox;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.source.footprint.Footprint;
@@ -48,7 +51,11 @@ final class PostgresSource implements Source {
       database.open(scope, "check", REPLICATION);
     }
     problems.addAll(catalog.problems(session));
-    return new Inspection(catalog.read(session), session.text("SHOW server_encoding"), problems);
+    Catalog found = catalog.read(session);
+    for (Table table : problems.isEmpty() ? found.tables() : List.<Table>of()) {
+      Sandbox.refusal(session, Sql.name(table)).ifPresent(problems::add);
+    }
+    return new Inspection(found, session.text("SHOW server_encoding"), problems);
   }
 
   @Override

@@ -63,7 +63,19 @@ final class Side {
         session -> {
           Sandbox sandbox = Sandbox.of(session, table);
           return within(
-              session, begin, same -> sandbox.run(query, result, sql -> each(same, sql, taker)));
+              session,
+              begin,
+              same -> {
+                if (sandbox.isExposed()) {
+                  same.execute("LOCK ONLY " + table + " IN ACCESS SHARE MODE");
+                  atPresent(
+                      outside -> {
+                        sandbox.confirm(outside);
+                        return true;
+                      });
+                }
+                return sandbox.run(query, result, sql -> each(same, sql, taker));
+              });
         });
   }
 

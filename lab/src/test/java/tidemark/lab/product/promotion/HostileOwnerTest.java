@@ -3,13 +3,17 @@ package tidemark.lab.product.promotion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.lab.product.fixture.Commands.finish;
 
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.lab.product.fixture.Commands;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.rig.Child;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Site;
 
 /** Whoever owns a table on the source does not get Tidemark's rights, there or on the replica. */
@@ -45,7 +49,8 @@ class HostileOwnerTest {
   @ParameterizedTest
   @CsvSource({"V15, 1", "V18, 2"})
   void herFunctionsRunWithHerRightsOnly(Postgres.Version version, int shards) {
-    try (Postgres server = Servers.small(version);
+    try (Scratch scratch = Scratch.create("hostile");
+        Postgres server = Servers.small(version);
         Site site = Site.start(new Site.Layout(shards, 1, shards - 1, false), Site::smallServer)) {
       Database source = server.createDatabase("source");
       source.execute(SCHEMA);
@@ -61,6 +66,15 @@ class HostileOwnerTest {
         assertThat(finish(replication.cluster().command("verify"), 1))
             .as("as her, it might not see all rows")
             .contains("would run function public.trap()");
+        Child check =
+            Commands.start(
+                scratch,
+                "check",
+                List.of(
+                    "check",
+                    "--source=" + source.uri(),
+                    "--replica=" + Servers.newDatabase().uri()));
+        assertThat(finish(check, 2)).contains("would run function public.trap()");
 
         source.execute("SET ROLE mallory; CREATE MATERIALIZED VIEW filled AS SELECT trap()");
         assertThat(Promotions.promote(replication.cluster()).leftOut()).isEmpty();

@@ -90,7 +90,9 @@ class ObstaclesTest {
       try (Connection connection = replication.replica().connect();
           Statement reader = connection.createStatement()) {
         reader.execute("SELECT pg_advisory_lock(hashtext('tidemark revisions'))");
-        reader.execute("CREATE TEMP VIEW mine AS TABLE t");
+        reader.execute(
+            "CREATE TEMP VIEW mine AS TABLE t; CREATE TEMP TABLE x (a regclass DEFAULT 't')");
+        reader.execute("CREATE POLICY p ON x USING (EXISTS (TABLE t))");
         replication.assertSameAfter("ALTER TABLE t ADD c int", "ALTER TABLE t DROP v");
 
         reader.execute("CREATE TEMP TABLE own (whole t)");

@@ -1,11 +1,9 @@
 package tidemark.node.replica.layout;
 
 import java.sql.SQLException;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -71,14 +69,13 @@ public final class Indexes {
     return complete;
   }
 
-  /** How many there are of each table, on its current rows and on undo together. */
-  public static Map<Integer, Integer> countByTable(Session session) throws SQLException {
-    Map<Integer, Integer> counts = new HashMap<>();
-    session.list(
-        "SELECT split_part(relname, '_', 3)::oid::int4, count(*) FROM pg_class WHERE relkind = 'i'"
-            + " AND relnamespace = 'tidemark_data'::regnamespace AND relname ~ '^index_[0-9a-f]+_[0-9]+$' GROUP BY 1",
-        row -> counts.put(row.getInt(1), row.getInt(2)));
-    return counts;
+  /** The ids of the tables that have such an index now. */
+  public static Set<Integer> tablesWithAny(Session session) throws SQLException {
+    return Set.copyOf(
+        session.list(
+            "SELECT split_part(relname, '_', 3)::oid::int4 FROM pg_class WHERE relkind = 'i'"
+                + " AND relnamespace = 'tidemark_data'::regnamespace AND relname ~ '^index_[0-9a-f]+_[0-9]+$'",
+            row -> row.getInt(1)));
   }
 
   private Set<String> missing(String storage) throws SQLException {

@@ -4,7 +4,6 @@ import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import tidemark.core.schema.Table;
@@ -37,7 +36,9 @@ public final class IndexBuilder {
       if (latest.isPresent()) {
         Set<Table> tables = Set.copyOf(latest.get().catalog().tables());
         due.addAll(Sets.difference(tables, known));
-        due.addAll(withSurplus(tables));
+        if (latest.get().number() > seen + 1) {
+          due.addAll(withIndexes(tables));
+        }
         due.retainAll(tables);
         known = tables;
         seen = latest.get().number();
@@ -54,11 +55,8 @@ public final class IndexBuilder {
    * An index that was created and dropped between two looks leaves its table as it was. It has to
    * go all the same: its expression may fail on the rows that follow.
    */
-  private List<Table> withSurplus(Set<Table> tables) throws SQLException {
-    Map<Integer, Integer> counts = Indexes.countByTable(session);
-    return tables.stream()
-        .filter(table -> counts.getOrDefault(table.id(), 0) > 0)
-        .filter(table -> counts.get(table.id()) != 2 * Set.copyOf(table.indexes()).size())
-        .toList();
+  private List<Table> withIndexes(Set<Table> tables) throws SQLException {
+    Set<Integer> indexed = Indexes.tablesWithAny(session);
+    return tables.stream().filter(table -> indexed.contains(table.id())).toList();
   }
 }

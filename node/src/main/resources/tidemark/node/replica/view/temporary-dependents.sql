@@ -1,5 +1,8 @@
 -- Whether something is built on a view or its row type, and all of that is some session's temporary object.
-SELECT bool_and(coalesce(o.schema, (SELECT relnamespace::regnamespace::text FROM pg_class WHERE oid = r.ev_class), '') ~ '^pg_temp_')
+-- A rule, a default, a policy or a trigger has no schema, so that of its relation counts.
+SELECT bool_and(coalesce(o.schema, (
+  SELECT min(k.relnamespace::regnamespace::text) FROM pg_depend up JOIN pg_class k ON k.oid = up.refobjid
+  WHERE (up.classid, up.objid) = (d.classid, d.objid) AND up.refclassid = 'pg_class'::regclass AND up.deptype IN ('a', 'i')), '') ~ '^pg_temp_')
 FROM pg_class v JOIN pg_type y ON y.oid = v.reltype
 JOIN pg_depend d ON deptype = 'n' AND (refclassid, refobjid) IN (
   ('pg_class'::regclass, v.oid), ('pg_type'::regclass, y.oid), ('pg_type'::regclass, y.typarray))
