@@ -66,6 +66,9 @@ final class Compaction {
   private final Map<String, Long> restUntilNanos = new HashMap<>();
   private Duration pauseAfterFailure = Duration.ofMinutes(1);
 
+  /** By then the workers should have made up for the last one. Until then undo is full. */
+  private long caughtUpNanos = System.nanoTime();
+
   /** With a {@code limit} of zero it never insists. */
   Compaction(Session session, Duration limit) {
     this.session = session;
@@ -112,7 +115,7 @@ final class Compaction {
 
   private boolean isResting(String table) {
     long now = System.nanoTime();
-    return now - restUntilNanos.getOrDefault(table, now) < 0;
+    return now - caughtUpNanos < 0 || now - restUntilNanos.getOrDefault(table, now) < 0;
   }
 
   private void rest(String table, Duration pause) {
@@ -126,6 +129,7 @@ final class Compaction {
             .formatted(table));
     if (readersFinish(table, insistent)) {
       rewrite(table, statement, insistent);
+      caughtUpNanos = System.nanoTime() + PAUSE.toNanos();
     } else {
       rest(table, insistent.watch().multipliedBy(3));
     }
