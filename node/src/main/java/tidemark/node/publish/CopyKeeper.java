@@ -80,7 +80,9 @@ public final class CopyKeeper {
     state.connected(builds, session.checkpoint(Proposal.NONE), session.floor());
     hub.placer().reconsider();
     announce();
-    Duration later = Scope.SOON.plus(term.inTurn(2 * site.copies().indexOf(state)));
+    // After the head's probes, of which there is one for each copy.
+    int chore = site.copies().size() + 2 * site.copies().indexOf(state);
+    Duration later = Scope.SOON.plus(term.inTurn(chore));
     scope.keepAfter(
         later,
         new Retry("collecting old rows on " + state.copy().name()),
