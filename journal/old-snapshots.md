@@ -47,12 +47,27 @@ Undo's versions of hot rows also made the key look far from unique in the parent
 ## Afterwards
 Vacuum's truncation needs a lock that a busy table never gives, so undo stayed at its largest, and readers scanned the empty pages.
 `Compaction` now copies the few live rows to a new file, when no long reader is in the way: 199 MB became 28 within 10 s of a snapshot's end.
-Under analysts that overlap without a gap it has to wait. The current table keeps its size, as a plain one would.
+Under analysts that overlap without a gap it has to queue, and it then rewrites the current rows too: see [the bank day](bank-day.md).
+
+## The holder's own look-ups
+The index led to the version that the old snapshot needs, but the scan went on through all newer ones, and fetched each to find it invisible.
+
+| Option | |
+|---|---|
+| An upper bound on `_tm_to` | Would end the scan. But current rows must pass the same condition with the largest value, and no range holds both |
+| A second index, on (key, `_tm_from`) | Every write pays, and a planner that cannot tell the two apart would send new readers through all older versions. Not built |
+| **`_tm_from` as the index's last column, and a bound on it** | Still walks the entries, but fetches none: 2.8 ms and not 21.8 for 50,000 cached versions. An entry grows by 8 bytes. Chosen |
+
+Only plans that are made in a transaction over 5 s old get that bound, so no other reader pays for it; either plan is right under any snapshot.
+With snapshots of 100 and 110 s, on 16 busy cores, those look-ups took 1.9, 1.6 and 4.9 times as long as on plain tables, against 2.9 and 4.7 before.
+Their p99 was 26 to 31 ms, against 66 and 181. [One run](bank-day.md) was far worse.
+
+The empty parent is now left out of plans, by a check that contradicts the view. In a noisy loop on a quiet server, a prepared join of 100 rows took
+470 µs and not 551, against 189 on plain tables; a look-up gained nothing.
 
 ## What is left
-- The holder of the old snapshot still walks all *newer* undo entries of a hot row: seconds, after ten minutes. An upper bound would have to be
-  known at run time, and would cost every other reader.
-- A look-up that is planned each time pays for three tables and three subqueries. An inheritance parent with no test at all took 1.3 times a plain table's time.
+- The holder of an old snapshot still walks the *index* entries of a hot row's newer versions, and fetches them too if the key is not of fixed width.
+- A look-up that is planned each time pays for two tables and three subqueries. An inheritance parent with no test at all took 1.3 times a plain table's time.
 - Disk: undo grew by 6.5 MB a second for as long as the snapshot was held.
 - A head's own row of the consistent LSN has no such index.
 
