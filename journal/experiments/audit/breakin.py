@@ -3,7 +3,7 @@
 plain: "run" with the unprivileged roles of docs/security.md. super: "run" with superusers. shards: three nodes with TLS, two heads, two shards.
 """
 import traceback, rig, sys, hostile, reader, ports
-PARTS = {f.__name__: f for f in (hostile.names, hostile.code, hostile.upsets, reader.rights, reader.obstruction, reader.guard, ports.strangers, ports.page, ports.secrets)}
+PARTS = {f.__name__: f for f in (hostile.names, hostile.code, hostile.owners, hostile.upsets, reader.rights, reader.obstruction, reader.guard, ports.strangers, ports.page, ports.secrets)}
 try:
   rig.begin()
   for name in sys.argv[5:] or PARTS:

@@ -106,6 +106,23 @@ def code():
   for p in SERVERS: open(f'{DIR}/server{p}.log', 'w').close()
   check('promote', *(tm('promote', '--yes', '--source-lost') if PLAIN else promote())); sprung('by promotion'); stop(); tm('destroy', '--yes'); sprung('by destroy')
 
+def owners():
+  """An owner keeps Tidemark from reading as her, and makes her index while it waits for her lock."""
+  T = 'create table t(id int primary key); insert into t values(1); alter table t force row level security'
+  if not fresh(lambda: mallory(T, """create function trap() returns bool immutable language plpgsql as $$ begin
+    if current_user<>'mallory' then raise log 'TRAP of mallory in a raced index run by %', current_user; end if; return true; end $$""")): return
+  for command in (['resync', 't'], ['verify']):
+    racer = session(SRC, 'mallory', """do $$ declare since timestamptz := clock_timestamp(); begin
+      while not exists (select from pg_replication_slots where temporary and confirmed_flush_lsn is not null) and clock_timestamp() < since + '20 s' loop end loop;
+      lock t; create index raced on t(id) where trap() or id>0; since := clock_timestamp();
+      while not exists (select from pg_locks where relation='t'::regclass and not granted) and clock_timestamp() < since + '3 s' loop end loop;
+      raise log 'RACE: someone waits: %', clock_timestamp() < since + '3 s'; end $$""")
+    tm(*command, limit=25); racer.communicate(); print(' ', command[0], *re.findall('LOG:  (RACE.*)', open(f'{DIR}/server{SRC}.log').read()))
+    sprung('by a race with ' + command[0]); mallory('drop index raced'); follows(); same('t', 'after the race')
+  # Harmless owners whom the plain role is a member of, but cannot become.
+  for grant in ['with admin true, set false, inherit false', '; revoke temp on database bank from public'] * PLAIN:
+    fresh(lambda: (mallory(T.rsplit(';', 1)[0]), sql(SRC, 'grant mallory to tidemark_source ' + grant))) and same('t', 'a member ' + grant); sql(SRC, 'revoke mallory from tidemark_source')
+
 def upsets():
   """Each case must leave the other tables following, and its own table right or closed."""
   T = "create table t(id int primary key, x int); insert into t values(1,0),(2,2)"
@@ -120,6 +137,7 @@ def upsets():
     'names of the catalog': ["create table pg_class(oid int primary key); create table pg_attribute(a int); create type public.int8 as enum('a'); create table public.pg_lsn(a int); create table t(id int primary key, x public.int8); insert into t values(1,'a')"],
     'an index that fails on replaced rows': [T, 'update t set x=1; create index i on t((1/x))', 'drop index i; update t set x=0'],
     'an index dropped with the row that it refuses': [T, 'update t set x=1', 'create index i on t((1/x))', 'drop index i; insert into t values(3,0)'],
+    'the same beside an index that is left out': [T, "update t set x=1; create function f(int) returns int immutable language sql as 'select $1+0'; create index on t(f(x))", 'select pg_sleep(2)', 'create index i on t((1/x))', 'drop index i; update t set x=0'],
     '1,600 columns': ['create table t(id int primary key,' + ','.join(f'c{i} smallint' for i in range(1599)) + '); insert into t values(1)'],
     'a row that fills its page': ['create table t(id int primary key,' + ','.join(f'c{i} bigint default 1' for i in range(1016)) + '); insert into t values(1)', 'update t set c1=2'],
     'a key that fills its index entry': ["create table t(id text primary key, x int); insert into t select left(string_agg(md5(g::text),''),2692),1 from generate_series(1,100) g", 'update t set x=2'],

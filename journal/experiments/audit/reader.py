@@ -3,7 +3,7 @@ import re, rig
 from rig import *
 HIDDEN = 'topsecretrow'
 def prepared():
-  fresh(lambda: sql(SRC, f"create table t(id int primary key, x int, y int); insert into t select g,0,0 from generate_series(1,100) g; create schema vault; create table vault.v(id int primary key, s text default '{HIDDEN}'); insert into vault.v select generate_series(1,100)"))
+  fresh(lambda: sql(SRC, f"create table t(id int primary key, x int, y int, y2 int, y3 int); insert into t select g,0,0 from generate_series(1,100) g; create schema vault; create table vault.v(id int primary key, s text default '{HIDDEN}'); insert into vault.v select generate_series(1,100)"))
   for p in [rig.REP] + [rig.SPARE] * SHARDS: sql(p, 'set default_transaction_read_only=off', 'grant usage on schema public to reader; grant select on all tables in schema public to reader')
 def reader(*s, port=None): return attempt(port or rig.REP, *s, user='reader')
 def rights():
@@ -34,6 +34,7 @@ def obstruction():
   prepared()
   for what, held, change in [('an open transaction', 'begin; table t; select tidemark.consistent_lsn()', 'update t set x=1'), ('an open transaction', 'begin; table t', 'alter table t add a int'),
       ("an open transaction under Tidemark's name", "set application_name='tidemark apply'; begin; table t", 'alter table t add b int'), ('a cursor', 'begin; declare c cursor for table t; fetch c', 'truncate t'),
+      ('a default that names the table', "create temp table v(a regclass default 't')", 'alter table t drop y2'), ('a policy', 'create temp table v(); create policy p on v using (exists (table t))', 'alter table t drop y3'),
       ('a temporary view', 'create temp view v as table t', 'alter table t drop y'), ('a temporary table of its row type', 'create temp table v(r t)', 'alter table t alter x type bigint')]:
     p = session(rig.REP, 'reader', 'set default_transaction_read_only=off; ' + held); sql(SRC, change); check(f'a reader with {what} does not hold up: {change}', follows(20), why()); p.kill(); follows()
   # pg_locks shows everyone which advisory locks Tidemark takes, and anyone may take them.
@@ -56,3 +57,4 @@ def guard():
   for trick in tricks:
     for s in ('select count(*) from t', 'select tidemark.consistent_lsn()', "select * from tidemark.fan_out('t','select count(*) from shard') as (n bigint)"):
       got = reader('set default_transaction_read_only=off', trick, s, port=port); check(f'it refuses after {trick}: {s}', not got[0], got[1])
+  if not SHARDS: sql(REP, "update tidemark.consistent set writer='4000000000'"); start(); check('it opens again, as after a restore into a younger server', follows(45), why())
