@@ -7,6 +7,8 @@ and PostgreSQL's binaries; the machines must know each other's names.
 |---|---|
 | `cluster.py` | Prints the cluster file for the machines that you name |
 | `machine.sh` | Starts what that file gives one machine: a PostgreSQL server, a node, or both |
+| `Windows.java` | `tidemark generator check` for several runs in a row, with one comparison of all rows at the end |
+| `RemoteSource.java` | The bank on a PostgreSQL source that has a machine to itself |
 | `runs.jsonl` | What `tidemark generator check` printed in each run, with a label, and its timeline cut down to the worst lag of each second |
 
 Ten times the bank, with the generator on `g` and the other machines named `m1` to `m99`:
@@ -35,4 +37,18 @@ The plot:
 ```sh
 jq -c 'select(.drained_rows_per_second > 0) | {results: {(.run | sub(" [0-9]$"; "")): .}}' runs.jsonl > drains.jsonl
 tidemark plot --title 'Rows a second' drained_rows_per_second drains.jsonl > scale-throughput.svg
+```
+
+## A PostgreSQL source across a network
+
+Four machines: `s` and `r` run PostgreSQL with an empty database `bank`, `wal_level = logical`, `shared_buffers = 4GB`, `max_wal_size = 12GB` and
+`checkpoint_timeout = 30min`, and trust the others. The lab knows only servers on loopback, so one of its classes is compiled again with the source's name.
+
+```sh
+# On the load's machine, in a checkout that has been built:
+mkdir trial && sed 's/127.0.0.1/s/' lab/src/main/java/tidemark/lab/rig/Database.java > trial/Database.java
+javac -cp '.build/lib/*' -d trial trial/Database.java journal/experiments/scale/RemoteSource.java
+java -cp 'trial:.build/lib/*' RemoteSource 5432 postgresql://postgres@r/bank skewed 150000 25000 20000 15000 10000
+# On the fourth, once that has made the role:
+tidemark run --source postgresql://tidemark@s/bank --replica postgresql://postgres@r/bank
 ```
