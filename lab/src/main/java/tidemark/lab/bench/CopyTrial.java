@@ -11,6 +11,7 @@ import tidemark.lab.bank.Bank;
 import tidemark.lab.bench.BenchReport.Result;
 import tidemark.lab.checker.CheckReport;
 import tidemark.lab.checker.CheckReport.Violation;
+import tidemark.lab.rig.Child;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
@@ -84,7 +85,10 @@ final class CopyTrial implements AutoCloseable {
     Map<String, Usage> roles = new LinkedHashMap<>();
     Meter meter = start("tidemark", scene, roles);
     try (LocalCluster cluster = builder.start()) {
-      cluster.awaitReadable(PATIENCE);
+      // With a new connection for each look, as the subscription is asked.
+      if (!Wait.until(PATIENCE, () -> isReadable(cluster))) {
+        throw new ProblemException("the first copy is stuck", cluster.logTails(), "");
+      }
       roles.putAll(cluster.usageByRole());
       Result result = finish(meter, scene);
       cluster.nodesWith("capture").stream()
@@ -93,6 +97,11 @@ final class CopyTrial implements AutoCloseable {
           .forEach(System.err::println);
       return result;
     }
+  }
+
+  private static boolean isReadable(LocalCluster cluster) {
+    cluster.nodes().forEach(Child::requireAlive);
+    return cluster.consistentLsn().isPresent();
   }
 
   /** Set up for speed: all tables at once, and in binary where the version can. */

@@ -78,7 +78,8 @@ class ShardGuardTest {
             try {
               assertThat(sorted(sharded.head(), query)).as(query).isEqualTo(right);
             } catch (ProblemException refused) {
-              assertThat(refused).hasCauseInstanceOf(SQLException.class);
+              assertThat(((SQLException) refused.getCause()).getSQLState())
+                  .matches("40001|08...|57P..");
             }
           });
     }

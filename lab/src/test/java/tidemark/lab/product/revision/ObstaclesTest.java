@@ -38,6 +38,7 @@ class ObstaclesTest {
       replication.assertStoppedBecause("cannot follow ALTER TABLE", "Drop your own views");
       for (int look = 0; look < 5; look++) {
         assertThat(replication.cluster().status().path("summary").asText())
+            .contains("cannot follow ALTER TABLE")
             .doesNotContain("still applying");
       }
       assertThat(replica.rows("TABLE witness")).containsExactly("1");
