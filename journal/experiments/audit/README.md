@@ -54,3 +54,7 @@ machine 0 before the report.
 `VIOLATIONS` (or `wrong`), `at another LSN` and `beyond` must be 0, nothing may be `DIFFERENT`, and no line may begin with `GREEN` or `LSN ABOVE`.
 Errors other than 40001 and classes 08 and 57 are listed. Two kinds are right: 42P01 for `extra`, which comes and goes, and 42P01 or 3F000 from a server
 that [cannot know the name](../../../docs/cluster.md#reading); `denied while it existed` counts those for `extra`.
+
+Between the two passes a pause of 30 s and more attacks were added, and three checks were corrected. A commit's age now goes by the LSN before it, since the
+one after it could count a visible commit as missing. BookKeeper's answer "unauthorized" counts as a refusal. And a table that the plain role refuses to
+read, as [security.md](../../../docs/security.md#other-peoples-code) now says, need not be copied.
