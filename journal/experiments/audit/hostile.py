@@ -94,8 +94,13 @@ def code():
   mallory(*temporary, 'set search_path=pg_temp,public,mallory,pg_catalog', 'create table mallory.u(id integer primary key); alter table mallory.t add z integer default 3; create table mallory.v(a integer); drop table mallory.v')
   check('it follows past the shadows', follows(), why()); sprung('through the search path')
   mallory("update mallory.t set d=3; update mallory.k set d=2; update mallory.n set d=2; delete from mallory.n")
+  if PLAIN:
+    ok, said = tm('resync', 'mallory.t', 'mallory.k'); check('resync refuses, and says why', not ok and 'would run function' in said, said); sprung('by a refused resync')
+    ok, said = tm('verify'); check('verify does not call it equal', not ok and said != 'timed out', said); sprung('by a refused verify')
+    got = attempt(rig.REP, 'table mallory.t')[1]; check('a table that cannot be copied again is closed', '40001' in got, got)
+    sql(SRC, 'grant mallory, eve to tidemark_source')
   for command in (['resync', 'mallory.t', 'mallory.k'], ['verify']):
-    ok, said = tm(*command, limit=20 if PLAIN else 120); check(command[0], ok or PLAIN, said); follows(); sprung('by ' + command[0])
+    check(command[0], *tm(*command)); follows(); sprung('by ' + command[0])
   # A harmless function that has the name of a dangerous one, in an expression that the replica computes.
   for f in ('pg_read_file', 'current_setting'):
     attempt(SRC, 'set search_path=mallory,pg_catalog', f"create function mallory.{f}(text) returns text immutable language sql as $$ select 'harmless'::text $$",
@@ -104,7 +109,8 @@ def code():
   if not check('it follows past a generated column with a function of the user', follows(15), why()): fresh(lambda: (mallory(traps('eve'), user='eve'), mallory(traps('mallory'))))
   else: mallory('drop table mallory.g_pg_read_file, mallory.g_current_setting')
   for p in SERVERS: open(f'{DIR}/server{p}.log', 'w').close()
-  check('promote', *(tm('promote', '--yes', '--source-lost') if PLAIN else promote())); sprung('by promotion'); stop(); tm('destroy', '--yes'); sprung('by destroy')
+  check('promote', *promote()); sprung('by promotion'); stop(); tm('destroy', '--yes'); sprung('by destroy')
+  sql(SRC, 'revoke mallory, eve from tidemark_source', db='postgres')
 
 def owners():
   """An owner keeps Tidemark from reading as her, and makes her index while it waits for her lock."""

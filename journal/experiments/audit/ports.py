@@ -46,7 +46,7 @@ def closed(s):
   except OSError: pass
   return True
 def strangers():
-  stop(); open(DIR + '/tidemark.log', 'w').close(); fresh(); ports = listening(); print('  ports:', *sorted(ports)); other = DIR + '/other.pem'
+  stop(); run(['mv', DIR + '/tidemark.log', DIR + '/earlier.log']); fresh(); ports = listening(); print('  ports:', *sorted(ports)); other = DIR + '/other.pem'
   for p, address in ports.items(): check(f'port {p} is on loopback', address.endswith('0100007F'), address)
   if SHARDS:
     os.mkdir(DIR + '/other'); shutil.copy(CONF, DIR + '/other'); run(TM + ['certs', '--config', DIR + '/other/c.toml']); other = DIR + '/other/certs/node-n0.pem'; member = DIR + '/certs/operator.pem'
