@@ -63,6 +63,11 @@ The first short day (`--time 0.5 --seconds 330 --hold 150`, with the batch) was 
 to be cancelled, and look-ups in the snapshots averaged 150 ms, which is not explained. It also had a `CLUSTER` run for 10 s, because two million
 rows that were dead, but not yet to every snapshot, had not been counted. They are now.
 
+## The second whole day
+At `2fe6e39`, with all 32 cores and not 24, so not all of the gain is the code's: lag p50 / p99 / worst was 22 ms / 6.5 s / 18.4 s, with 105 s above 1 s.
+The accounts were locked for 10.3 s, their undo for 5.5 s, and three more times a table for under a second. From second 900 on, undo stayed under 150 MB and not at 3.3 GB,
+and a typical second's p99 was 19 to 29 ms and not 71 to 586. So queueing stays the default. It did not help with the 600 s before.
+
 ## What is left
 - While a snapshot is held, undo and the current rows grow on disk, and scans slow down with them. PostgreSQL keeps those versions whatever we do.
 - Queueing should depend on how slow the readers have become, and not only on the waste.
