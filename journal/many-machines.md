@@ -63,7 +63,7 @@ Now the feed may still win while that read is under way (`Tray.race`). In two ru
 | For whichever is first | 31 | 0 | 52 ms |
 
 The lag was no better in that pair, as the generator's machine was starved. The long pause of a capture was seen once more: for half a second TCP timed out on it
-and on two queue nodes, and no process stood still. So it is the network's, and only a second capture for each share, running at the same time, could hide it.
+and on two queue nodes, and no process stood still. So it is probably the network's, and only a second capture for each share, running at the same time, could hide it.
 
 ## Aggregates on 30 shards
 By the figures for 10 and 30, each shard adds about 12 ms. `postgres_fdw` begins a transaction, fetches estimates, opens a cursor, closes it and commits, on one shard after
