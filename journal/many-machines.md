@@ -52,6 +52,7 @@ copies were connected gave 1.0 and 1.7 s, and was dropped. So was the connected 
 
 Some 8 s later, lag rose again in five of those six takeovers, to between 1.6 and 2.9 s. The captures were on time and the gate was not: it was opening 180 connections for
 its chores, and probably still compiling. They now begin three rounds apart. The price is that the last copy is first probed 10 s after a change of gate or head.
+In the one takeover since, on quieter machines, the worst lag was 2.4 s, and the second rise was to 0.5 s.
 
 ## Pauses of single copies
 A worker that has waited 3 ms for the feed reads the queue. That is so rare that it mostly has a new ledger to find, and may ask one node after another.

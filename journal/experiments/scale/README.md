@@ -32,6 +32,9 @@ tidemark generator check generator://g:7400 postgresql://postgres@m38,m39/bank \
 Add `--backlog 15000000` for the throughput. For a fault, cut a machine off while the check runs, and look at that second in the
 `timeline`, which begins at `began_micros`. A copy that is gone needs its twin in its place in `--copies`.
 
+The runs on `2fe6e39` had `Windows.java` in place of that last command, compiled against `.build/lib/*`, with a warm-up of 50 and `50,50,50,108` seconds
+(uniform keys: 60 and `60`). Its counts of reads add up from run to run. Give the generator an empty folder for each workload.
+
 The plot:
 
 ```sh
