@@ -97,4 +97,4 @@ second stream of every large transaction kept in step. [The patch](experiments/w
 Not built: binary values, which saved 7% on a backlog; and calling the decoder in SQL every few milliseconds, which costs half as much for each row but
 starts each time at the slot's `restart_lsn`. A backlog is [read in that way](catching-up.md).
 
-So **the goal of 50 ms is met only when the host leaves the walsender some room.** The pacing applies only to a source on the same machine.
+So **the goal of 50 ms is missed:** it was met in one trial, and in none of [the final runs](../docs/performance.md#lag), which had 74 to 673 ms. The pacing applies only to a source on the same machine.

@@ -28,3 +28,5 @@ Much of the rest is the tests' own load and audits, which are what they are abou
 - Running the scenarios beside the other tests, which leave no core idle for them.
 
 **Wrong guess.** We took starting JVMs for the main cost. Backends that live for one query took a fifth of the cores.
+
+**Result.** Two whole runs took 13 min 25 s and 13 min 41 s. The goal is missed.
