@@ -31,7 +31,7 @@ public final class Fixtures {
         @Override
         public Notice read(String text) {
           if (text.isEmpty()) {
-            return new Revision.End();
+            return new Revision.End(Moment.ZERO);
           }
           if (!text.matches("\\d{1,9}( \\d{1,9})*")) {
             throw new CorruptException("a notice", "It names no tables.");

@@ -17,6 +17,7 @@ import tidemark.core.log.Offset;
 import tidemark.core.log.Tail;
 import tidemark.core.log.Tuple;
 import tidemark.core.publish.Reach;
+import tidemark.core.schema.Closure;
 
 /** Applies one channel: in order, once, and only what the gate has cleared. */
 public final class Worker {
@@ -236,7 +237,7 @@ public final class Worker {
   private boolean applyChanges(
       List<Change> changes, Lsn commit, boolean replayed, Batch batch, Stage stage) {
     Invariant.check(ordinal >= passed, "only applied changes are passed");
-    Map<Integer, Long> closed = batch.catalog().closed();
+    Map<Integer, Closure> closed = batch.catalog().closed();
     while (ordinal - passed < changes.size()) {
       Change change = changes.get((int) (ordinal - passed));
       if (change.kind() == Change.Kind.BARRIER) {

@@ -137,7 +137,7 @@ public final class Capture {
     }
     obstacle = transaction.flatMap(Transaction::obstacle);
     if (obstacle.isEmpty()) {
-      transaction.ifPresent(committed -> notices.complete(committed, event.commit().lsn()));
+      transaction.ifPresent(committed -> notices.complete(committed, event.commit()));
       transaction.ifPresent(committed -> schema.commit(committed, event.commit().lsn()));
       // Commit times can step back; a skew in time needs them in the log's order.
       read = new Moment(event.commit().lsn(), Math.max(read.micros(), event.commit().micros()));

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import tidemark.core.log.Change;
-import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
 import tidemark.core.log.Tuple;
 import tidemark.core.revision.Notice;
 import tidemark.core.revision.Revision;
@@ -27,10 +27,10 @@ final class NoticeReader {
    * Adds what a transaction gets only once it has committed. If it has made revisions, that
    * includes a last barrier, whose name is negative so that no place in the log can have it too.
    */
-  void complete(Transaction committed, Lsn commit) {
+  void complete(Transaction committed, Moment commit) {
     committed.prepare();
     if (!committed.draft().isEmpty()) {
-      raise(new Revision.End(), 0, -commit.bits(), committed);
+      raise(new Revision.End(commit), 0, -commit.lsn().bits(), committed);
     }
   }
 

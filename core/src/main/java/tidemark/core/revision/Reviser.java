@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Closure;
 import tidemark.core.schema.Naming;
 import tidemark.core.schema.Parent;
 import tidemark.core.schema.Table;
@@ -26,7 +27,7 @@ final class Reviser {
   private final Map<Integer, Table> tables = new LinkedHashMap<>();
   private final Map<Integer, Parent> parents = new LinkedHashMap<>();
   private final Map<Integer, Type> types = new LinkedHashMap<>();
-  private final Map<Integer, Long> closed;
+  private final Map<Integer, Closure> closed;
   private final Set<Integer> emptied = new TreeSet<>();
   private Naming naming;
 
@@ -45,9 +46,13 @@ final class Reviser {
     } else if (revision instanceof Revision.Truncate truncate) {
       truncate.tables().forEach(table -> empty(table, true));
     } else if (revision instanceof Revision.Close close) {
-      close.tables().forEach(this::close);
+      close.tables().forEach(table -> close(table, close.cause(), close.detail()));
     } else if (revision instanceof Revision.Open open) {
-      closed.remove(open.table(), open.token());
+      if (before.isCopying(open.table(), open.token())) {
+        closed.remove(open.table());
+      }
+    } else if (revision instanceof Revision.End end) {
+      return new Revision.Outcome(before.committedAt(end.commit()), emptied);
     }
     emptied.retainAll(tables.keySet());
     return new Revision.Outcome(catalog(), emptied);
@@ -224,7 +229,11 @@ final class Reviser {
 
   private void beginCopying(int relation, long token) {
     if (tables.containsKey(relation)) {
-      closed.put(relation, token);
+      close(
+          relation,
+          closed.containsKey(relation) ? closed.get(relation).cause() : Closure.Cause.REQUESTED,
+          "");
+      closed.put(relation, closed.get(relation).withToken(token));
       emptied.add(relation);
     } else {
       closed.remove(relation); // A parent has no rows to copy.
@@ -240,7 +249,11 @@ final class Reviser {
   }
 
   private void close(int relation) {
-    closed.put(relation, Catalog.STALE);
+    close(relation, Closure.Cause.VALUES_CHANGED, "");
+  }
+
+  private void close(int relation, Closure.Cause cause, String detail) {
+    closed.merge(relation, Closure.of(cause, detail), (old, next) -> next.withSince(old.since()));
     emptied.add(relation);
   }
 
@@ -250,6 +263,7 @@ final class Reviser {
         List.copyOf(parents.values()),
         List.copyOf(types.values()),
         new TreeMap<>(closed),
+        before.incompleteSince(),
         naming);
   }
 }

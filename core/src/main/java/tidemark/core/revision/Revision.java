@@ -5,7 +5,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Closure;
 import tidemark.core.schema.Parent;
 import tidemark.core.schema.Type;
 
@@ -76,7 +78,7 @@ public sealed interface Revision extends Notice {
   }
 
   /** These tables have to be copied again. */
-  record Close(List<Integer> tables) implements Revision {}
+  record Close(List<Integer> tables, Closure.Cause cause, String detail) implements Revision {}
 
   /** All rows of the table, as they were at {@code snapshot}, have gone before in pieces. */
   record Open(int table, long token, Lsn snapshot) implements Revision {}
@@ -85,7 +87,7 @@ public sealed interface Revision extends Notice {
    * Ends every transaction that has made revisions. Only now do readers get the new names and
    * columns, so that they never meet those from the middle of it.
    */
-  record End() implements Revision {
+  record End(Moment commit) implements Revision {
     @Override
     public String command() {
       return "a schema change";

@@ -5,27 +5,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import tidemark.core.log.Moment;
 
 /**
  * What is replicated, as it stood at some place in the source's log.
  *
  * @param types each after those that it is built from
- * @param closed the relations that refuse readers until they have been copied again: {@link #STALE}
- *     until that has begun, and then the token of that copy
+ * @param closed the relations that refuse readers until they have been copied again
+ * @param incompleteSince the commit since which some relation has been closed without a break;
+ *     {@link Moment#ZERO} if none is closed
  */
 public record Catalog(
     List<Table> tables,
     List<Parent> parents,
     List<Type> types,
-    Map<Integer, Long> closed,
+    Map<Integer, Closure> closed,
+    Moment incompleteSince,
     Naming naming) {
   public static final long STALE = 0;
 
   public static final Catalog EMPTY = of(List.of());
 
   public static Catalog of(List<Table> tables) {
-    return new Catalog(tables, List.of(), List.of(), Map.of(), Naming.UNKNOWN);
+    return new Catalog(tables, List.of(), List.of(), Map.of(), Moment.ZERO, Naming.UNKNOWN);
   }
 
   public Optional<Table> table(int id) {
@@ -48,11 +52,21 @@ public record Catalog(
   }
 
   public boolean isStale(int table) {
-    return !closed.isEmpty() && closed.getOrDefault(table, 1L) == STALE;
+    return !closed.isEmpty() && closed.containsKey(table) && closed.get(table).token() == STALE;
   }
 
   public boolean isCopying(int table, long token) {
-    return token != STALE && closed.getOrDefault(table, STALE) == token;
+    return token != STALE && closed.containsKey(table) && closed.get(table).token() == token;
+  }
+
+  /** Dates the closures of the transaction that has just committed. */
+  public Catalog committedAt(Moment commit) {
+    Map<Integer, Closure> dated = new TreeMap<>(closed);
+    dated.replaceAll(
+        (id, each) -> each.since().equals(Moment.ZERO) ? each.withSince(commit) : each);
+    Moment since = incompleteSince.equals(Moment.ZERO) ? commit : incompleteSince;
+    return new Catalog(
+        tables, parents, types, dated, closed.isEmpty() ? Moment.ZERO : since, naming);
   }
 
   /** The name that operators know a table or a parent by. */

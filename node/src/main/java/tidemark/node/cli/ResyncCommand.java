@@ -16,6 +16,7 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.revision.Revision;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Closure;
 import tidemark.node.Json;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
@@ -120,7 +121,7 @@ final class ResyncCommand implements Callable<Integer> {
         }
         tables.addAll(found);
       }
-      return recopying.announce(new Revision.Close(tables));
+      return recopying.announce(new Revision.Close(tables, Closure.Cause.REQUESTED, ""));
     } catch (SQLException e) {
       throw new ProblemException(List.of(source.cannotUse(e)));
     }

@@ -13,10 +13,12 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
 import tidemark.core.revision.Revision;
 import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Closure;
 import tidemark.core.schema.Table;
 import tidemark.node.cluster.CopyProgress;
 import tidemark.node.config.Config;
@@ -123,7 +125,11 @@ public final class InitialCopy {
   private Catalog closeLeftOut(List<TableCopy> tables, Lsn since) throws SQLException {
     List<Integer> leftOut =
         tables.stream().filter(TableCopy::isLeftOut).map(copy -> copy.table().id()).toList();
-    Catalog catalog = new Revision.Close(leftOut).applyTo(router.catalog()).catalog();
+    Catalog catalog =
+        new Revision.Close(leftOut, Closure.Cause.NOT_COPIED, "It was altered during the copy.")
+            .applyTo(router.catalog())
+            .catalog()
+            .committedAt(new Moment(snapshot.lsn(), System.currentTimeMillis() * 1000));
     if (leftOut.isEmpty()) {
       return router.catalog();
     }

@@ -20,6 +20,7 @@ import tidemark.core.revision.Revision;
 import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Closure;
 import tidemark.node.Json;
 import tidemark.node.cluster.CopyProgress;
 import tidemark.node.cluster.Leadership;
@@ -204,7 +205,7 @@ final class Rebuild {
   }
 
   private static Revision.Close closing(Catalog catalog) {
-    return new Revision.Close(List.copyOf(catalog.closed().keySet()));
+    return new Revision.Close(List.copyOf(catalog.closed().keySet()), Closure.Cause.NOT_COPIED, "");
   }
 
   private static void check(Source.Snapshot snapshot, Start start) {

@@ -122,10 +122,9 @@ public final class Barriers {
     int silence = session.connection().getNetworkTimeout();
     session.impatient(Duration.ZERO); // Rewriting a table takes as long as it takes.
     try {
+      migrate(session, revision, step.commit());
       if (revision instanceof Revision.End) {
         show(session, revision, step.commit());
-      } else {
-        migrate(session, revision, step.commit());
       }
     } finally {
       if (!session.connection().isClosed()) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import tidemark.core.Problem;
+import tidemark.core.log.Moment;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Naming;
 import tidemark.core.schema.Parent;
@@ -77,6 +78,7 @@ public final class SourceCatalog {
         read(session, among("describe-parents.sql", ALL), Parent.class),
         read(session, types(among("column-types.sql", ALL)), Type.class),
         Map.of(),
+        Moment.ZERO,
         read(session, NAMING, Naming.class).get(0));
   }
 

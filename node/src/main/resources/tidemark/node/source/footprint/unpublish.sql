@@ -13,7 +13,7 @@ BEGIN
   -- The first of this command's two transactions hides the partition, and ends without any event. So its
   -- parents are closed in that one, and recopy.sql then describes them without it.
   IF _text ~* '\mdetach\M.*\mconcurrently\M' THEN
-    PERFORM {name}.announce('Close', json_build_object('tables', array_agg(DISTINCT parent::int4)))
+    PERFORM {name}.announce('Close', json_build_object('cause', 'DETACHING', 'detail', '', 'tables', array_agg(DISTINCT parent::int4)))
     FROM pg_class c, unnest(c.oid || {name}.ancestors(c.oid)) parent
     WHERE relkind = 'p' AND strpos(lower(_text), lower(replace(relname, '"', '""'))) > 0 AND pg_has_role(session_user, relowner, 'MEMBER')
       AND parent IN (SELECT oid FROM ({selected}) s WHERE relkind = 'p')

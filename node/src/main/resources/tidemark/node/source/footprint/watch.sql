@@ -80,7 +80,7 @@ BEGIN
       PERFORM {name}.report(tg_tag, _examined, _types, _noted, '{}');
     END IF;
   EXCEPTION WHEN OTHERS THEN
-    PERFORM {name}.announce('Close', json_build_object('tables', _examined::int4[]));
+    PERFORM {name}.announce('Close', json_build_object('cause', 'UNSEEN_DDL', 'detail', '', 'tables', _examined::int4[]));
     -- They may have been left without a replica identity, and could then not be updated.
     PERFORM set_config(_notes, 'busy', true);
     FOR _context IN SELECT prrelid::regclass FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid

@@ -1,0 +1,63 @@
+package tidemark.core.schema;
+
+import tidemark.core.log.Moment;
+
+/**
+ * Why a table or a parent refuses readers, and since when.
+ *
+ * @param detail whole sentences that add to the cause's own reason; may be empty
+ * @param since the commit that closed it; {@link Moment#ZERO} until that transaction has ended
+ * @param token names the copy of the table that is under way; {@link Catalog#STALE} if there is
+ *     none
+ */
+public record Closure(Cause cause, String detail, Moment since, long token) {
+  private static final String WAIT = "Nothing to do: Tidemark copies the table again by itself.";
+
+  /** The kinds of reasons, each with what an operator can do about it. */
+  public enum Cause {
+    REQUESTED("A new copy was asked for with \"tidemark resync\".", WAIT),
+    NOT_COPIED("The table's rows have not been copied yet.", WAIT),
+    VALUES_CHANGED("DDL on the source changed its rows in a way that the WAL does not show.", WAIT),
+    TYPE_CHANGED("A type that it uses was altered or renamed on the source.", WAIT),
+    CONCURRENT_DDL("It was altered by a transaction whose snapshot had missed other DDL.", WAIT),
+    UNSEEN_DDL("It was altered without Tidemark's event trigger noticing.", WAIT),
+    DETACHING("A partition is being detached from it.", "Nothing to do: it opens in a moment."),
+    UNPUBLISHED("It was not in Tidemark's publications, so changes may have been missed.", WAIT),
+    UNSUPPORTED(
+        "It cannot be replicated as it is.",
+        "Change the table as described, or name it in \"exclude\". It then opens by itself."),
+    REPLICA_FAILED(
+        "The replica could not apply a change to it.",
+        "Fix the error on the replica. Tidemark copies the table again by itself.");
+
+    private final String reason;
+    private final String fix;
+
+    Cause(String reason, String fix) {
+      this.reason = reason;
+      this.fix = fix;
+    }
+
+    public String fix() {
+      return fix;
+    }
+  }
+
+  /** A closure by the transaction at hand, with no copy under way. */
+  public static Closure of(Cause cause, String detail) {
+    return new Closure(cause, detail, Moment.ZERO, Catalog.STALE);
+  }
+
+  /** The cause and the detail, for an operator. */
+  public String reason() {
+    return (cause.reason + " " + detail).strip();
+  }
+
+  public Closure withToken(long other) {
+    return new Closure(cause, detail, since, other);
+  }
+
+  public Closure withSince(Moment other) {
+    return new Closure(cause, detail, other, token);
+  }
+}
