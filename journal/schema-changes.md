@@ -36,7 +36,7 @@ A rewrite does not say whether it had `USING`. The trigger looks for the word in
 | A user mapping | Tried second. `pg_read_all_data` reads every catalog. The secret also stood in each notice, for any reader of the log to see, and on the replica |
 | A table with row security; or no secret, and notices as rows of a table | Other people's `FOR ALL TABLES` publishes it, and their subscribers stop. A backup role often has `BYPASSRLS` |
 | A file of our own | Standbys that exist already would lack it after a failover |
-| **Derived from the nonce in `pg_control`** | Chosen. No role reads it without access to the files, and every standby has it. It rests on that file's layout, the same at its end from 15 to 18, so the installation checks that the bytes look random |
+| **Derived from the nonce in `pg_control`** | Chosen then, and [later replaced](hosted-sources.md). No role reads it without access to the files, and every standby has it. It rests on that file's layout, the same at its end from 15 to 18, so the installation checks that the bytes look random |
 
 The secret now never leaves the source but for capture's memory: a notice carries a keyed hash of its text and its transaction's id.
 

@@ -9,8 +9,8 @@ import tidemark.core.source.Event;
 import tidemark.node.postgres.Session;
 
 /**
- * Checks the signature that {@code announce.sql} puts in a notice's prefix. The secret is asked for
- * at each connection and never stored, since whatever is stored can be read by some role.
+ * Checks the signature that {@code announce.sql} puts in a notice's prefix. The secret is read from
+ * the source at each connection, and is kept neither in the queues nor on the replica.
  */
 final class Seal {
   private final String prefix;
@@ -22,7 +22,10 @@ final class Seal {
   }
 
   static Seal read(Session session, String footprint) throws SQLException {
-    return new Seal(footprint, session.text("SELECT " + footprint + ".secret()"));
+    return session
+        .first("SELECT " + footprint + ".secret()", row -> row.getString(1))
+        .map(secret -> new Seal(footprint, secret))
+        .orElseThrow(() -> SlotProblems.lost("the secret in " + footprint + ".signing_secret"));
   }
 
   /** The hash is nested, as in HMAC, so that a signed notice cannot be extended. */

@@ -274,7 +274,7 @@ class ValuesTest {
   private static void inEachTable(Replication replication, String statement) {
     replication.catchUp();
     replication.assertSameAfter(
-        replication.source().rows("SELECT relname FROM pg_stat_user_tables").stream()
+        replication.source().rows("SELECT relname FROM " + Replication.USER_TABLES).stream()
             .map(statement::formatted)
             .toArray(String[]::new));
   }

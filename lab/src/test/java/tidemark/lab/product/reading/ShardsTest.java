@@ -205,7 +205,8 @@ class ShardsTest {
     source.execute(Schemas.script("types.sql"));
     source.execute(Schemas.KEYED.replace("CREATE EXTENSION citext;", ""));
     List<String> keyed =
-        source.rows("SELECT relname FROM pg_stat_user_tables WHERE relname <> 'everything'");
+        source.rows(
+            "SELECT relname FROM " + Replication.USER_TABLES + " WHERE relname <> 'everything'");
     keyed.forEach(
         table ->
             source.execute("INSERT INTO " + table + " (k, v) VALUES ('1', 1), ('2', 2), ('3', 3)"));

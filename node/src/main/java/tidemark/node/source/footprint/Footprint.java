@@ -117,6 +117,7 @@ public final class Footprint {
     Map<String, String> values = new HashMap<>(named);
     values.put("spelling", Database.SPELLING_CLAUSES);
     values.put("purpose", Sql.literal(purpose));
+    values.put("secret", catalog.query("secret.sql", named));
     values.put("report", Sql.literal(catalog.report(name)));
     for (String function :
         List.of("announce", "recopy", "watch", "unpublish", "admit", "withdraw", "publish")) {

@@ -7,6 +7,7 @@ SELECT coalesce(obj_description(n.oid, 'pg_namespace'), ''),
          UNION ALL SELECT 'event trigger ' || evtname FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid
                    WHERE pronamespace = n.oid
          UNION ALL SELECT 'function ' || oid::regproc FROM pg_proc WHERE pronamespace = n.oid
+         UNION ALL SELECT 'materialized view ' || oid::regclass FROM pg_class WHERE relnamespace = n.oid AND relkind = 'm'
          UNION ALL SELECT 'schema ' || nspname WHERE n.oid IS NOT NULL
          UNION ALL SELECT 'the replica identity that was given to table ' || c.oid::regclass
                    FROM pg_type JOIN pg_class c ON typname = 'identity_' || c.oid WHERE typnamespace = n.oid)

@@ -5,22 +5,7 @@ CREATE SCHEMA {name};
 COMMENT ON SCHEMA {name} IS {purpose};
 GRANT USAGE ON SCHEMA {name} TO PUBLIC;
 
--- Anyone can write a message into the log, so ours are signed with a secret. No table can keep one, not even a
--- catalog: pg_read_all_data reads them all. So it is derived from the random bytes that initdb puts just before the
--- checksum that ends pg_control. They never change, standbys have the same, and reading them takes access to the files.
-DO $install$
-DECLARE
-  control bytea := rtrim(pg_read_binary_file('global/pg_control'), '\x00');
-  start int := (length(control) + 3) / 4 * 4 - 36;
-BEGIN
-  IF (SELECT count(DISTINCT get_byte(control, start + i)) < 16 FROM generate_series(0, 31) i) THEN
-    RAISE 'this server''s pg_control is not laid out as Tidemark expects' USING ERRCODE = '0A000';
-  END IF;
-  -- The name comes last, since the server tells anyone the hash of a user's name followed by these bytes.
-  EXECUTE format($$CREATE FUNCTION {name}.secret() RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER
-    SET search_path = pg_catalog, pg_temp AS %L$$, format(
-    $$BEGIN RETURN left(encode(sha256(pg_read_binary_file('global/pg_control', %s, 32) || '{name}'::bytea), 'hex'), 32); END$$, start));
-END $install$;
+{secret}
 CREATE FUNCTION {name}.notes() RETURNS text LANGUAGE sql STABLE AS $$ SELECT pg_catalog.concat('tidemark.notes_', {name}.secret()) $$;
 
 CREATE FUNCTION {name}.ancestors(oid) RETURNS oid[] LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$

@@ -1,0 +1,24 @@
+# Hosted sources: no server file, and no superuser flag
+
+## The problem
+Hosted PostgreSQL gives its administrator the right to create event triggers and to replicate, but `rolsuper` and often `rolreplication`
+stay false, and no role can read the server's files. Tidemark tested those flags, and took the secret that signs its notices from `pg_control`.
+
+## Where the secret is kept now
+It has to survive a crash and a failover, be readable inside any user's transaction, and stay out of other people's publications and dumps.
+The alternatives were judged from PostgreSQL's behaviour; only the chosen one was built this time.
+
+| Store | Verdict |
+|---|---|
+| A table, with or without row security | Other people's `FOR ALL TABLES` publishes it, and an ordinary user's `pg_dump` fails on it. Unlogged, it is lost in a crash |
+| A sequence or a large object | An ordinary user's `pg_dump` fails, and a superuser's contains the secret |
+| A user mapping | Needs a foreign-data wrapper, is in a superuser's dump, and is invisible to a snapshot older than the installation |
+| The progress of two replication origins | The only store found that keeps out `pg_read_all_data`, since a function guards it. Rejected: a server has 10 origin slots by default, which its subscriptions need; monitoring tools export the values; and a hosted role may not have the functions |
+| **A materialized view that only its owner can read** | Chosen. Not published, not dumped, no predicate locks, and `REFRESH` writes the row frozen, so every snapshot sees it. Its query returns the present secret, so a refresh changes nothing |
+
+Two things are worse than with `pg_control`:
+- **`pg_read_all_data` can read the secret,** as it can read the password hashes in `pg_authid`. `check` names the members that could
+  use it. `ForgedNoticeTest` used to require that no relation shows the secret; it now requires that only this view does, and that `check` warns.
+- An uncommitted plain `REFRESH` of the view makes DDL wait. The reverse is avoided: `secret()` gives its lock back at once.
+
+`ALTER DEFAULT PRIVILEGES` would have opened the view to whoever is granted all new tables, so the installation revokes those grants.
