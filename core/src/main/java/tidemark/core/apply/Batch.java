@@ -13,7 +13,6 @@ import tidemark.core.log.Fragment;
 import tidemark.core.log.Item;
 import tidemark.core.log.LargeValue;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 
@@ -58,7 +57,7 @@ public final class Batch {
    * Takes a change to a closed table. Its copied rows go in at once. Other changes may be to rows
    * that are yet to come, so they are deferred; if no copy has begun, its snapshot will have them.
    */
-  void addToClosed(int channel, Change change, Lsn commit) {
+  void addToClosed(int channel, Change change, Item.Part part) {
     if (catalog.isStale(change.table())) {
       return;
     }
@@ -66,9 +65,9 @@ public final class Batch {
       fragments.add(new Ahead(Fragment.of(change), Lsn.MAX));
     } else if (change.kind() == Change.Kind.LOAD) {
       spent.addAll(change.row().largeValues());
-      add(new Change(Change.Kind.INSERT, change.table(), 0, 0, change.row()), commit);
+      add(new Change(Change.Kind.INSERT, change.table(), 0, 0, change.row()), part.commit().lsn());
     } else {
-      new Item.Part(new Moment(commit, 0), Item.NO_STREAM, List.of(change))
+      new Item.Part(part.commit(), part.xid(), Item.NO_STREAM, List.of(change))
           .writeTo(
               deferred.computeIfAbsent(
                   new Deferral(channel, change.table()), key -> new ByteWriter(1024)));

@@ -8,6 +8,7 @@ import tidemark.core.log.Change;
 import tidemark.core.log.Item;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
+import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Table;
 
 /**
@@ -29,11 +30,11 @@ public interface Stage {
       return changes;
     }
 
-    /** The changes of a deferred chunk that were committed after the snapshot. */
-    List<Change> deferredAfter(Lsn snapshot) {
+    /** The changes of a deferred chunk that the snapshot does not have. */
+    List<Change> unseenBy(XidSnapshot snapshot) {
       List<Change> changes = new ArrayList<>();
       for (ByteReader in = new ByteReader("a deferred chunk", encoded); in.remaining() > 0; ) {
-        if (Item.read(in) instanceof Item.Part part && !snapshot.covers(part.commit().lsn())) {
+        if (Item.read(in) instanceof Item.Part part && !snapshot.sees(part.xid())) {
           changes.addAll(part.changes());
         }
       }

@@ -16,6 +16,7 @@ import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.core.log.Tail;
 import tidemark.core.log.Tuple;
+import tidemark.core.log.XidSnapshot;
 import tidemark.core.publish.Reach;
 import tidemark.core.schema.Closure;
 
@@ -178,7 +179,7 @@ public final class Worker {
     }
     if ((streamed && !applyChunks(part.stream(), Stage.Staged::changes, part, batch, stage))
         || !replay(part, batch, stage)
-        || !applyChanges(part.changes(), part.commit().lsn(), false, batch, stage)) {
+        || !applyChanges(part.changes(), part, false, batch, stage)) {
       return false;
     }
     applied = part.commit();
@@ -197,11 +198,11 @@ public final class Worker {
       return true;
     }
     Change replay = part.changes().get(0);
-
-    return !batch.catalog().isCopying(replay.table(), Long.parseLong(replay.row().text(0)))
+    XidSnapshot snapshot = XidSnapshot.of(replay);
+    return !batch.catalog().isCopying(replay.table(), replay.token())
         || applyChunks(
             Stage.deferredStream(replay.table()),
-            chunk -> chunk.deferredAfter(replay.snapshot()),
+            chunk -> chunk.unseenBy(snapshot),
             part,
             batch,
             stage);
@@ -221,7 +222,7 @@ public final class Worker {
         return true;
       }
       List<Change> changes = decoder.apply(chunk.get());
-      if (!applyChanges(changes, part.commit().lsn(), stream != part.stream(), batch, stage)) {
+      if (!applyChanges(changes, part, stream != part.stream(), batch, stage)) {
         return false;
       }
       taken.put(stream, chunk.get().number());
@@ -235,7 +236,8 @@ public final class Worker {
 
   /** Applies those of the changes that lie beyond the ordinal. Returns whether all are done. */
   private boolean applyChanges(
-      List<Change> changes, Lsn commit, boolean replayed, Batch batch, Stage stage) {
+      List<Change> changes, Item.Part part, boolean replayed, Batch batch, Stage stage) {
+    Lsn commit = part.commit().lsn();
     Invariant.check(ordinal >= passed, "only applied changes are passed");
     Map<Integer, Closure> closed = batch.catalog().closed();
     while (ordinal - passed < changes.size()) {
@@ -246,7 +248,7 @@ public final class Worker {
       } else if (change.kind() == Change.Kind.REPLAY) {
         ordinal++;
       } else if (!replayed && !closed.isEmpty() && closed.containsKey(change.table())) {
-        batch.addToClosed(channel, change, commit);
+        batch.addToClosed(channel, change, part);
         stageChanged = true;
         ordinal++;
       } else if (!applyChange(change, commit, batch, stage)) {

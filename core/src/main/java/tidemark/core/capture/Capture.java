@@ -141,7 +141,7 @@ public final class Capture {
       transaction.ifPresent(committed -> schema.commit(committed, event.commit().lsn()));
       // Commit times can step back; a skew in time needs them in the log's order.
       read = new Moment(event.commit().lsn(), Math.max(read.micros(), event.commit().micros()));
-      transaction.ifPresent(committed -> committed.commit(read));
+      transaction.ifPresent(committed -> committed.commit(read, event.xid()));
     }
   }
 

@@ -80,8 +80,7 @@ final class NoticeReader {
 
   /** Each worker judges by the token whether a later revision has overtaken this copy. */
   private void open(Revision.Open open, long name, Transaction into) {
-    Tuple token = Tuple.of(List.of(Optional.of(Long.toString(open.token()))));
-    Change replay = new Change(Change.Kind.REPLAY, open.table(), 0, open.snapshot().bits(), token);
+    Change replay = open.snapshot().asReplay(open.table(), open.token());
     IntStream.range(0, subject.plan().channels()).forEach(channel -> into.add(channel, replay));
     raise(open, 0, name, into);
   }

@@ -83,10 +83,10 @@ final class Transaction {
     streamedOn.stream().forEach(c -> senders.add(c, new Item.Rollback(stream, savepoint)));
   }
 
-  void commit(Moment commit) {
-    takeByChannel((channel, changes) -> sendPart(channel, commit, changes));
+  void commit(Moment commit, int xid) {
+    takeByChannel((channel, changes) -> sendPart(channel, commit, xid, changes));
     for (int channel = streamedOn.nextSetBit(0); channel >= 0; channel = streamedOn.nextSetBit(0)) {
-      sendPart(channel, commit, List.of());
+      sendPart(channel, commit, xid, List.of());
     }
   }
 
@@ -99,10 +99,10 @@ final class Transaction {
     }
   }
 
-  private void sendPart(int channel, Moment commit, List<Change> changes) {
+  private void sendPart(int channel, Moment commit, int xid, List<Change> changes) {
     boolean streamed = streamedOn.get(channel);
     streamedOn.clear(channel);
-    Item.Part part = new Item.Part(commit, streamed ? stream : Item.NO_STREAM, changes);
+    Item.Part part = new Item.Part(commit, xid, streamed ? stream : Item.NO_STREAM, changes);
     if (!senders.commit(channel, part) && streamed) {
       // The chunks went out before the commit LSN showed that the channel has this part already.
       senders.add(channel, new Item.Rollback(stream, 0));

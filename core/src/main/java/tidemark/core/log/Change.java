@@ -8,7 +8,7 @@ import java.util.List;
  * @param savepoint 0 outside any savepoint; otherwise a number that is higher for one that was set
  *     later, so that a rollback to savepoint n undoes exactly the changes so far with n or more
  * @param operand a number that some kinds need, and otherwise 0: see {@link #handover}, {@link
- *     #barrier}, {@link #snapshot} and {@link #offset}
+ *     #barrier}, {@link #token} and {@link #offset}
  */
 public record Change(Kind kind, int table, int savepoint, long operand, Tuple row) {
   /** The ordinals are part of the frame format. */
@@ -49,9 +49,9 @@ public record Change(Kind kind, int table, int savepoint, long operand, Tuple ro
     return operand;
   }
 
-  /** For a {@code REPLAY}, the LSN at which the table's rows were copied. */
-  public Lsn snapshot() {
-    return new Lsn(operand);
+  /** For a {@code REPLAY}, the token of the copy. Its row holds the {@link XidSnapshot}. */
+  public long token() {
+    return operand;
   }
 
   /** Where in its value a fragment begins. */

@@ -13,12 +13,16 @@ public sealed interface Item {
   /** The stream number of a part that holds all its changes itself. */
   long NO_STREAM = 0;
 
-  /** One transaction's changes on one channel: its stream's chunks, if any, and then these. */
-  record Part(Moment commit, long stream, List<Change> changes) implements Item {
+  /**
+   * One transaction's changes on one channel: its stream's chunks, if any, and then these.
+   *
+   * @param xid the transaction's id on the source, which tells whether a snapshot has the changes
+   */
+  record Part(Moment commit, int xid, long stream, List<Change> changes) implements Item {
     @Override
     public void writeTo(ByteWriter out) {
       commit.writeTo(out.int8('P'));
-      Change.writeAll(changes, out.varint(stream));
+      Change.writeAll(changes, out.int32(xid).varint(stream));
     }
   }
 
@@ -64,7 +68,7 @@ public sealed interface Item {
   static Item read(ByteReader in) {
     int tag = in.int8();
     return switch (tag) {
-      case 'P' -> new Part(Moment.read(in), in.varint(), Change.readAll(in));
+      case 'P' -> new Part(Moment.read(in), in.int32(), in.varint(), Change.readAll(in));
       case 'C' -> new Chunk(in.varint(), (int) in.varint(), in.block());
       case 'R' -> new Rollback(in.varint(), (int) in.varint());
       case 'M' -> new Manifest(BitSet.valueOf(in.block()));

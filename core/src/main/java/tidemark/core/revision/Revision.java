@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
+import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Closure;
 import tidemark.core.schema.Parent;
@@ -80,8 +80,8 @@ public sealed interface Revision extends Notice {
   /** These tables have to be copied again. */
   record Close(List<Integer> tables, Closure.Cause cause, String detail) implements Revision {}
 
-  /** All rows of the table, as they were at {@code snapshot}, have gone before in pieces. */
-  record Open(int table, long token, Lsn snapshot) implements Revision {}
+  /** All rows of the table, as {@code snapshot} saw them, have gone before in pieces. */
+  record Open(int table, long token, XidSnapshot snapshot) implements Revision {}
 
   /**
    * Ends every transaction that has made revisions. Only now do readers get the new names and

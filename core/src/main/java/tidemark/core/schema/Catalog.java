@@ -59,6 +59,15 @@ public record Catalog(
     return token != STALE && closed.containsKey(table) && closed.get(table).token() == token;
   }
 
+  /** The same, with exactly these relations closed. */
+  public Catalog withClosed(Map<Integer, Closure> closures) {
+    return new Catalog(tables, parents, types, closures, incompleteSince, naming);
+  }
+
+  public boolean isCopyingAny() {
+    return closed.values().stream().anyMatch(closure -> closure.token() != STALE);
+  }
+
   /** Dates the closures of the transaction that has just committed. */
   public Catalog committedAt(Moment commit) {
     Map<Integer, Closure> dated = new TreeMap<>(closed);

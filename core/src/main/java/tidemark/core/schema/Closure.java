@@ -26,6 +26,9 @@ public record Closure(Cause cause, String detail, Moment since, long token) {
     UNSUPPORTED(
         "It cannot be replicated as it is.",
         "Change the table as described, or name it in \"exclude\". It then opens by itself."),
+    COPY_FAILED(
+        "Tidemark could not read it on the source.",
+        "Fix the error on the source. Tidemark keeps trying, or at once after \"tidemark resync\"."),
     REPLICA_FAILED(
         "The replica could not apply a change to it.",
         "Fix the error on the replica. Tidemark copies the table again by itself.");

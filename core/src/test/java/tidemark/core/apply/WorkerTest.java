@@ -164,7 +164,7 @@ class WorkerTest {
 
   private void receive(long commit, Change... changes) {
     ByteWriter body = new ByteWriter(0);
-    new Item.Part(at(commit), Item.NO_STREAM, List.of(changes)).writeTo(body);
+    new Item.Part(at(commit), (int) commit, Item.NO_STREAM, List.of(changes)).writeTo(body);
     worker.receive(new Frame(0, 1, worker.received(), at(commit), false, body.toArray()));
   }
 

@@ -22,7 +22,7 @@ class CodecFuzzTest {
           new Change(Change.Kind.TAKE_OVER, 7, 300, 1L << 40, row("2", "", KEPT)));
   private static final List<Item> ITEMS =
       List.of(
-          new Item.Part(at(200), 3, CHANGES),
+          new Item.Part(at(200), 700, 3, CHANGES),
           Item.Chunk.of(4, CHANGES),
           new Item.Rollback(4, 300),
           new Item.Manifest(BitSet.valueOf(new long[] {5, 1})));

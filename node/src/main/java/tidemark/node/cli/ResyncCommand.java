@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,6 +42,8 @@ import tidemark.node.terminal.ProgressBar;
     footer = {"%nExample:", "  tidemark resync public.accounts public.holds"})
 final class ResyncCommand implements Callable<Integer> {
   private static final long LOOK_MILLIS = 500;
+  private static final Set<Closure.Cause> LASTING =
+      Set.of(Closure.Cause.COPY_FAILED, Closure.Cause.UNSUPPORTED);
 
   @Mixin private Locator locator;
 
@@ -154,7 +157,7 @@ final class ResyncCommand implements Callable<Integer> {
     return percent.find() ? Integer.parseInt(percent.group(1)) / 100.0 : 0;
   }
 
-  /** How many of the tables have been copied. */
+  /** How many of the tables have been copied. Fails if waiting will not get one of them copied. */
   private static Optional<Long> done(Session copy, Lsn asked, List<Integer> tables)
       throws SQLException {
     Optional<Lsn> consistent = new Installation(copy).consistent();
@@ -162,6 +165,20 @@ final class ResyncCommand implements Callable<Integer> {
       return consistent.map(early -> 0L);
     }
     Catalog catalog = new Revisions(copy).at(consistent.get()).catalog();
+    List<Problem> failures = new ArrayList<>();
+    for (int table : tables) {
+      Closure closure = catalog.closed().get(table);
+      if (catalog.isStale(table) && LASTING.contains(closure.cause())) {
+        failures.add(
+            new Problem(
+                "cannot copy %s again".formatted(catalog.nameOf(table)),
+                closure.reason(),
+                closure.cause().fix()));
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw new ProblemException(failures);
+    }
     return Optional.of(tables.stream().filter(table -> !catalog.isClosed(table)).count());
   }
 }

@@ -71,6 +71,7 @@ public final class InitialCopy {
         create(shard.getKey(), shard.getValue(), tables, since);
       }
       load(scope, tables, meter, connections);
+      snapshot.release();
       Catalog built = closeLeftOut(tables, since);
       index(scope, built, meter, connections);
       LOG.info(

@@ -35,6 +35,17 @@ public record Export(Lsn lsn, String name, Session holder) {
     return of(scope, database, holder, slot + " TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')");
   }
 
+  /**
+   * A snapshot that waits for no one. It stands for no LSN: it sees only commits up to the one that
+   * it is given, but perhaps not all of them.
+   */
+  static Export plain(Scope scope, Database database) throws SQLException {
+    Session holder = database.open(scope, "snapshot");
+    holder.execute(Sql.BEGIN_SNAPSHOT);
+    String name = holder.text("SELECT pg_export_snapshot()");
+    return new Export(holder.lsn("SELECT pg_current_wal_insert_lsn()"), name, holder);
+  }
+
   private static Export of(Scope scope, Database database, Session holder, String slot)
       throws SQLException {
     try (Scope making = scope.own(new Scope());

@@ -3,6 +3,7 @@ package tidemark.node.source;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
@@ -26,23 +28,24 @@ import tidemark.node.task.Scope;
 
 /** The tables as an {@link Export} shows them. */
 final class PostgresSnapshot implements Source.Snapshot {
-  private static final String STAMP = Sql.load(PostgresSnapshot.class, "stamp.sql");
+  static final String STAMP = Sql.load(PostgresSnapshot.class, "stamp.sql");
 
   /** Rows carry 32 bits of their transaction's id, which orders those less than 2^31 apart. */
   private static final long COMPARABLE_TRANSACTIONS = 1L << 30;
 
-  /**
-   * If this process is paused or cut off in the middle of a piece, the source ends it by itself.
-   */
+  /** If this process is paused or cut off, the source ends its snapshot and its locks by itself. */
   private static final String UNATTENDED =
       "SET idle_in_transaction_session_timeout = '60s'; SET tcp_user_timeout = '30s'";
 
   private static final String GIVE_WAY = Sql.load(PostgresSnapshot.class, "give-way.sql");
+  private static final String WAITERS = Sql.load(PostgresSnapshot.class, "snapshot-waiters.sql");
   private static final long GIVE_WAY_MILLIS = 500;
 
   private record Storage(Pages pages, String stamp, boolean published) {}
 
-  private final Scope scope;
+  /** Its sessions end with this, and so does the snapshot. */
+  private final Scope sessions = new Scope();
+
   private final Database database;
   private final Source.Slot slot;
 
@@ -52,6 +55,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   private final long horizon;
   private final long nextTransaction;
   private final Session present;
+  private final Duration lockTimeout;
   private final Set<Integer> readers = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Storage> storage = new HashMap<>();
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
@@ -59,11 +63,11 @@ final class PostgresSnapshot implements Source.Snapshot {
   PostgresSnapshot(
       Scope scope, Database database, SourceCatalog reader, Source.Slot slot, Export export)
       throws SQLException {
-    this.scope = scope;
     this.database = database;
     this.slot = slot;
     this.export = export;
-    present = database.open(scope, "check");
+    lockTimeout = Duration.ZERO;
+    present = database.open(scope.own(sessions), "check");
     Session session = reader();
     session.execute(export.begin());
     horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
@@ -74,6 +78,44 @@ final class PostgresSnapshot implements Source.Snapshot {
     }
     definitions = SourceCatalog.definitions(session);
     end(session);
+    attend(scope);
+  }
+
+  /**
+   * Of one table that is known to be published. It fails unless the table still has the stamp that
+   * it had before it was described.
+   */
+  PostgresSnapshot(
+      Scope scope,
+      Database database,
+      Source.Slot slot,
+      Export export,
+      Table table,
+      String stamp,
+      Duration lockTimeout)
+      throws SQLException {
+    this.database = database;
+    this.slot = slot;
+    this.export = export;
+    this.lockTimeout = lockTimeout;
+    present = database.open(scope.own(sessions), "check");
+    Session session = reader();
+    session.execute(export.begin());
+    horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
+    nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())");
+    catalog = Catalog.of(List.of(table));
+    if (!session.texts(STAMP, table.oid()).contains(stamp)
+        || !session.holds("SELECT to_regclass(?) = ?::oid", Sql.name(table), table.oid())) {
+      throw new AlteredException(table);
+    }
+    storage.put(table.id(), new Storage(Pages.of(session, table.oid()), stamp, true));
+    definitions = "";
+    end(session);
+    attend(scope);
+  }
+
+  private void attend(Scope scope) throws SQLException {
+    export.holder().execute(UNATTENDED);
     scope.spawn("giving way", this::keepGivingWay);
   }
 
@@ -85,8 +127,28 @@ final class PostgresSnapshot implements Source.Snapshot {
     while (true) {
       Thread.sleep(GIVE_WAY_MILLIS);
       synchronized (present) {
+        if (sessions.hasEnded()) {
+          return;
+        }
         present.call(GIVE_WAY, (Object) readers.stream().mapToInt(Integer::intValue).toArray());
+        export.holder().ping();
       }
+    }
+  }
+
+  boolean isWaitedFor() throws SQLException {
+    IntStream holder = IntStream.of(export.holder().backendPid());
+    int[] pids = IntStream.concat(holder, readers.stream().mapToInt(Integer::intValue)).toArray();
+    synchronized (present) {
+      return present.holds(WAITERS, (Object) pids);
+    }
+  }
+
+  @Override
+  public void release() throws SQLException {
+    synchronized (present) {
+      sessions.close();
+      export.holder().connection().abort(Runnable::run);
     }
   }
 
@@ -268,8 +330,8 @@ final class PostgresSnapshot implements Source.Snapshot {
   private Session reader() throws SQLException {
     Session session = idle.poll();
     if (session == null) {
-      session = database.open(scope, "copy");
-      session.execute(UNATTENDED);
+      session = database.open(sessions, "copy");
+      session.execute(UNATTENDED + "; SET lock_timeout = " + lockTimeout.toMillis());
       readers.add(session.backendPid());
     }
     return session;

@@ -73,6 +73,9 @@ public interface Source {
 
     /** Reads all other rows of the piece. Several threads may do so at once. */
     void read(Table table, int piece, long horizon, Rows rows) throws IOException, SQLException;
+
+    /** No more rows will be read, so the source need not keep them. */
+    default void release() throws SQLException {}
   }
 
   /**

@@ -134,8 +134,9 @@ public final class Barriers {
     if (revision instanceof Revision.Ddl ddl) {
       define(session, step.commit(), ddl.definitions());
     }
-    if (revision instanceof Revision.Open) {
-      session.execute(Fragments.DELETE_UNSPENT); // Tables are copied one after another.
+    if (revision instanceof Revision.Open
+        && !new Revisions(session).latest().catalog().isCopyingAny()) {
+      session.execute(Fragments.DELETE_UNSPENT);
     }
     session.call(ARRIVE, EVERYONE, step.barrier());
     eviction.succeeded();

@@ -1,0 +1,111 @@
+package tidemark.core.apply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.core.Fixtures.at;
+import static tidemark.core.Fixtures.row;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import tidemark.core.Fixtures;
+import tidemark.core.gate.Clearance;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Change;
+import tidemark.core.log.Frame;
+import tidemark.core.log.Item;
+import tidemark.core.log.Moment;
+import tidemark.core.log.Offset;
+import tidemark.core.log.Tail;
+import tidemark.core.log.Tuple;
+import tidemark.core.log.XidSnapshot;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Closure;
+
+/** A table that is copied again gets each transaction once: from the snapshot, or by the replay. */
+class ReplayTest {
+  private static final int TABLE = 7;
+  private static final long TOKEN = 99;
+  private static final Catalog COPYING =
+      Catalog.of(List.of(Fixtures.table(TABLE)))
+          .withClosed(Map.of(TABLE, Closure.of(Closure.Cause.REQUESTED, "").withToken(TOKEN)));
+
+  private final Worker worker = new Worker(0, Progress.start(at(0), Offset.start(at(0))));
+  private final DeferredChunks stage = new DeferredChunks();
+  private long lastCommit;
+
+  @Test
+  void onlyWhatTheSnapshotDoesNotSeeIsReplayed() {
+    insertInTransactions(100, 104, 102, 103, 105);
+
+    assertThat(replayed(TOKEN, "102:104:102")).containsExactly("104", "102", "105");
+  }
+
+  @Test
+  void transactionIdsMayWrapAround() {
+    insertInTransactions(-3, -2, 3, 4, 5);
+    long epoch = 1L << 32;
+
+    assertThat(replayed(TOKEN, "%1$d:%2$d:%1$d".formatted(epoch - 2, epoch + 4)))
+        .containsExactly("-2", "4", "5");
+  }
+
+  @Test
+  void theOpeningOfACopyThatWasOvertakenReplaysNothing() {
+    insertInTransactions(100);
+
+    assertThat(replayed(TOKEN + 1, "90:90:")).isEmpty();
+  }
+
+  /** Each inserts a row whose key is the transaction's id. They commit in this order. */
+  private void insertInTransactions(int... xids) {
+    for (int xid : xids) {
+      Tuple row = row(Integer.toString(xid), "a", "b");
+      assertThat(apply(xid, new Change(Change.Kind.INSERT, TABLE, 0, 0, row)).writes()).isEmpty();
+    }
+  }
+
+  private List<String> replayed(long token, String snapshot) {
+    return apply(200, XidSnapshot.parse(snapshot).asReplay(TABLE, token)).writes().stream()
+        .flatMap(writes -> writes.inserted().stream())
+        .map(version -> version.row().text(0))
+        .toList();
+  }
+
+  private Batch apply(int xid, Change change) {
+    Moment commit = at(++lastCommit);
+    ByteWriter body = new ByteWriter(0);
+    new Item.Part(commit, xid, Item.NO_STREAM, List.of(change)).writeTo(body);
+    worker.receive(new Frame(0, 0, worker.received(), commit, false, body.toArray()));
+    Offset end = worker.received();
+    Clearance all = new Clearance(commit, Moment.MAX, new Tail(end.frames(), end.bytes(), commit));
+    Batch batch = new Batch(COPYING, COPYING.tablesById());
+    assertThat(worker.fill(batch, all, stage, 1 << 20).applied()).isEqualTo(commit);
+    for (Stage.Step step : batch.steps()) {
+      if (step instanceof Stage.Defer defer) {
+        stage.chunks.add(new Stage.Staged(stage.chunks.size(), Integer.MAX_VALUE, defer.encoded()));
+      }
+    }
+    return batch;
+  }
+
+  private static final class DeferredChunks implements Stage {
+    final List<Staged> chunks = new ArrayList<>();
+
+    @Override
+    public Optional<Staged> nextChunk(int channel, long stream, long after) {
+      return chunks.stream().filter(chunk -> chunk.number() > after).findFirst();
+    }
+
+    @Override
+    public Meeting meeting(long barrier) {
+      return Meeting.GATHERING;
+    }
+
+    @Override
+    public Optional<Tuple> handedOver(long handover) {
+      return Optional.empty();
+    }
+  }
+}
