@@ -119,12 +119,7 @@ final class Reviser {
         .ifPresent(
             table -> {
               columns.addAll(table.columns());
-              table
-                  .computed()
-                  .forEach(
-                      c ->
-                          columns.add(
-                              new Table.Column(c.number(), c.name(), c.typeOid(), -1, c.type())));
+              table.computed().forEach(c -> columns.add(c.asColumn()));
             });
     catalog.parents().stream()
         .filter(parent -> parent.id() == relation)
@@ -201,9 +196,7 @@ final class Reviser {
         .filter(table -> table.uses(broken))
         .forEach(table -> users.add(table.id()));
     parents.values().stream()
-        .filter(
-            parent ->
-                parent.columns().stream().anyMatch(column -> broken.contains(column.typeOid())))
+        .filter(parent -> parent.columns().stream().anyMatch(column -> column.uses(broken)))
         .forEach(parent -> users.add(parent.id()));
     users.forEach(id -> strip(id, type -> broken.contains(type) && !types.containsKey(type)));
   }
@@ -215,7 +208,7 @@ final class Reviser {
   private void strip(int relation, Predicate<Integer> unusable) {
     UnaryOperator<Table.Column> asText =
         column ->
-            unusable.test(column.typeOid())
+            unusable.test(column.typeOid()) || unusable.test(column.collationOid())
                 ? new Table.Column(column.number(), column.name(), TypeOid.TEXT, -1, "text")
                 : column;
     tables.computeIfPresent(

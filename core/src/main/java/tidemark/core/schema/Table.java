@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A replicated table that holds rows. A partition is one; a partitioned table is a {@link Parent}.
@@ -32,8 +33,26 @@ public record Table(
    *
    * @param number the source's {@code attnum}, which outlasts a rename
    * @param type as written in {@code CREATE TABLE}, with any collation
+   * @param collationOid the source's OID for its collation; 0 if it has none or a built-in one
    */
-  public record Column(int number, String name, int typeOid, int typeModifier, String type) {}
+  public record Column(
+      int number, String name, int typeOid, int typeModifier, String type, int collationOid) {
+    public Column(int number, String name, int typeOid, int typeModifier, String type) {
+      this(number, name, typeOid, typeModifier, type, 0);
+    }
+
+    /** Whether its type or its collation is among these ids of {@link Type}s. */
+    public boolean uses(Set<Integer> types) {
+      return types.contains(typeOid) || types.contains(collationOid);
+    }
+
+    /** Whether the replica declares it as text, though it has another type on the source. */
+    public boolean isKeptAsText() {
+      return typeOid != TypeOid.TEXT
+          && typeOid != TypeOid.TEXT_ARRAY
+          && (type.equals("text") || type.startsWith("text ") || type.startsWith("text["));
+    }
+  }
 
   /**
    * A column of the key.
@@ -55,6 +74,8 @@ public record Table(
    * @param number as for a {@link Column}
    * @param place its index among all the columns that a reader sees
    * @param stored whether it is worked out when a row is written, or else when it is read
+   * @param collationOid as for a {@link Column}
+   * @param locale the encoding and default locale under which the source works it out
    */
   public record Computed(
       int number,
@@ -63,7 +84,14 @@ public record Table(
       int typeOid,
       String type,
       String expression,
-      boolean stored) {}
+      boolean stored,
+      int collationOid,
+      String locale) {
+    /** As a column whose values are given. */
+    public Column asColumn() {
+      return new Column(number, name, typeOid, -1, type, collationOid);
+    }
+  }
 
   /** Whether rows are told apart only by all their values, so that several may be alike. */
   public boolean isKeyless() {
@@ -94,10 +122,10 @@ public record Table(
     return false;
   }
 
-  /** Those of the columns' types that are not built into PostgreSQL. */
+  /** Those of the columns' types and collations that are not built into PostgreSQL. */
   public static Set<Integer> ownTypes(List<Column> columns) {
     return columns.stream()
-        .map(Column::typeOid)
+        .flatMap(column -> Stream.of(column.typeOid(), column.collationOid()))
         .filter(oid -> !TypeOid.isBuiltIn(oid))
         .collect(Collectors.toSet());
   }
@@ -131,8 +159,8 @@ public record Table(
   }
 
   public boolean uses(Set<Integer> types) {
-    return columns.stream().anyMatch(column -> types.contains(column.typeOid()))
-        || computed.stream().anyMatch(column -> types.contains(column.typeOid()));
+    return columns.stream().anyMatch(column -> column.uses(types))
+        || computed.stream().anyMatch(column -> column.asColumn().uses(types));
   }
 
   public Table in(String schema) {

@@ -35,6 +35,7 @@ public final class Diagnosis {
   private final Map<SiteState, Lag> lags = new LinkedHashMap<>();
   private final History history = new History();
   private final Chronicle chronicle = new Chronicle();
+  private final List<TextColumnWatch> textColumns;
   private Catalog catalog = Catalog.EMPTY;
   private List<List<String>> tables = List.of();
 
@@ -43,6 +44,12 @@ public final class Diagnosis {
     this.hub = hub;
     this.lookout = lookout;
     hub.sites().forEach(site -> lags.put(site, new Lag(System.nanoTime())));
+    textColumns = hub.sites().stream().map(TextColumnWatch::new).toList();
+  }
+
+  /** Each has to be run, beside {@link #keepObserving}. */
+  public List<TextColumnWatch> textColumnWatches() {
+    return textColumns;
   }
 
   public void keepObserving() throws InterruptedException {
@@ -134,6 +141,10 @@ public final class Diagnosis {
   private List<String> warnings() {
     List<String> warnings = new ArrayList<>(lookout.warnings());
     hub.sites().forEach(site -> warnings.addAll(site.warnings()));
+    textColumns.stream()
+        .flatMap(each -> each.warnings().stream())
+        .distinct()
+        .forEach(warnings::add);
     return warnings;
   }
 

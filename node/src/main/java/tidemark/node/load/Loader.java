@@ -146,10 +146,16 @@ public final class Loader {
     if (attempt > 1) {
       // The source's types may have changed since an earlier attempt made them. The views that
       // refuse readers meanwhile would go with the old ones, so those are only moved aside.
-      List<String> types = texts(Sql.load(Loader.class, "own-types.sql"));
+      List<Map.Entry<String, String>> types =
+          fenced(
+              session ->
+                  session.list(
+                      Sql.load(Loader.class, "own-types.sql"),
+                      row -> Map.entry(row.getString(1), row.getString(2))));
       for (int i = 0; i < types.size(); i++) {
         ReversibleScript steps = new ReversibleScript();
-        new Retirement(Lsn.ZERO, 0).retire("TYPE", i, List.of(types.get(i)), steps);
+        new Retirement(Lsn.ZERO, 0)
+            .retire(types.get(i).getKey(), i, List.of(types.get(i).getValue()), steps);
         execute(steps.forward());
       }
     }

@@ -26,12 +26,14 @@ import tidemark.node.cluster.CopyProgress;
 import tidemark.node.cluster.Leadership;
 import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
+import tidemark.node.config.Site;
 import tidemark.node.load.CopyMeter;
 import tidemark.node.load.InitialCopy;
 import tidemark.node.load.Loader;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.Position;
 import tidemark.node.replica.Replica;
+import tidemark.node.replica.SiteLocaleCheck;
 import tidemark.node.setup.Admission;
 import tidemark.node.setup.Archive;
 import tidemark.node.setup.Setup;
@@ -88,6 +90,7 @@ final class Rebuild {
     Installation target = Installation.open(scope, copy.uri(), "setup");
     if (target.stored().isEmpty()
         && target.fitness().copyProblems(config.apply().connections()).isEmpty()) {
+      checkLocale(copy, target);
       Installation.Stored attempt = target.beginCopy(setup.id(), copy, Optional.empty());
       new Loader(scope, copy, attempt.attempt()).create(archive.at(Lsn.MAX), Lsn.ZERO, List.of());
     }
@@ -225,6 +228,14 @@ final class Rebuild {
     return new Position(channel, 0, new Progress(applied, 0, start.gate(), cursor));
   }
 
+  private void checkLocale(Copy copy, Installation target) throws SQLException {
+    for (Site site : config.sites()) {
+      if (site.copies().contains(copy)) {
+        new SiteLocaleCheck(site).admit(copy.uri(), target.session());
+      }
+    }
+  }
+
   private Target begin(Scope scope, Copy copy) throws Exception {
     Installation target = Installation.open(scope, copy.uri(), "setup");
     Optional<Installation.Stored> found = target.stored();
@@ -232,6 +243,7 @@ final class Rebuild {
     if (!problems.isEmpty()) {
       throw new ProblemException(problems);
     }
+    checkLocale(copy, target);
     leadership.confirm();
     return new Target(copy, target, target.beginCopy(setup.id(), copy, found));
   }

@@ -5,13 +5,18 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 import tidemark.core.Problem;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.core.schema.TextColumns;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
-import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.layout.GeneratedColumnCheck;
+import tidemark.node.replica.layout.StandInTypes;
 
 /** Whether a database can become a copy or a head. Looking changes nothing in it. */
 public record Fitness(Session session) {
@@ -59,8 +64,15 @@ public record Fitness(Session session) {
     return session.problems(Sql.load(Fitness.class, "check-encoding.sql"), ofSource);
   }
 
+  /**
+   * What trying the columns' types has shown.
+   *
+   * @param warnings about the columns that would be kept as text
+   */
+  public record TypeTrial(List<Problem> errors, List<Problem> warnings) {}
+
   /** Tries the columns' types in a transaction that is rolled back. */
-  public List<Problem> typeProblems(Catalog catalog) throws SQLException {
+  public TypeTrial tryTypes(Catalog catalog) throws SQLException {
     List<Problem> problems = new ArrayList<>();
     session.execute("BEGIN");
     for (Map.Entry<String, String> trial : trials(catalog).entrySet()) {
@@ -70,13 +82,26 @@ public record Fitness(Session session) {
         session.execute("ROLLBACK TO trial");
         problems.add(
             new Problem(
-                "the replica cannot hold " + trial.getValue(),
-                Database.firstLine(e),
-                "Install what is missing on the replica's server, or exclude the table."));
+                "the replica cannot hold " + trial.getValue(), Database.firstLine(e), hint(e)));
       }
     }
+    List<Problem> warnings = TextColumns.warnings(catalog, StandInTypes.on(session));
     session.execute("ROLLBACK");
-    return problems;
+    return new TypeTrial(problems, warnings);
+  }
+
+  /** Only {@link GeneratedColumnCheck} gives this state together with a hint. */
+  private static String hint(SQLException failure) {
+    return Optional.of(failure)
+        .filter(each -> each instanceof PSQLException && "0A000".equals(each.getSQLState()))
+        .map(each -> ((PSQLException) each).getServerErrorMessage())
+        .map(ServerErrorMessage::getHint)
+        .orElse("Install what is missing on the replica's server, or exclude the table.");
+  }
+
+  public boolean isWritable() throws SQLException {
+    return session.holds(
+        "SELECT NOT pg_is_in_recovery() AND has_database_privilege(current_database(), 'CREATE')");
   }
 
   public List<String> contents() throws SQLException {
@@ -88,7 +113,11 @@ public record Fitness(Session session) {
     Map<String, String> trials = new LinkedHashMap<>();
     catalog
         .types()
-        .forEach(type -> trials.putIfAbsent(type.statement(), "the type " + type.name()));
+        .forEach(
+            type ->
+                trials.putIfAbsent(
+                    type.statement(),
+                    (type.collation() ? "the collation " : "the type ") + type.name()));
     for (Table table : catalog.tables()) {
       for (Table.Column column : table.columns()) {
         trials.putIfAbsent(
@@ -97,7 +126,7 @@ public record Fitness(Session session) {
       }
       for (Table.Computed computed : table.computed()) {
         trials.put(
-            new Layout(table).trial(computed),
+            new GeneratedColumnCheck(table).of(computed),
             "generated column " + computed.name() + " of " + table.qualifiedName());
       }
     }

@@ -17,6 +17,7 @@ import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.Promoted;
+import tidemark.node.replica.SiteLocaleCheck;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
 
@@ -100,9 +101,12 @@ public final class Preflight {
       List<Problem> onReplica = problemsOf(installation);
       onReplica.forEach(found -> problems.add(about(config.copies().get(0), found)));
       if (catalog.isPresent() && onReplica.isEmpty() && stored.isEmpty()) {
-        problems.addAll(installation.fitness().typeProblems(catalog.get()));
+        installation.fitness().tryTypes(catalog.get()).errors().stream()
+            .map(found -> about(config.copies().get(0), found))
+            .forEach(problems::add);
       }
       Preparation.firstCopies(config).stream().skip(1).forEach(copy -> checkShard(scope, copy));
+      config.sites().forEach(site -> problems.addAll(new SiteLocaleCheck(site).problems()));
     } catch (SQLException e) {
       checkSource(scope, true);
       failed(e, replica.cannotUse(e));

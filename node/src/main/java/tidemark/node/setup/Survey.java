@@ -7,20 +7,28 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.TextColumns;
 import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Member;
 import tidemark.node.config.Site;
 import tidemark.node.postgres.Database;
+import tidemark.node.postgres.DatabaseLocale;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.Fitness;
 import tidemark.node.replica.Installation;
+import tidemark.node.replica.SiteLocaleCheck;
+import tidemark.node.replica.layout.StandInTypes;
 import tidemark.node.security.CertificateFolder;
 import tidemark.node.source.Source;
+import tidemark.node.source.footprint.SourceCatalog;
 import tidemark.node.task.Scope;
 
 /**
@@ -52,7 +60,9 @@ public record Survey(
     private final Config config;
     private final List<Server> servers = new ArrayList<>();
     private final Set<Problem> errors = new LinkedHashSet<>();
-    private final List<Problem> warnings = new ArrayList<>();
+    private final Set<Problem> warnings = new LinkedHashSet<>();
+    private Optional<DatabaseLocale> sourceLocale = Optional.empty();
+    private Catalog sourceCatalog = Catalog.EMPTY;
     private boolean setUp;
 
     Surveyor(Config config) {
@@ -66,16 +76,17 @@ public record Survey(
         errors.addAll(e.problems());
       }
       if (config.source() instanceof DatabaseUri uri) {
-        visit("source", uri, (scope, session) -> warnings.addAll(Source.of(config).advice(scope)));
+        visit("source", uri, this::source);
       }
       for (Site site : config.sites()) {
+        errors.addAll(new SiteLocaleCheck(site).problems());
         site.heads().forEach(head -> visit("head", head, (scope, session) -> head(head, session)));
         for (Copy copy : site.copies()) {
           visit(Preflight.label(copy), copy.uri(), (scope, session) -> copy(copy, session));
         }
       }
       nodes();
-      return new Survey(setUp, servers, List.copyOf(errors), warnings);
+      return new Survey(setUp, servers, List.copyOf(errors), List.copyOf(warnings));
     }
 
     private void visit(String role, DatabaseUri uri, Look look) {
@@ -98,7 +109,39 @@ public record Survey(
       servers.add(server);
     }
 
+    private void source(Scope scope, Session session) throws SQLException {
+      warnings.addAll(Source.of(config).advice(scope));
+      sourceLocale = Optional.of(DatabaseLocale.of(session));
+      sourceCatalog = new SourceCatalog(config.selection()).read(session);
+    }
+
+    /** An empty database is tried with the source's types. One in use has them, or stand-ins. */
+    private void types(Session session, UnaryOperator<Problem> about) throws SQLException {
+      Fitness fitness = new Fitness(session);
+      if (fitness.contents().isEmpty() && fitness.isWritable()) {
+        Fitness.TypeTrial trial = fitness.tryTypes(sourceCatalog);
+        trial.errors().stream().map(about).forEach(errors::add);
+        warnings.addAll(trial.warnings());
+      } else {
+        warnings.addAll(TextColumns.warnings(sourceCatalog, StandInTypes.on(session)));
+      }
+    }
+
+    private void locale(Copy copy, Session session) throws SQLException {
+      DatabaseLocale own = DatabaseLocale.of(session);
+      if (sourceLocale.isPresent() && !sourceLocale.get().equals(own)) {
+        warnings.add(
+            new Problem(
+                "site %s has another locale or encoding than the source".formatted(copy.site()),
+                "The source has %s, and the site %s. Readers' queries may sort and fold text differently."
+                    .formatted(sourceLocale.get().options(), own.options()),
+                "For the same answers as on the source: "
+                    + sourceLocale.get().createDatabase("replica")));
+      }
+    }
+
     private void head(DatabaseUri uri, Session session) throws SQLException {
+      types(session, found -> found.about("the head at " + uri));
       new Fitness(session)
           .headProblems()
           .forEach(found -> errors.add(found.about("the head at " + uri)));
@@ -110,6 +153,8 @@ public record Survey(
       for (Problem found : installation.fitness().copyProblems(config.apply().connections())) {
         errors.add(Preflight.about(copy, found));
       }
+      types(session, found -> Preflight.about(copy, found));
+      locale(copy, session);
       if (!session.holds("SELECT current_setting('fsync')::bool")) {
         warnings.add(
             new Problem(

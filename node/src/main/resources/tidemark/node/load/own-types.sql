@@ -1,7 +1,10 @@
--- The types that a copy has made in a database that was empty, each before those it is built from.
-SELECT format('%I.%I', nspname, typname)
-FROM pg_type y JOIN pg_namespace n ON n.oid = typnamespace LEFT JOIN pg_class c ON c.oid = typrelid
-WHERE (typtype IN ('e', 'd', 'r') OR relkind = 'c')
-  AND nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'tidemark_data')
-  AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_type'::regclass AND objid = y.oid AND deptype = 'e')
-ORDER BY y.oid DESC
+-- The types and collations that a copy has made in a database that was empty, each before those it is built from.
+SELECT keyword, format('%I.%I', nspname, name)
+FROM (SELECT 'TYPE', y.tableoid, y.oid, typname, typnamespace FROM pg_type y LEFT JOIN pg_class c ON c.oid = typrelid
+      WHERE typtype IN ('e', 'd', 'r') OR relkind = 'c'
+      UNION ALL
+      SELECT 'COLLATION', tableoid, oid, collname, collnamespace FROM pg_collation) own(keyword, class, oid, name, schema)
+JOIN pg_namespace n ON n.oid = schema
+WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'tidemark_data')
+  AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = class AND objid = own.oid AND deptype = 'e')
+ORDER BY own.oid DESC

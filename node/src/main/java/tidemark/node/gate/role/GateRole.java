@@ -104,6 +104,9 @@ public final class GateRole {
         notifyAll();
       }
       scope.keep(new Retry("watching the lag"), unused -> diagnosis.keepObserving());
+      diagnosis
+          .textColumnWatches()
+          .forEach(watch -> scope.keepQuietly("watching types", unused -> watch.keepWatching()));
       scope.join();
     } finally {
       leading = Optional.empty();

@@ -19,6 +19,7 @@ import tidemark.node.postgres.Sql;
 import tidemark.node.replica.Fitness;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.Promoted;
+import tidemark.node.replica.SiteLocaleCheck;
 import tidemark.node.replica.layout.Difference;
 import tidemark.node.replica.revision.Barriers;
 import tidemark.node.replica.revision.Eviction;
@@ -54,6 +55,7 @@ public final class HeadSession {
             // Any reader can hold this lock, so a head that has readers does without.
             + " SELECT pg_advisory_xact_lock(hashtext('tidemark head')) WHERE to_regclass('tidemark_data.head') IS NULL");
     if (!session.has("tidemark_data.head") && new Fitness(session).contents().isEmpty()) {
+      new SiteLocaleCheck(layout.site()).admit(uri, session);
       session.impatient(SILENCE).execute(layout.install());
     }
     session.impatient(silence).execute("COMMIT");

@@ -59,7 +59,9 @@ public record Layout(Table table) {
   public String create() {
     Map<String, String> values = objects();
     values.put("storage", stored(Layout::generated));
-    return Sql.template(Layout.class, "table.sql", values) + routines().create(List.of());
+    return new GeneratedColumnCheck(table).ofAll()
+        + Sql.template(Layout.class, "table.sql", values)
+        + routines().create(List.of());
   }
 
   public String drop() {
@@ -69,12 +71,6 @@ public record Layout(Table table) {
   /** The columns that are stored, as one who only reads them declares them. */
   public String definitions() {
     return stored(c -> Sql.name(c.name()) + " " + c.type());
-  }
-
-  /** Fails on a server that lacks something that this generated column needs. */
-  public String trial(Table.Computed computed) {
-    return "CREATE TABLE pg_temp.trial (%s, %s); DROP TABLE pg_temp.trial"
-        .formatted(carriedDefinitions(), generated(computed));
   }
 
   /** The columns that the log carries, which are all but the generated ones. */
@@ -92,7 +88,7 @@ public record Layout(Table table) {
     return String.join(", ", byNumber.values());
   }
 
-  private static String generated(Table.Computed computed) {
+  static String generated(Table.Computed computed) {
     return "%s %s GENERATED ALWAYS AS (%s) STORED"
         .formatted(Sql.name(computed.name()), computed.type(), computed.expression());
   }

@@ -15,6 +15,7 @@ import tidemark.core.schema.Table;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.replica.layout.Difference;
+import tidemark.node.replica.layout.GeneratedColumnCheck;
 import tidemark.node.replica.layout.Indexes;
 import tidemark.node.replica.layout.Layout;
 import tidemark.node.replica.view.ShardView;
@@ -137,6 +138,9 @@ final class Migration {
     Layout old = new Layout(before);
     Layout layout = new Layout(after);
     List<String> parked = new ArrayList<>(Retirement.parkedIn(session, old));
+    if (!after.computed().isEmpty()) {
+      steps.add(new GeneratedColumnCheck(after).ofAll(), "");
+    }
     steps.add(old.routines().drop(), old.routines().create(parked));
     for (String kind : List.of("versions", "current", "undo", "digest")) {
       if (!old.name(kind).equals(layout.name(kind))) {

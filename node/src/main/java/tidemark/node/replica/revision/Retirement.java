@@ -33,7 +33,9 @@ public record Retirement(Lsn since, long number) {
   private static final Pattern QUALIFIED =
       Pattern.compile("(\"(?:[^\"]|\"\")+\"|[^.\"]+)\\.(.+)", Pattern.DOTALL);
 
-  /** Moves the tables or types, which must share a schema, to a new one of their own. */
+  /**
+   * Moves the tables, types or collations, which must share a schema, to a new one of their own.
+   */
   public void retire(String kind, int id, List<String> names, ReversibleScript steps) {
     String schema =
         "tidemark_retired_%d_%d_%s".formatted(since.bits(), number, Integer.toUnsignedString(id));
@@ -62,14 +64,16 @@ public record Retirement(Lsn since, long number) {
       if (!broken.contains(type.id())) {
         kept.put(type.id(), type);
       } else if (type.own()) {
-        retire("TYPE", type.id(), List.of(type.name()), steps);
+        retire(type.keyword(), type.id(), List.of(type.name()), steps);
       }
     }
     for (Type type : difference.after().types()) {
       if (kept.containsKey(type.id())) {
         addLabels(kept.get(type.id()).labels(), type, steps);
       } else if (!type.statement().isEmpty()) {
-        steps.add(type.statement(), type.own() ? "DROP TYPE " + type.name() + " CASCADE" : "");
+        steps.add(
+            type.statement(),
+            type.own() ? "DROP %s %s CASCADE".formatted(type.keyword(), type.name()) : "");
       }
     }
   }

@@ -210,7 +210,9 @@ public final class Views {
         List<Shown> columns = new ArrayList<>(shown(table.columns()));
         for (Table.Computed each : table.computed()) {
           columns.add(
-              each.place(), new Shown(each.number() + each.type(), each.typeOid(), each.name()));
+              each.place(),
+              new Shown(
+                  each.number() + each.type() + each.collationOid(), each.typeOid(), each.name()));
         }
         views.put(
             table.id(),
@@ -234,7 +236,10 @@ public final class Views {
 
   private static List<Shown> shown(List<Table.Column> columns) {
     return columns.stream()
-        .map(each -> new Shown(each.number() + each.type(), each.typeOid(), each.name()))
+        .map(
+            each ->
+                new Shown(
+                    each.number() + each.type() + each.collationOid(), each.typeOid(), each.name()))
         .toList();
   }
 }

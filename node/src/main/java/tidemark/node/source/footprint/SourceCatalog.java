@@ -14,6 +14,7 @@ import tidemark.core.schema.Table;
 import tidemark.core.schema.Type;
 import tidemark.node.Json;
 import tidemark.node.config.Selection;
+import tidemark.node.postgres.DatabaseLocale;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 
@@ -30,6 +31,7 @@ public final class SourceCatalog {
   public SourceCatalog(Selection selection) {
     queries.put("included", array(Selection.asLike(selection.include())));
     queries.put("excluded", array(Selection.asLike(selection.exclude())));
+    queries.put("locale", DatabaseLocale.QUERY);
     queries.put("named", array(selection.names()));
     for (String part :
         List.of("carried", "column", "selected", "tables", "refusals", "definitions")) {

@@ -18,7 +18,7 @@ SELECT json_build_object(
   'computed', (
     SELECT coalesce(json_agg({column} - 'type_modifier' || jsonb_build_object(
       'place', (SELECT count(*) FROM pg_attribute e WHERE e.attrelid = t.oid AND e.attnum BETWEEN 1 AND adnum - 1 AND NOT e.attisdropped),
-      'expression', pg_get_expr(adbin, adrelid), 'stored', attgenerated = 's'
+      'expression', pg_get_expr(adbin, adrelid), 'stored', attgenerated = 's', 'locale', ({locale})
     ) ORDER BY attnum), '[]')
     FROM pg_attribute JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
     WHERE attrelid = t.oid AND NOT attisdropped AND NOT {carried}),

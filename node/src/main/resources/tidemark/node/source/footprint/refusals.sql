@@ -10,11 +10,6 @@ FROM ({selected}) c LEFT JOIN ({tables}) t USING (oid), LATERAL (VALUES
    'It is unlogged or foreign, so its rows would be missing from its parent on the replica.', 'Make it a plain, logged table'),
   (t.oid IS NOT NULL AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname ~ '^_tm_'),
    'Column names that begin with _tm_ are Tidemark''s own.', 'Rename the column'),
-  (t.oid IS NOT NULL AND EXISTS (
-     SELECT FROM pg_attribute JOIN pg_type y ON y.oid = atttypid JOIN pg_type element ON element.oid IN (y.oid, y.typelem)
-       JOIN pg_class r ON r.oid = element.typrelid
-     WHERE attrelid = c.oid AND atttypid >= 16384 AND r.relkind <> 'c'),
-   'A column''s type is the row type of a table, which the replica does not have.', 'Use a composite type'),
   (t.oid IS NOT NULL AND (SELECT count(*) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped) > 1594,
    'It has more than 1,594 columns, which leaves no room for Tidemark''s own.', 'Split it'),
   (t.oid IS NOT NULL AND EXISTS (

@@ -1,40 +1,112 @@
--- Some types and all that they are built from, each after its parts, as the JSON of a Type record.
+-- Some types and collations and all that they are built from, each after its parts, as the JSON of a Type record.
 -- A domain comes without its constraints: the source has checked the values, and partial rows hold nulls.
+-- A type that the replica cannot have gets a stand-in there: a domain over text, under the type's own name.
 WITH RECURSIVE used(oid, whole, depth) AS (
-  SELECT oid, 0::oid, 0 FROM ({roots}) roots(oid)
+  SELECT oid, 0::oid, 0 FROM ({roots}) roots(oid) WHERE oid >= 16384
   UNION
-  SELECT part.oid, used.oid, depth + 1 FROM used JOIN pg_type y USING (oid), LATERAL (
-    SELECT y.typelem UNION ALL SELECT y.typbasetype
-    UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = y.typrelid AND attnum > 0
-    UNION ALL SELECT rngsubtype FROM pg_range WHERE rngtypid = y.oid
-    UNION ALL SELECT rngtypid FROM pg_range WHERE rngmultitypid = y.oid) part(oid)
-  WHERE part.oid >= 16384
-), own AS (
-  SELECT y.*, u.depth, e.extname, e.extnamespace
-  FROM (SELECT oid, max(depth) AS depth FROM used WHERE oid >= 16384 GROUP BY oid) u
-  JOIN pg_type y USING (oid)
-  LEFT JOIN pg_depend d ON d.classid = 'pg_type'::regclass AND d.objid = y.oid AND d.deptype = 'e'
-  LEFT JOIN pg_extension e ON e.oid = d.refobjid
+  SELECT part.oid, used.oid, depth + 1 FROM used, LATERAL (
+    SELECT unnest(ARRAY[typelem, typbasetype, typcollation]
+      || ARRAY(SELECT unnest(ARRAY[atttypid, attcollation]) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped)
+      || ARRAY(SELECT unnest(ARRAY[rngsubtype, rngcollation]) FROM pg_range WHERE rngtypid = y.oid)
+      || ARRAY(SELECT rngtypid FROM pg_range WHERE rngmultitypid = y.oid))
+    FROM pg_type y WHERE y.oid = used.oid) part(oid)
+  WHERE part.oid >= 16384 AND depth < 100
+), entries AS (
+  SELECT oid, max(depth) AS depth FROM used GROUP BY oid
+), types AS MATERIALIZED (
+  SELECT y.oid, y.oid::regtype::text AS name, typtype, typnamespace, extname, extnamespace, is_array, is_row_type, fields.*,
+    CASE WHEN is_array THEN NULL
+         WHEN is_row_type THEN 'it is the row type of a table or view'
+         WHEN extname IS NOT NULL THEN NULL
+         WHEN typtype = 'b' THEN 'it is a base type that belongs to no extension'
+         WHEN typtype = 'r' THEN (
+           SELECT 'it is a range with a canonical function or an operator class of its own' FROM pg_range
+           WHERE rngtypid = y.oid AND (rngcanonical::oid <> 0 OR rngsubopc >= 16384 AND (
+             SELECT true FROM pg_depend WHERE classid = 'pg_opclass'::regclass AND objid = rngsubopc AND deptype = 'e' LIMIT 1) IS NULL))
+    END AS obstacle
+  FROM entries, LATERAL (
+    SELECT oid, typtype, typnamespace, typrelid, typbasetype, typtypmod, typcollation,
+           typsubscript = 'array_subscript_handler'::regproc AND typtype = 'b' AS is_array,
+           typtype = 'c' AND (SELECT relkind <> 'c' FROM pg_class WHERE pg_class.oid = typrelid) AS is_row_type
+    FROM pg_type WHERE pg_type.oid = entries.oid OFFSET 0) y
+  LEFT JOIN LATERAL (
+    SELECT extname, extnamespace FROM pg_extension WHERE pg_extension.oid = (
+      SELECT refobjid FROM pg_depend WHERE classid = 'pg_type'::regclass AND objid = y.oid AND deptype = 'e' LIMIT 1) OFFSET 0) e ON true,
+  LATERAL (
+    -- The fields of a composite or a row type, or the one type that a domain or a range is over.
+    SELECT string_agg(concat(quote_ident(attname) || ' ', spelled), ', ' ORDER BY attnum) AS fields,
+           string_agg(concat(attnum, ':', atttypid), ' ' ORDER BY attnum) AS field_types,
+           min(atttypid::regtype::text) FILTER (WHERE spelled ~ '^text\M' AND atttypid NOT IN (25, 1009)) AS field_as_text
+    FROM (SELECT *, {column} ->> 'type' AS spelled FROM (
+      SELECT attnum, attname, atttypid, atttypmod, attcollation FROM pg_attribute WHERE attrelid = y.typrelid AND attnum > 0 AND NOT attisdropped
+      UNION ALL SELECT 0, NULL, y.typbasetype, y.typtypmod, y.typcollation WHERE y.typtype = 'd'
+      UNION ALL SELECT 0, NULL, rngsubtype, -1, 0 FROM pg_range WHERE rngtypid = y.oid OFFSET 0) attribute OFFSET 0) field) fields
+), with_text(oid) AS (
+  -- Text sorts differently, so a range over one of these could refuse or reorder its bounds.
+  SELECT oid FROM types WHERE obstacle IS NOT NULL OR field_as_text IS NOT NULL AND extname IS NULL
+  UNION
+  SELECT whole FROM with_text JOIN used USING (oid)
+), described(oid, name, is_collation, schema, own, kept_as_text, definition, labels, statement) AS (
+  SELECT y.oid, name, false, coalesce(extnamespace, typnamespace), extname IS NULL AND statement IS NOT NULL,
+         coalesce(reason, CASE WHEN extname IS NULL THEN 'it holds values of type ' || field_as_text END),
+         CASE WHEN is_row_type THEN field_types END,
+         ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = y.oid AND extname IS NULL ORDER BY enumsortorder), statement
+  FROM types y, LATERAL (
+    SELECT coalesce(obstacle, CASE WHEN typtype IN ('r', 'm') AND extname IS NULL AND y.oid = ANY (ARRAY(TABLE with_text))
+                                   THEN 'its bounds cannot be ordered as on the source' END) AS reason OFFSET 0) judged,
+  LATERAL (
+    -- Rows are found by the "=" in the schema of their key's operator class.
+    SELECT format('CREATE DOMAIN %1$s AS text; COMMENT ON DOMAIN %1$s IS %3$L;'
+                  ' CREATE FUNCTION %2$s.tidemark_text_equal(%1$s, %1$s) RETURNS bool LANGUAGE sql IMMUTABLE STRICT PARALLEL SAFE'
+                  ' RETURN $1::text = $2::text;'
+                  ' CREATE OPERATOR %2$s.= (LEFTARG = %1$s, RIGHTARG = %1$s, FUNCTION = %2$s.tidemark_text_equal)',
+      name, typnamespace::regnamespace,
+      'Kept as text by Tidemark: ' || coalesce(reason, format('the extension %I cannot be installed on the replica', extname))) AS stand_in
+    OFFSET 0) substitute,
+  LATERAL (SELECT CASE
+    WHEN is_array OR is_row_type OR typnamespace::regnamespace::text = 'information_schema' THEN NULL
+    WHEN reason IS NOT NULL THEN stand_in
+    WHEN extname IS NOT NULL THEN format('DO %L', format(
+      'BEGIN BEGIN CREATE EXTENSION IF NOT EXISTS %1$I SCHEMA %2$s CASCADE;'
+      ' IF to_regtype(%3$L) IS NULL THEN ALTER EXTENSION %1$I SET SCHEMA %2$s; END IF;'
+      ' EXCEPTION WHEN feature_not_supported OR undefined_file OR insufficient_privilege OR object_not_in_prerequisite_state'
+      ' OR duplicate_object THEN NULL; END;'
+      ' IF to_regtype(%3$L) IS NULL THEN %4$s; END IF; END', extname, extnamespace::regnamespace, name, stand_in))
+    WHEN typtype = 'e' THEN format('CREATE TYPE %s AS ENUM (%s)', name,
+      (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = y.oid))
+    WHEN typtype = 'd' THEN format('CREATE DOMAIN %s AS %s', name, fields)
+    WHEN typtype = 'c' THEN format('CREATE TYPE %s AS (%s)', name, fields)
+    WHEN typtype = 'r' THEN (
+      SELECT format('CREATE TYPE %s AS RANGE (SUBTYPE = %s, MULTIRANGE_TYPE_NAME = %s%s%s)', name, rngsubtype::regtype,
+        rngmultitypid::regtype, ', COLLATION = ' || nullif(rngcollation, 0)::regcollation,
+        (SELECT format(', SUBTYPE_OPCLASS = %s.%I', opcnamespace::regnamespace, opcname)
+         FROM pg_opclass WHERE pg_opclass.oid = rngsubopc AND NOT opcdefault))
+      FROM pg_range WHERE rngtypid = y.oid)
+    END AS statement OFFSET 0) made
+  UNION ALL
+  SELECT c.oid, name, true, collnamespace, own, NULL, NULL, '{}',
+         CASE WHEN own THEN format('DROP COLLATION IF EXISTS %1$s; CREATE COLLATION %1$s (%2$s)', name, options)
+              ELSE format('DO %L', format('BEGIN IF to_regcollation(%L) IS NULL THEN %s; END IF; END', name,
+                coalesce(extension, format('CREATE COLLATION %s (%s)', name, options)))) END
+  FROM entries, LATERAL (
+    -- The names of pg_collation's columns differ between releases.
+    SELECT oid, oid::regcollation::text AS name, collnamespace,
+      concat_ws(', ', 'PROVIDER = ' || CASE collprovider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END,
+        CASE collprovider WHEN 'c' THEN format('LC_COLLATE = %L, LC_CTYPE = %L', collcollate, collctype)
+          ELSE format('LOCALE = %L', coalesce(to_jsonb(k) ->> 'colllocale', to_jsonb(k) ->> 'colliculocale')) END,
+        'RULES = ' || quote_literal(to_jsonb(k) ->> 'collicurules'), 'DETERMINISTIC = ' || collisdeterministic) AS options,
+      (SELECT format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace)
+       FROM pg_extension WHERE pg_extension.oid = (
+         SELECT refobjid FROM pg_depend WHERE classid = k.tableoid AND objid = k.oid AND deptype = 'e' LIMIT 1)) AS extension
+    FROM pg_collation k WHERE k.oid = entries.oid OFFSET 0) c,
+  LATERAL (SELECT extension IS NULL AND collnamespace <> 'pg_catalog'::regnamespace AS own) ownership
+  WHERE c.oid <> ALL (ARRAY(SELECT oid FROM types))
 )
 SELECT json_build_object(
-  'id', y.oid::int4, 'name', y.oid::regtype::text,
-  'statement', coalesce('CREATE SCHEMA IF NOT EXISTS ' || coalesce(extnamespace, typnamespace)::regnamespace || '; ' || statement, ''),
-  'own', extname IS NULL AND statement IS NOT NULL,
-  'labels', ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = y.oid AND extname IS NULL ORDER BY enumsortorder),
-  'parts', ARRAY(SELECT DISTINCT part.oid::int4 FROM used part WHERE whole = y.oid))
-FROM own y, LATERAL (SELECT CASE
-  WHEN extname IS NOT NULL THEN format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE; DO %L', extname, extnamespace::regnamespace,
-    format('BEGIN IF to_regtype(%L) IS NULL THEN ALTER EXTENSION %I SET SCHEMA %s; END IF; END', y.oid::regtype, extname, extnamespace::regnamespace))
-  WHEN typtype = 'e' THEN format('CREATE TYPE %s AS ENUM (%s)', y.oid::regtype,
-    (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = y.oid))
-  WHEN typtype = 'd' THEN format('CREATE DOMAIN %s AS %s%s', y.oid::regtype, format_type(typbasetype, typtypmod),
-    ' COLLATE ' || nullif(typcollation, 0)::regcollation)
-  WHEN typtype = 'r' THEN (SELECT format('CREATE TYPE %s AS RANGE (SUBTYPE = %s, MULTIRANGE_TYPE_NAME = %s%s)', y.oid::regtype,
-    rngsubtype::regtype, rngmultitypid::regtype, ', COLLATION = ' || nullif(rngcollation, 0)::regcollation)
-    FROM pg_range WHERE rngtypid = y.oid)
-  WHEN typtype = 'c' THEN (SELECT format('CREATE TYPE %s AS (%s)', y.oid::regtype,
-    (SELECT string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', ' ORDER BY attnum)
-     FROM pg_attribute WHERE attrelid = y.typrelid AND NOT attisdropped))
-    FROM pg_class WHERE oid = y.typrelid AND relkind = 'c')
-  END) made(statement)
-ORDER BY depth DESC, y.oid
+  'id', d.oid::int4, 'name', name, 'collation', is_collation, 'own', own, 'labels', labels,
+  'statement', coalesce(CASE WHEN schema::regnamespace::text ^@ 'pg_' THEN ''
+                             ELSE format('CREATE SCHEMA IF NOT EXISTS %s; ', schema::regnamespace) END || statement, ''),
+  'definition', coalesce(definition, ''), 'kept_as_text', coalesce(kept_as_text, ''),
+  'parts', ARRAY(SELECT DISTINCT part.oid::int4 FROM used part WHERE whole = d.oid ORDER BY 1))
+FROM described d JOIN entries USING (oid)
+ORDER BY depth DESC, d.oid

@@ -26,7 +26,7 @@ BEGIN
     PERFORM set_config(_notes, concat(_noted, string_agg(CASE
       WHEN object_type = 'index' AND (original OR normal) THEN ' locked'
       WHEN object_type IN ('table', 'table column', 'composite type column') THEN ' relation:' || objid
-      WHEN classid = 'pg_type'::regclass THEN ' type:' || objid
+      WHEN classid IN ('pg_type'::regclass, 'pg_collation'::regclass) THEN ' type:' || objid
       WHEN object_type = 'schema' THEN ' dropped-schema:' || objid
       WHEN tg_tag ~ 'PUBLICATION' AND object_identity ~ '{name}$' THEN ' publication'
       ELSE ' other' END, '')), true)
@@ -58,8 +58,11 @@ BEGIN
   )
   SELECT ARRAY(SELECT oid FROM reached LEFT JOIN pg_class USING (oid)
                WHERE coalesce(relkind IN ('r', 'p', 'f') AND relpersistence <> 't', true)),
-         ARRAY(SELECT objid FROM shaping WHERE classid = 'pg_type'::regclass AND command_tag ~ '^ALTER'
+         ARRAY(SELECT objid FROM shaping WHERE classid IN ('pg_type'::regclass, 'pg_collation'::regclass) AND command_tag ~ '^ALTER'
                UNION SELECT reltype FROM named JOIN pg_class USING (oid) WHERE relkind = 'c' AND tg_tag !~ '^CREATE'
+               UNION SELECT y.oid FROM reached JOIN pg_type y ON y.oid = (SELECT reltype FROM pg_class WHERE oid = reached.oid)
+                     WHERE EXISTS (SELECT FROM pg_depend WHERE refclassid = y.tableoid AND refobjid IN (y.oid, y.typarray) AND deptype = 'n')
+               UNION SELECT oid FROM pg_collation WHERE EXISTS (TABLE schemas) AND collnamespace IN (TABLE schemas)
                UNION SELECT oid FROM pg_type WHERE EXISTS (TABLE schemas) AND typnamespace IN (TABLE schemas)
                UNION SELECT d.objid FROM shaping s JOIN pg_depend d ON (refclassid, refobjid) = (s.classid, s.objid)
                      WHERE command_tag = 'ALTER EXTENSION' AND d.classid = 'pg_type'::regclass AND deptype = 'e'),

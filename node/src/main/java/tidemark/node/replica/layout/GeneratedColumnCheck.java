@@ -1,0 +1,46 @@
+package tidemark.node.replica.layout;
+
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.DatabaseLocale;
+import tidemark.node.postgres.Sql;
+
+/**
+ * Statements that fail on a server that would not compute a table's generated columns as the source
+ * does. They change nothing, and run before a server gets such a column.
+ */
+public record GeneratedColumnCheck(Table table) {
+
+  /** For all the generated columns that the WAL leaves out; empty if there are none. */
+  public String ofAll() {
+    return table.computed().stream().map(each -> of(each) + ";\n").collect(Collectors.joining());
+  }
+
+  public String of(Table.Computed computed) {
+    String create =
+        "CREATE TABLE pg_temp.trial (%s, %s)"
+            .formatted(new Layout(table).carriedDefinitions(), Layout.generated(computed));
+    String textColumns =
+        IntStream.range(0, table.columns().size())
+            .filter(position -> table.columns().get(position).isKeptAsText())
+            .mapToObj(position -> Integer.toString(position + 1))
+            .collect(Collectors.joining(", ", "ARRAY[", "]::int[]"));
+    Map<String, String> values =
+        Map.of(
+            "name",
+            Sql.literal(computed.name() + " of " + table.qualifiedName()),
+            "create",
+            Sql.literal(create),
+            "text_columns",
+            textColumns,
+            "stand_ins",
+            StandInTypes.QUERY,
+            "own_locale",
+            DatabaseLocale.QUERY,
+            "source_locale",
+            Sql.literal(computed.locale()));
+    return "DO " + Sql.literal(Sql.template(getClass(), "check-generated.sql", values));
+  }
+}

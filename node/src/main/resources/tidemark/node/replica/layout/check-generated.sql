@@ -1,0 +1,49 @@
+-- Fails unless this server computes a generated column as the source does. It parses the expression in a
+-- temporary table, and judges the parse tree. A function of text counts as depending on the locale unless it is listed.
+DECLARE
+  source_locale text := {source_locale};
+  own_locale text := ({own_locale});
+  tree text;
+  uses_locale bool;
+  uses_encoding bool;
+BEGIN
+  EXECUTE {create};
+  SELECT adbin INTO STRICT tree FROM pg_attrdef WHERE adrelid = 'pg_temp.trial'::regclass;
+  DROP TABLE pg_temp.trial;
+
+  -- The constants are those of regclass and its kin, but for regconfig and regdictionary.
+  IF tree ~ ':varattno -6 |:consttype (24|220[2-6]|4089|4096|4191) ' THEN
+    RAISE 'generated column % is computed from tableoid or another OID, which differs on the replica', {name} USING ERRCODE = '0A000',
+      HINT = 'Make it an ordinary column, or exclude the table.';
+  END IF;
+
+  IF EXISTS (SELECT FROM regexp_matches(tree, ':varattno (\d+)', 'g') input WHERE input[1]::int = ANY ({text_columns}))
+     OR EXISTS (SELECT FROM regexp_matches(tree, ':[a-z]*type (\d+)', 'g') type
+                WHERE type[1]::oid::regtype::text IN (SELECT name FROM ({stand_ins}) s)) THEN
+    RAISE 'generated column % is computed from a value that the replica keeps as text', {name} USING ERRCODE = '0A000',
+      HINT = 'Make it an ordinary column, or exclude the table.';
+  END IF;
+
+  SELECT bool_or(100 = ANY (collations) AND proname !~ '^(md5|octet_length|bit_length|ascii|hashtext.*|convert.*)$'
+                 OR collations <> '{0}' AND function >= 16384
+                 OR proname ~ 'ts(vector|query)|^ts_|^jsonb_(lt|le|gt|ge|cmp|path.*)$|^record_'),
+         bool_or(collations <> '{0}' OR proname = 'chr')
+  INTO uses_locale, uses_encoding
+  FROM string_to_table(tree, '{') node,
+  LATERAL (SELECT substring(node FROM 'funcid (\d+)')::oid AS function,
+                  string_to_array(substring(node FROM ':inputcollids? (?:\(o )?([0-9 ]*[0-9])'), ' ')::oid[] AS collations) call,
+  LATERAL (SELECT coalesce((SELECT p.proname FROM pg_proc p WHERE p.oid = function AND function < 16384), '') AS proname) named
+  WHERE proname !~ ('^(textcat|(text|bpchar)(eq|ne|like|nlike)|(char_|character_)?length|substr(ing)?|left|right|[blr]trim|[lr]pad'
+    '|replace|translate|repeat|reverse|overlay|split_part|strpos|position|starts_with|text|varchar|bpchar|encode|decode'
+    '|array_(length|append|prepend|cat)|cardinality|string_to_array|extract|date_part|date_trunc|timezone'
+    '|jsonb?_(object_field|extract_path|exists).*)$');
+
+  -- A cast to bytea gives the text's bytes.
+  IF uses_locale AND own_locale <> source_locale
+     OR (uses_encoding OR tree ~ ':resulttype 17 ') AND split_part(own_locale, ' ', 2) <> split_part(source_locale, ' ', 2) THEN
+    RAISE 'generated column % depends on the locale or encoding, and the replica''s differs from the source''s', {name}
+      USING ERRCODE = '0A000', DETAIL = format('The source has %s, and the replica %s.', source_locale, own_locale),
+      HINT = format('Name a collation in its expression, exclude the table, or give the replica a new database: '
+                    'CREATE DATABASE replica TEMPLATE template0 %s;', source_locale);
+  END IF;
+END
