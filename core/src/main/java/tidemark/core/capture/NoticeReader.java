@@ -9,6 +9,7 @@ import tidemark.core.log.Tuple;
 import tidemark.core.revision.Notice;
 import tidemark.core.revision.Revision;
 import tidemark.core.routing.Router;
+import tidemark.core.schema.Closure;
 import tidemark.core.source.Event;
 
 /** Turns notices and truncations into barriers on every channel. */
@@ -40,6 +41,18 @@ final class NoticeReader {
         event.context().savepoint(),
         event.at().bits(),
         into);
+  }
+
+  /** Closes the table, unless its changes are being dropped anyway. */
+  void undecodable(Event.Undecodable event, Transaction into) {
+    Router router = schema.routerOf(into);
+    if (router.route(event.table()).isPresent() && !router.catalog().isStale(event.table())) {
+      raise(
+          new Revision.Close(List.of(event.table()), Closure.Cause.UNDECODABLE_VALUE, ""),
+          event.context().savepoint(),
+          event.at().bits(),
+          into);
+    }
   }
 
   void notice(Event.Notice event, Transaction into) {

@@ -43,6 +43,8 @@ final class Splitter {
       if (admits(ahead.of(), into)) {
         sendAhead(ahead, into);
       }
+    } else if (event instanceof Event.Undecodable undecodable) {
+      notices.undecodable(undecodable, into);
     } else if (event instanceof Event.Truncate truncate) {
       notices.truncate(truncate, into);
     } else if (event instanceof Event.Notice notice) {

@@ -89,11 +89,16 @@ public final class ByteReader {
 
   /** Text that ends with a zero byte. */
   public String cString() {
+    return new String(cStringBytes(), UTF_8);
+  }
+
+  /** The same, in whatever encoding it has. */
+  public byte[] cStringBytes() {
     int from = position;
     while (int8() != 0) {
       // Up to the terminator.
     }
-    return new String(bytes, from, position - from - 1, UTF_8);
+    return Arrays.copyOfRange(bytes, from, position - 1);
   }
 
   /** Passes over some bytes and returns where they began. */

@@ -111,6 +111,21 @@ public final class Tuple {
     return parse(out);
   }
 
+  /** This row, with other values in the given columns. */
+  public Tuple withValues(Map<Integer, byte[]> values) {
+    int added = values.values().stream().mapToInt(value -> value.length).sum();
+    int removed = values.keySet().stream().mapToInt(column -> to(column) - from(column)).sum();
+    ByteWriter out = new ByteWriter(Short.BYTES + sizeBytes() + added - removed).int16(columns());
+    for (int column = 0; column < columns(); column++) {
+      if (values.containsKey(column)) {
+        writeValue(values.get(column), out);
+      } else {
+        writeColumn(column, out);
+      }
+    }
+    return parse(out);
+  }
+
   public boolean isKept(int column) {
     return bytes[starts[column]] == KEPT;
   }

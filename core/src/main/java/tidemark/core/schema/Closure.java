@@ -29,6 +29,9 @@ public record Closure(Cause cause, String detail, Moment since, long token) {
     COPY_FAILED(
         "Tidemark could not read it on the source.",
         "Fix the error on the source. Tidemark keeps trying, or at once after \"tidemark resync\"."),
+    UNDECODABLE_VALUE(
+        "One of its values has bytes that have no form in UTF-8.",
+        "Correct or delete that value on the source. The table then opens by itself."),
     REPLICA_FAILED(
         "The replica could not apply a change to it.",
         "Fix the error on the replica. Tidemark copies the table again by itself.");

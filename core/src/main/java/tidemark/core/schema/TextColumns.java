@@ -12,8 +12,10 @@ import tidemark.core.Problem;
 public final class TextColumns {
   private static final int NAMES_SHOWN = 5;
 
+  private static final String KEPT = " is kept as text: ";
+
   private static final String BUILT_IN =
-      "a built-in type is kept as text: its values mean something only on the source";
+      "a built-in type" + KEPT + "its values mean something only on the source";
 
   private TextColumns() {}
 
@@ -29,7 +31,7 @@ public final class TextColumns {
       Optional<String> cause =
           reason.isEmpty()
               ? type.parts().stream().filter(causes::containsKey).map(causes::get).findFirst()
-              : Optional.of("type %s is kept as text: %s".formatted(type.name(), reason));
+              : Optional.of("type " + type.name() + KEPT + reason);
       cause.ifPresent(found -> causes.put(type.id(), found));
     }
     Map<String, List<String>> columns = new TreeMap<>();
@@ -46,6 +48,11 @@ public final class TextColumns {
     return columns.entrySet().stream()
         .map(each -> warning(each.getKey(), each.getValue()))
         .toList();
+  }
+
+  /** Whether this text begins with the message of one of the {@link #warnings}. */
+  public static boolean isWarning(String text) {
+    return text.startsWith(BUILT_IN) || (text.startsWith("type ") && text.contains(KEPT));
   }
 
   private static Problem warning(String cause, List<String> columns) {

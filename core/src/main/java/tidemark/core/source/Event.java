@@ -49,6 +49,9 @@ public sealed interface Event {
     }
   }
 
+  /** Stands for a change that has a value without a UTF-8 form. */
+  record Undecodable(Context context, int table, Lsn at) implements Content {}
+
   record Truncate(Context context, Lsn at, List<Integer> tables) implements Content {}
 
   /** How the source sees a table, sent before its first change. */

@@ -27,6 +27,17 @@ public final class PgOutput {
 
   private State state = State.BETWEEN;
   private int xid;
+  private final SourceEncoding encoding;
+
+  /** For a source in UTF-8, or for one who looks at no names and values. */
+  public PgOutput() {
+    this(SourceEncoding.UTF8);
+  }
+
+  /** The messages have their text in this encoding, and the events have it in UTF-8. */
+  public PgOutput(SourceEncoding encoding) {
+    this.encoding = encoding;
+  }
 
   /** Returns the message's event; none for a message that only frames others. */
   public Optional<Event> decode(byte[] message) {
@@ -138,7 +149,11 @@ public final class PgOutput {
         return notice(in);
       }
       default -> {
-        return Optional.of(change(tag, at, in));
+        Event change = change(tag, at, in);
+        return Optional.of(
+            change instanceof Event.Row row && !(encoding instanceof SourceEncoding.Utf8)
+                ? new RowTranscoder(encoding).convert(row, at)
+                : change);
       }
     }
     return Optional.empty();
@@ -189,17 +204,23 @@ public final class PgOutput {
     return new Event.Truncate(context, at, tables);
   }
 
-  private static Event relation(Event.Context context, ByteReader in) {
+  private Event relation(Event.Context context, ByteReader in) {
     int table = in.int32();
-    String name = in.cString() + "." + in.cString();
+    String name = name(in) + "." + name(in);
     in.skip(1);
     int count = in.int16();
     List<Event.Attribute> attributes = new ArrayList<>();
     while (attributes.size() < count) {
       in.skip(1);
-      attributes.add(new Event.Attribute(in.cString(), in.int32(), in.int32()));
+      attributes.add(new Event.Attribute(name(in), in.int32(), in.int32()));
     }
     return new Event.Relation(context, table, name, attributes);
+  }
+
+  /** A name without a UTF-8 form comes out garbled, and so matches none in the catalog. */
+  private String name(ByteReader in) {
+    byte[] name = in.cStringBytes();
+    return new String(encoding.toUtf8(name, 0, name.length).orElse(name), UTF_8);
   }
 
   private Optional<Event> notice(ByteReader in) {

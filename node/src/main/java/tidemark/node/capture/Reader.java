@@ -15,6 +15,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.source.Event;
 import tidemark.core.source.Fragmenter;
 import tidemark.core.source.PgOutput;
+import tidemark.core.source.SourceEncoding;
 import tidemark.node.Complaint;
 import tidemark.node.cluster.Notes;
 import tidemark.node.config.ConfigException;
@@ -46,6 +47,7 @@ final class Reader {
   private volatile boolean couldStop;
 
   private volatile boolean outrun;
+  private SourceEncoding encoding = SourceEncoding.UTF8;
   private long lastReleaseNanos = System.nanoTime();
 
   Reader(Source source, Setup setup, Pacer pacer, Lineage lineage, Notes notes) {
@@ -86,6 +88,7 @@ final class Reader {
       Source.Log log = source.log(connection, setup.slot());
       look(watch); // Its warning may explain why the next step takes long.
       lineage.admit(connection, log);
+      encoding = log.encoding();
       return log.from(pacer.read());
     } catch (ConfigException e) {
       // Not a reason to exit: the right server may come back, and the replica has its readers.
@@ -98,7 +101,7 @@ final class Reader {
   /** Returns only at a transaction that cannot be replicated. */
   private Problem follow(Source.Stream stream, Release release)
       throws IOException, SQLException, InterruptedException {
-    PgOutput decoder = new PgOutput();
+    PgOutput decoder = new PgOutput(encoding);
     // Fed in a method of its own, so that a large message is let go before the next one is read.
     while (true) {
       if (lineage.isBetweenTransactions()) {
@@ -127,7 +130,9 @@ final class Reader {
       throws IOException, SQLException, InterruptedException {
     Optional<Event> event = decoder.decode(message).filter(stream::admits).map(lineage::see);
     boolean free = true;
-    if (message.length >= LargeValue.LEAST_BYTES && event.orElse(null) instanceof Event.Row row) {
+    int growth = encoding instanceof SourceEncoding.Mapped ? SourceEncoding.MAX_GROWTH : 1;
+    if (message.length >= LargeValue.LEAST_BYTES / growth
+        && event.orElse(null) instanceof Event.Row row) {
       feed(new Fragmenter(row), stream, release);
     } else if (event.isPresent()) {
       free = pacer.accept(event.get());

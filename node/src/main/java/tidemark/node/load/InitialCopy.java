@@ -18,7 +18,6 @@ import tidemark.core.revision.Revision;
 import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure;
 import tidemark.core.schema.Table;
 import tidemark.node.cluster.CopyProgress;
 import tidemark.node.config.Config;
@@ -124,18 +123,19 @@ public final class InitialCopy {
   }
 
   private Catalog closeLeftOut(List<TableCopy> tables, Lsn since) throws SQLException {
-    List<Integer> leftOut =
-        tables.stream().filter(TableCopy::isLeftOut).map(copy -> copy.table().id()).toList();
-    Catalog catalog =
-        new Revision.Close(leftOut, Closure.Cause.NOT_COPIED, "It was altered during the copy.")
-            .applyTo(router.catalog())
-            .catalog()
-            .committedAt(new Moment(snapshot.lsn(), System.currentTimeMillis() * 1000));
+    List<Integer> leftOut = new ArrayList<>();
+    Catalog closed = router.catalog();
+    for (Revision.Close close : tables.stream().flatMap(copy -> copy.leftOut().stream()).toList()) {
+      leftOut.addAll(close.tables());
+      closed = close.applyTo(closed).catalog();
+    }
     if (leftOut.isEmpty()) {
       return router.catalog();
     }
+    Catalog catalog =
+        closed.committedAt(new Moment(snapshot.lsn(), System.currentTimeMillis() * 1000));
     LOG.info(
-        "altered meanwhile, and closed until copied again: {}",
+        "could not be read, and closed until copied again: {}",
         leftOut.stream().map(catalog::nameOf).toList());
     List<Table> rest = catalog.tables().stream().filter(t -> !leftOut.contains(t.id())).toList();
     for (Loader loader : loaders.values()) {

@@ -9,16 +9,20 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.revision.Revision;
 import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Closure;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
+import tidemark.node.postgres.Database;
 import tidemark.node.source.AlteredException;
 import tidemark.node.source.Source;
 import tidemark.node.task.Task;
@@ -44,7 +48,7 @@ final class TableCopy {
   private final Router.Route route;
   private final CopyMeter meter;
   private final List<Target> targets = new ArrayList<>();
-  private volatile boolean leftOut;
+  private volatile Optional<Revision.Close> leftOut = Optional.empty();
 
   TableCopy(Source.Snapshot snapshot, Router.Route route, CopyMeter meter) {
     this.snapshot = snapshot;
@@ -101,7 +105,7 @@ final class TableCopy {
 
   /** These find the copied rows that the source has changed or deleted since. */
   List<Task> checks() {
-    return pieces().mapToObj(piece -> unlessAltered(() -> check(piece))).toList();
+    return pieces().mapToObj(piece -> unlessLeftOut(() -> check(piece))).toList();
   }
 
   List<Task> removals() {
@@ -112,11 +116,11 @@ final class TableCopy {
   }
 
   List<Task> loads() {
-    return pieces().mapToObj(piece -> unlessAltered(() -> load(piece))).toList();
+    return pieces().mapToObj(piece -> unlessLeftOut(() -> load(piece))).toList();
   }
 
-  /** Whether it could not be read, and is left for capture to copy again. */
-  boolean isLeftOut() {
+  /** Closes the table if it could not be read, and so leaves it for capture to copy again. */
+  Optional<Revision.Close> leftOut() {
     return leftOut;
   }
 
@@ -124,19 +128,28 @@ final class TableCopy {
    * A large table that is altered ends the attempt, since the next is the quickest way to copy it.
    * A small one may be truncated so often that no attempt would ever get through.
    */
-  private Task unlessAltered(Task task) {
+  private Task unlessLeftOut(Task task) {
     return () -> {
       try {
-        if (!leftOut) {
+        if (leftOut.isEmpty()) {
           task.run();
         }
       } catch (AlteredException e) {
         if (snapshot.pieces(table()) > SMALL_PIECES) {
           throw e;
         }
-        leftOut = true;
+        leaveOut(Closure.Cause.NOT_COPIED, "It was altered during the copy.");
+      } catch (SQLException e) {
+        if (!Database.isUndecodable(e)) {
+          throw e;
+        }
+        leaveOut(Closure.Cause.UNDECODABLE_VALUE, Database.firstLine(e) + ".");
       }
     };
+  }
+
+  private void leaveOut(Closure.Cause cause, String detail) {
+    leftOut = Optional.of(new Revision.Close(List.of(table().id()), cause, detail));
   }
 
   boolean isBegun() {
@@ -222,7 +235,7 @@ final class TableCopy {
       RowDealer dealer = new RowDealer(route, name, loads, places);
       try {
         snapshot.read(table(), piece, group.getKey(), dealer);
-      } catch (AlteredException e) {
+      } catch (SQLException e) {
         for (Loader.Load load : loads.values()) {
           load.abandon();
         }

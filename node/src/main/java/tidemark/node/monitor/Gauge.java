@@ -21,7 +21,7 @@ public enum Gauge {
   QUEUE_BYTES("What the queues hold that some copy has yet to apply"),
   QUEUE_CAP_BYTES("How much of that throttles capture"),
   THROTTLED("Whether capture has stopped reading in the last second"),
-  WARNINGS("How many warnings the status shows"),
+  WARNINGS("How many warnings the status shows, other than of types kept as text"),
   COPIED_RATIO("How much of the first copy, or of a rebuild, is done"),
   CHANNEL_LAG_SECONDS("How far the channel is behind the source, at the first site"),
   CHANNEL_QUEUE_BYTES("What the channel's queue holds that the first site has yet to apply"),

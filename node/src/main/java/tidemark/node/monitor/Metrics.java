@@ -14,6 +14,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.TextColumns;
 
 /**
  * A status in Prometheus's format. Nothing is counted on the way of a transaction: rates come from
@@ -72,7 +73,10 @@ final class Metrics {
       set(Gauge.QUEUE_BYTES, none, status.queues().bytes());
       set(Gauge.QUEUE_CAP_BYTES, none, status.queues().capBytes());
       flag(Gauge.THROTTLED, none, status.throttled() != null);
-      set(Gauge.WARNINGS, none, status.warnings().size());
+      set(
+          Gauge.WARNINGS,
+          none,
+          status.warnings().stream().filter(each -> !TextColumns.isWarning(each)).count());
     }
     if (status.copying() != null) {
       set(Gauge.COPIED_RATIO, none, status.copying().percent() / 100.0);

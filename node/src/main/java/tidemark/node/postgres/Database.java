@@ -94,6 +94,11 @@ public final class Database {
     return "55P03".equals(failure.getSQLState()) || "40P01".equals(failure.getSQLState());
   }
 
+  /** Whether the server has met text that it cannot give in UTF-8. */
+  public static boolean isUndecodable(SQLException failure) {
+    return "22P05".equals(failure.getSQLState()) || "22021".equals(failure.getSQLState());
+  }
+
   /** The server's message, without the detail and the hint that the driver puts below it. */
   public static String firstLine(SQLException failure) {
     return String.valueOf(failure.getMessage()).lines().findFirst().orElse("");

@@ -61,6 +61,7 @@ final class Decoder {
     this.slot = slot;
     copy = slot + "_decoder_" + session.backendPid();
     session.execute(SETTINGS);
+    UnconvertedText.request(session);
     session.call("SELECT pg_copy_logical_replication_slot(?::name, ?::name, true)", slot, copy);
     session.impatient(Duration.ZERO); // A stretch is silent until all of it has been decoded.
   }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
+import tidemark.core.source.SourceEncoding;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.source.footprint.Footprint;
@@ -32,6 +33,7 @@ final class PostgresLog implements Source.Log {
   private final Lsn flushed;
   private final Timelines timelines;
   private final Source.Incarnation incarnation;
+  private final SourceEncoding encoding;
   private Optional<Rereading> reread = Optional.empty();
 
   PostgresLog(Scope scope, Database database, Source.Slot slot, Backlogs backlogs)
@@ -55,6 +57,7 @@ final class PostgresLog implements Source.Log {
                 "IDENTIFY_SYSTEM", row -> new Position(row.getInt(2), Lsn.parse(row.getString(3))))
             .orElseThrow();
     flushed = now.flushed();
+    encoding = UnconvertedText.encodingOf(session);
     timelines = Timelines.read(session, now.timeline());
     incarnation =
         new Source.Incarnation(session.text(STARTED), now.timeline(), timelines.current().begin());
@@ -63,6 +66,11 @@ final class PostgresLog implements Source.Log {
   @Override
   public Source.Incarnation incarnation() {
     return incarnation;
+  }
+
+  @Override
+  public SourceEncoding encoding() {
+    return encoding;
   }
 
   @Override
@@ -156,7 +164,11 @@ final class PostgresLog implements Source.Log {
     while (decoders.size() < plan.decoders()) {
       Scope own = owner.own(new Scope());
       try {
-        Session each = same(database.open(own, "decoder").impatient(PostgresSource.SILENCE));
+        Session each =
+            same(
+                database
+                    .open(own, "decoder", UnconvertedText.DRIVER_SETTINGS)
+                    .impatient(PostgresSource.SILENCE));
         decoders.add(new Decoder(each, slot.name()));
       } catch (SQLException e) {
         LOG.info("going on with {} decoders: {}", decoders.size(), e.getMessage());

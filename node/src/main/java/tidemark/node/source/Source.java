@@ -12,6 +12,7 @@ import tidemark.core.routing.Share;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.core.source.Event;
+import tidemark.core.source.SourceEncoding;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.SourceUri;
@@ -88,6 +89,11 @@ public interface Source {
   /** The log of the server that answers at the source's address now. */
   interface Log {
     Incarnation incarnation();
+
+    /** That of the names and values in its stream. */
+    default SourceEncoding encoding() {
+      return SourceEncoding.UTF8;
+    }
 
     /**
      * Fails unless this log goes on from the one that was read, and is to be from {@code resume}.

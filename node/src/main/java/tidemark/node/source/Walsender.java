@@ -36,9 +36,11 @@ final class Walsender implements Source.Stream {
   /** A connection that takes SQL and replication commands until it is {@link #start}ed. */
   static Session connect(Scope scope, Database database) throws SQLException {
     Map<String, String> settings = new HashMap<>(PostgresSource.REPLICATION);
+    settings.putAll(UnconvertedText.DRIVER_SETTINGS);
     settings.put("socketFactory", PacedSockets.class.getName());
     Session session = database.open(scope, "capture", settings).impatient(PostgresSource.SILENCE);
     session.execute(SETTINGS);
+    UnconvertedText.request(session);
     return session;
   }
 

@@ -61,7 +61,7 @@ WITH RECURSIVE used(oid, whole, depth) AS (
                   ' RETURN $1::text = $2::text;'
                   ' CREATE OPERATOR %2$s.= (LEFTARG = %1$s, RIGHTARG = %1$s, FUNCTION = %2$s.tidemark_text_equal)',
       name, typnamespace::regnamespace,
-      'Kept as text by Tidemark: ' || coalesce(reason, format('the extension %I cannot be installed on the replica', extname))) AS stand_in
+      'Kept as text by Tidemark: ' || coalesce(reason, 'the extension ' || extname || ' cannot be installed on the replica')) AS stand_in
     OFFSET 0) substitute,
   LATERAL (SELECT CASE
     WHEN is_array OR is_row_type OR typnamespace::regnamespace::text = 'information_schema' THEN NULL

@@ -1,0 +1,51 @@
+package tidemark.lab.product.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.fixture.Replication.refusal;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Servers;
+import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+
+/** A value without a UTF-8 form closes its table until it is corrected, and stops nothing else. */
+class EncodingTest {
+
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({"WIN1252, UTF8, €é", "SQL_ASCII, SQL_ASCII, 水"})
+  void inTheFirstCopyInTheStreamAndInAResync(String from, String to, String text) {
+    Database source = Servers.newDatabase(from);
+    String undecodable = "convert_from('\\x81', '%s')".formatted(from);
+    source.execute(
+        "CREATE TABLE copied (k int PRIMARY KEY, v text); CREATE TABLE streamed (v text)",
+        "CREATE TABLE bystander (v text PRIMARY KEY)",
+        "INSERT INTO copied VALUES (1, 'fine'), (2, %s)".formatted(undecodable));
+    try (Replication replication = Replication.between(source, Servers.newDatabase(to))) {
+      Database replica = replication.replica();
+      replication.catchUp();
+      source.execute(
+          "INSERT INTO streamed VALUES ('fine'), (%s); INSERT INTO bystander VALUES ('%s')"
+              .formatted(undecodable, text),
+          "SELECT pg_logical_emit_message(true, %s, '')".formatted(undecodable));
+      replication.catchUp();
+      assertThat(replica.rows("TABLE bystander")).containsExactly(text);
+      eventually(
+          () ->
+              assertThat(replication.cluster().status().toString())
+                  .contains("public.copied", "public.streamed", "0x81"));
+      assertThat(refusal(replica, "TABLE copied")).isEqualTo("40001");
+      assertThat(refusal(replica, "TABLE streamed")).isEqualTo("40001");
+
+      source.execute(
+          "UPDATE copied SET v = '%s' WHERE k = 2".formatted(text),
+          "DELETE FROM streamed WHERE v <> 'fine'");
+      replication.awaitOpen();
+      assertThat(replica.rows("SELECT v FROM copied ORDER BY k")).containsExactly("fine", text);
+      assertThat(replica.rows("TABLE streamed")).containsExactly("fine");
+    }
+  }
+}
