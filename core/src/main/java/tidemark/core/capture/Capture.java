@@ -230,11 +230,6 @@ public final class Capture {
     return schema.offered();
   }
 
-  /** Whether the last DDL command left it to us to ask the source for its definitions. */
-  public boolean lacksDefinitions() {
-    return schema.lacksDefinitions();
-  }
-
   /** Whether changes wait for the next cut. */
   public boolean hasItems() {
     return senders.openBytes() > 0;

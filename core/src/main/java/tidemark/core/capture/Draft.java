@@ -18,7 +18,7 @@ final class Draft {
   private Optional<Applied> applied = Optional.empty();
 
   void add(int savepoint, Revision revision) {
-    made.add(new Made(savepoint, revision instanceof Revision.Ddl ddl ? ddl.abridged() : revision));
+    made.add(new Made(savepoint, revision));
   }
 
   void rollBack(int savepoint) {
@@ -43,15 +43,6 @@ final class Draft {
       applied = Optional.of(known);
     }
     return known.result();
-  }
-
-  Optional<Revision.Ddl> lastDdl() {
-    for (int i = made.size() - 1; i >= 0; i--) {
-      if (made.get(i).revision() instanceof Revision.Ddl ddl) {
-        return Optional.of(ddl);
-      }
-    }
-    return Optional.empty();
   }
 
   boolean isEmpty() {

@@ -14,7 +14,6 @@ final class Schema {
   private final Capture.Subject subject;
   private final Map<Notice.Piece, Load> offered = new HashMap<>();
   private Router committed;
-  private boolean lacksDefinitions;
 
   Schema(Capture.Subject subject) {
     this.subject = subject;
@@ -35,7 +34,6 @@ final class Schema {
       subject.archive().accept(commit, revised.catalog());
       committed = revised;
     }
-    draft.lastDdl().ifPresent(ddl -> lacksDefinitions = ddl.definitions().isEmpty());
   }
 
   Map<Notice.Piece, Load> offered() {
@@ -44,9 +42,5 @@ final class Schema {
 
   Catalog catalog() {
     return committed.catalog();
-  }
-
-  boolean lacksDefinitions() {
-    return lacksDefinitions;
   }
 }

@@ -31,7 +31,6 @@ public sealed interface Revision extends Notice {
    * @param alteredTypes those that the command itself changed
    * @param stale relations that could not be described, or cannot be replicated as they are
    * @param tokens the tables that are to be copied again from here on, each with its token
-   * @param definitions all that only a promoted replica needs; empty if it was not looked at
    */
   record Ddl(
       String command,
@@ -43,7 +42,6 @@ public sealed interface Revision extends Notice {
       List<Integer> droppedTypes,
       List<Integer> stale,
       Map<Integer, Long> tokens,
-      String definitions,
       Sight sight)
       implements Revision {
 
@@ -51,22 +49,6 @@ public sealed interface Revision extends Notice {
     public Map<Integer, Map<Integer, String>> fills() {
       return tables.stream()
           .collect(Collectors.toMap(each -> each.table().id(), Description::fills));
-    }
-
-    /** The same, with a stand-in for its definitions, which can be large. */
-    public Ddl abridged() {
-      return new Ddl(
-          command,
-          examined,
-          tables,
-          parents,
-          types,
-          alteredTypes,
-          droppedTypes,
-          stale,
-          tokens,
-          definitions.isEmpty() ? "" : "...",
-          sight);
     }
   }
 

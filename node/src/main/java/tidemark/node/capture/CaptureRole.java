@@ -10,6 +10,7 @@ import tidemark.node.cluster.Post;
 import tidemark.node.cluster.Switchboard;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
+import tidemark.node.promote.definitions.DefinitionWatch;
 import tidemark.node.promote.sequence.SequenceWatch;
 import tidemark.node.queue.Ledgers;
 import tidemark.node.queue.QueueReader;
@@ -86,6 +87,7 @@ public final class CaptureRole {
             : Setup.await(coordinator).checkFits(config);
     notes.copied();
     SequenceWatch.start(scope, config, setup.queues());
+    DefinitionWatch.start(scope, config, setup.queues());
     Attempt attempt =
         new Attempt(
             scope,

@@ -152,10 +152,6 @@ final class Pacer {
     return capture.catalog();
   }
 
-  synchronized boolean lacksDefinitions() {
-    return capture.lacksDefinitions();
-  }
-
   synchronized void offer(Notice.Piece piece, Load load) {
     capture.offered().put(piece, load);
   }

@@ -76,10 +76,6 @@ final class Resync {
     RecopyLane small = RecopyLane.forSmallTables(scope, source, slot);
     RecopyLane large = RecopyLane.forLargeTables(scope, source, slot);
     for (long poll = SHORTEST_POLL_MILLIS; hasWork(); Thread.sleep(poll)) {
-      if (pacer.lacksDefinitions() && System.nanoTime() - definedNanos > IDLE.toNanos() / 4) {
-        recopying.define();
-        definedNanos = System.nanoTime();
-      }
       List<TableRecopy.Step> before = steps();
       lookAtWriters(recopying);
       for (RecopyLane lane : List.of(small, large)) {
@@ -96,8 +92,6 @@ final class Resync {
               : SHORTEST_POLL_MILLIS;
     }
   }
-
-  private long definedNanos = System.nanoTime();
 
   /** Also brings the list of closed tables, and the notes about them, up to date. */
   @SuppressWarnings("ReferenceEquality")
@@ -117,8 +111,7 @@ final class Resync {
       }
     }
     notes.resync(notes());
-    return pacer.lacksDefinitions()
-        || closed.values().stream().anyMatch(table -> table.isDueWithin(IDLE));
+    return closed.values().stream().anyMatch(table -> table.isDueWithin(IDLE));
   }
 
   private void lookAtWriters(Recopying recopying) throws SQLException {

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,6 +22,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.cluster.CopyProgress;
 import tidemark.node.config.Config;
+import tidemark.node.promote.definitions.DefinitionReading;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Task;
@@ -73,6 +75,7 @@ public final class InitialCopy {
       snapshot.release();
       Catalog built = closeLeftOut(tables, since);
       index(scope, built, meter, connections);
+      storeDefinitions();
       LOG.info(
           "copied {} rows in {} ms, and kept {} from an earlier attempt",
           meter.copiedRows(),
@@ -154,8 +157,14 @@ public final class InitialCopy {
       }
     }
     loader.create(router.catalog(), since, kept);
-    if (snapshot.definitions().isPresent()) {
-      loader.define(snapshot.lsn(), snapshot.definitions().get());
+  }
+
+  private void storeDefinitions() throws SQLException {
+    Optional<DefinitionReading> reading = snapshot.definitions();
+    if (reading.isPresent()) {
+      for (Loader loader : loaders.values()) {
+        loader.define(reading.get());
+      }
     }
   }
 

@@ -23,6 +23,8 @@ import tidemark.node.config.Copy;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.promote.definitions.DefinitionReading;
+import tidemark.node.promote.definitions.StoredDefinitions;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.layout.Difference;
 import tidemark.node.replica.layout.Indexes;
@@ -164,11 +166,9 @@ public final class Loader {
     }
   }
 
-  /** Keeps the source's definitions, as they are from this LSN on, for a promotion. */
-  public void define(Lsn since, String definitions) throws SQLException {
-    execute(
-        "INSERT INTO tidemark.definitions VALUES ('%s', %s) ON CONFLICT DO NOTHING"
-            .formatted(since, Sql.literal(definitions)));
+  /** Keeps a reading of the source's definitions, so that a new copy can be promoted at once. */
+  public void define(DefinitionReading reading) throws SQLException {
+    execute(StoredDefinitions.insertion(reading));
   }
 
   public Pieces pieces() {

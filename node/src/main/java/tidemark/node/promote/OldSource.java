@@ -1,14 +1,17 @@
 package tidemark.node.promote;
 
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.promote.definitions.DefinitionReader;
+import tidemark.node.promote.definitions.DefinitionReading;
 import tidemark.node.promote.sequence.SequenceReading;
-import tidemark.node.source.footprint.SourceCatalog;
 import tidemark.node.task.Scope;
 
 /** The source of a planned promotion, which has to stop taking writes. */
@@ -19,6 +22,8 @@ final class OldSource {
       SELECT pid::text FROM pg_stat_activity WHERE datname = current_database() AND usesysid IS NOT NULL
         AND coalesce(backend_type = 'client backend' AND backend_start < ?::timestamptz, true) AND application_name !~ '^tidemark '
       """;
+
+  private static final Duration DDL_TIMEOUT = Duration.ofSeconds(30);
 
   private final Session session;
   private final String database;
@@ -88,8 +93,26 @@ final class OldSource {
     }
   }
 
-  String definitions() throws SQLException {
-    return SourceCatalog.definitions(session);
+  /**
+   * All of them, as they are now. Autovacuum and Tidemark itself may still lock a table briefly.
+   */
+  String definitions() throws SQLException, InterruptedException {
+    DefinitionReader reader = new DefinitionReader(session);
+    try {
+      for (long since = System.nanoTime(); System.nanoTime() - since < DDL_TIMEOUT.toNanos(); ) {
+        Optional<DefinitionReading> reading = reader.tryRead().filter(DefinitionReading::isExact);
+        if (reading.isPresent()) {
+          return reading.get().body();
+        }
+        Thread.sleep(100);
+      }
+    } finally {
+      session.execute("SET lock_timeout = 0");
+    }
+    throw new ProblemException(
+        "cannot read the source's definitions",
+        "Although it is read-only by default now, a session keeps changing or locking its tables.",
+        "Find that session in pg_locks, end it, and try again.");
   }
 
   SequenceReading sequences() throws SQLException {

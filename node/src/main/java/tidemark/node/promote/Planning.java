@@ -12,12 +12,13 @@ import tidemark.node.config.Site;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.promote.convert.Conversion;
-import tidemark.node.promote.convert.DefinitionHistory;
+import tidemark.node.promote.convert.DefinitionChoice;
 import tidemark.node.promote.convert.Outline;
 import tidemark.node.promote.convert.Phase;
 import tidemark.node.promote.convert.Role;
 import tidemark.node.promote.convert.Spread;
 import tidemark.node.promote.convert.Steps;
+import tidemark.node.promote.definitions.StoredDefinitions;
 import tidemark.node.promote.sequence.Sequences;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.head.HeadLayout;
@@ -50,20 +51,17 @@ final class Planning {
     }
     Session first = chosen.copies().get(0).session();
     Setup setup = Setup.on(new Installation(first)).orElseThrow();
-    Catalog catalog = new Revisions(first).latest().catalog();
-    DefinitionHistory history = new DefinitionHistory(first, lsn);
-    boolean upToDate = basis.planned() || history.isUpToDate();
-    Outline outline =
-        new Outline(
-            catalog,
-            basis.planned() ? DefinitionHistory.parse(basis.definitions()) : history.definitions());
+    Revisions.Entry revision = new Revisions(first).latest();
+    Catalog catalog = revision.catalog();
+    DefinitionChoice definitions =
+        basis.planned()
+            ? DefinitionChoice.exact(catalog, basis.definitions())
+            : DefinitionChoice.among(
+                new StoredDefinitions(first).around(lsn), lsn, catalog, revision.since());
     for (Server server : chosen.all()) {
       if (server.stored("notes", String[].class).isEmpty()) {
         server.begin("planning the steps", true);
-        Steps steps = plan(server, outline, setup.plan());
-        if (!upToDate) {
-          steps.distrust();
-        }
+        Steps steps = plan(server, definitions, setup.plan());
         server.session().execute("BEGIN; " + Sql.load(getClass(), "tools.sql"));
         if (server.isHead()) {
           headLayout(setup).revertTo(server.session(), catalog, lsn);
@@ -94,9 +92,11 @@ final class Planning {
     return new HeadLayout(site, setup.plan(), setup.id(), setup.queues(), Duration.ZERO);
   }
 
-  private Steps plan(Server server, Outline outline, Plan plan) throws SQLException {
+  private Steps plan(Server server, DefinitionChoice definitions, Plan plan) throws SQLException {
+    Outline outline = definitions.outline();
     Role role = chosen.decision().roles().get(server.token());
-    Steps steps = new Steps();
+    Steps steps = new Steps(definitions.certainty());
+    definitions.caveat().ifPresent(steps::note);
     if (role == Role.HEAD) {
       HeadSteps.connect(steps, server.uri(), chosen.copies());
     }

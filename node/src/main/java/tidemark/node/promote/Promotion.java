@@ -98,6 +98,7 @@ public final class Promotion {
             Phase.UNIQUE_INDEXES,
             Phase.OTHER_INDEXES,
             Phase.CONVERT,
+            Phase.VALIDATION,
             Phase.FOREIGN_KEYS,
             Phase.REFRESH,
             Phase.TIDY)) {

@@ -8,8 +8,8 @@
  * servers, in the transaction that makes it, so a promotion that is repeated goes on where the last
  * one stopped. Start with {@link tidemark.node.promote.Promotion}.
  *
- * <p>What the log does not carry has to be on the replica beforehand. The source's definitions
- * arrive with each schema change, and {@link tidemark.node.promote.sequence.SequenceWatch} keeps a
- * recent reading of its sequences there.
+ * <p>What the log does not carry has to be on the replica beforehand. {@link
+ * tidemark.node.promote.definitions.DefinitionWatch} keeps readings of the source's definitions
+ * there, and {@link tidemark.node.promote.sequence.SequenceWatch} one of its sequences.
  */
 package tidemark.node.promote;

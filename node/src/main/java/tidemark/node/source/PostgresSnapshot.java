@@ -23,6 +23,8 @@ import tidemark.node.postgres.RowRoom;
 import tidemark.node.postgres.Sandbox;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.promote.definitions.DefinitionReader;
+import tidemark.node.promote.definitions.DefinitionReading;
 import tidemark.node.source.footprint.SourceCatalog;
 import tidemark.node.task.Scope;
 
@@ -51,7 +53,6 @@ final class PostgresSnapshot implements Source.Snapshot {
 
   private final Export export;
   private final Catalog catalog;
-  private final String definitions;
   private final long horizon;
   private final long nextTransaction;
   private final Session present;
@@ -76,7 +77,6 @@ final class PostgresSnapshot implements Source.Snapshot {
     for (Table table : catalog.tables()) {
       storage.put(table.id(), storage(session, table));
     }
-    definitions = SourceCatalog.definitions(session);
     end(session);
     attend(scope);
   }
@@ -109,7 +109,6 @@ final class PostgresSnapshot implements Source.Snapshot {
       throw new AlteredException(table);
     }
     storage.put(table.id(), new Storage(Pages.of(session, table.oid()), stamp, true));
-    definitions = "";
     end(session);
     attend(scope);
   }
@@ -179,8 +178,10 @@ final class PostgresSnapshot implements Source.Snapshot {
   }
 
   @Override
-  public Optional<String> definitions() {
-    return Optional.of(definitions);
+  public Optional<DefinitionReading> definitions() throws SQLException {
+    try (Scope reading = new Scope()) {
+      return new DefinitionReader(database.open(reading, "definitions")).tryRead();
+    }
   }
 
   @Override

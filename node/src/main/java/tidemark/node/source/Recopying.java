@@ -78,11 +78,6 @@ public final class Recopying {
     return ask("announce(?, ?::json)", notice.getClass().getSimpleName(), Json.write(notice));
   }
 
-  /** Has the definitions that a promotion needs written into the log. */
-  public Lsn define() throws SQLException {
-    return ask("report('definitions', '{}', '{}', '', '{}')");
-  }
-
   /** The table of this name, and all below it. Empty if there is none. */
   public List<Integer> tablesUnder(String name) throws SQLException {
     return session.list(

@@ -16,6 +16,7 @@ import tidemark.core.source.SourceEncoding;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.SourceUri;
+import tidemark.node.promote.definitions.DefinitionReading;
 import tidemark.node.task.Scope;
 
 /** A log with rows behind it. Connections belong to the scope that is passed in. */
@@ -44,10 +45,8 @@ public interface Source {
 
     Catalog catalog();
 
-    /**
-     * What only a promotion needs, as {@code definitions.sql} gives it. Not every source has any.
-     */
-    default Optional<String> definitions() {
+    /** What only a promotion needs, as the source has it now. Not every source has any. */
+    default Optional<DefinitionReading> definitions() throws SQLException {
       return Optional.empty();
     }
 

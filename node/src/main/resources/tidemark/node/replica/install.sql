@@ -64,8 +64,8 @@ CREATE TABLE tidemark_data.handover (handover int8 PRIMARY KEY, _tm_to int8 NOT 
 CREATE TABLE tidemark_data.inserted (_tm_to int8 NOT NULL, keys bytea NOT NULL) WITH (vacuum_truncate = off);
 ALTER TABLE tidemark_data.inserted ALTER keys SET STORAGE EXTERNAL;
 
--- For promotion: the source's defaults, constraints, views and so on, as of each change to them.
-CREATE TABLE tidemark.definitions (lsn pg_lsn PRIMARY KEY, body text NOT NULL);
+-- For promotion: the source's defaults, constraints, views and so on, as read from time to time (see DefinitionReading).
+CREATE TABLE tidemark.definitions (lsn int8 PRIMARY KEY, unchanged_until int8 NOT NULL, seen_micros int8 NOT NULL, body text NOT NULL);
 
 -- For promotion too: where the source's sequences stood when its log had reached "lsn". At most one row.
 CREATE TABLE tidemark_data.sequences (one bool PRIMARY KEY DEFAULT true, lsn int8 NOT NULL, body text NOT NULL);

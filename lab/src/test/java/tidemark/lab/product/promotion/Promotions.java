@@ -69,6 +69,14 @@ final class Promotions {
     eventually(() -> assertThat(copy.rows(query)).isNotEmpty());
   }
 
+  /** Waits until the copy has a reading of the definitions that is proven for the present LSN. */
+  static void awaitDefinitions(Replication replication, Database copy) {
+    String query =
+        "SELECT lsn FROM tidemark.definitions WHERE unchanged_until >= %d"
+            .formatted(replication.sourceLsn().bits());
+    eventually(() -> assertThat(copy.rows(query)).isNotEmpty());
+  }
+
   static Report promote(LocalCluster cluster, String... options) {
     List<String> arguments = new ArrayList<>(List.of("promote", "--yes", "--json"));
     arguments.addAll(List.of(options));

@@ -8,6 +8,7 @@ import static tidemark.lab.product.fixture.Replication.eventually;
 import static tidemark.lab.product.fixture.Replication.refusal;
 import static tidemark.lab.product.promotion.Promotions.assertSameSchema;
 import static tidemark.lab.product.promotion.Promotions.assertWritable;
+import static tidemark.lab.product.promotion.Promotions.awaitDefinitions;
 import static tidemark.lab.product.promotion.Promotions.awaitStored;
 import static tidemark.lab.product.promotion.Promotions.holdCounter;
 import static tidemark.lab.product.promotion.Promotions.promote;
@@ -64,6 +65,7 @@ class SourceLostTest {
       source.execute("UPDATE big SET v = 2 WHERE id < 9; INSERT INTO big (v) VALUES (3)");
       runAhead(trading, replica);
       awaitStored(replica, "big_all", "v = 3");
+      awaitDefinitions(replication, replica);
       replication.run().pause();
       trading.stopWriting();
       oldSnapshot.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
@@ -172,6 +174,7 @@ class SourceLostTest {
         source.execute(story.get(3));
         statement.execute("COMMIT");
       }
+      awaitDefinitions(replication, first);
       replication.catchUp();
       try (Connection blocker = holdCounter(first)) {
         source.execute(story.get(4));

@@ -149,10 +149,15 @@ public final class Conversion {
         alter + "ADD CONSTRAINT " + Sql.name(constraint.name()) + " " + constraint.definition();
     // One that the source has not validated says so itself.
     String unchecked = constraint.valid() ? add + " NOT VALID" : add;
+    String validate = alter + "VALIDATE CONSTRAINT " + Sql.name(constraint.name());
     if (constraint.kind() != Constraint.Kind.FOREIGN_KEY) {
       if (constraint.kind() == Constraint.Kind.DOMAIN || holds(constraint.owner())) {
         String vouch = TableSteps.call("vouch", kind, constraint.target(), constraint.name());
-        steps.add(Phase.CONVERT, subject, constraint.valid() ? unchecked + "; " + vouch : add);
+        boolean vouched = constraint.valid() && steps.constraintsAreProven();
+        steps.add(Phase.CONVERT, subject, vouched ? unchecked + "; " + vouch : unchecked);
+        if (constraint.valid() && !vouched) {
+          steps.add(Phase.VALIDATION, "validating " + subject, validate);
+        }
       }
     } else if (role == Role.HEAD) {
       steps.leaveOut(subject, "foreign keys cannot be enforced across shards");
@@ -167,10 +172,7 @@ public final class Conversion {
           subject,
           unchecked);
       if (constraint.valid()) {
-        steps.add(
-            Phase.FOREIGN_KEYS,
-            "validating " + subject,
-            alter + "VALIDATE CONSTRAINT " + Sql.name(constraint.name()));
+        steps.add(Phase.FOREIGN_KEYS, "validating " + subject, validate);
       }
     }
   }

@@ -1,6 +1,9 @@
 package tidemark.node.promote.convert;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import tidemark.node.Json;
 
 /**
  * What the source has beside its rows, as {@code definitions.sql} reports it. Names are quoted and
@@ -9,9 +12,19 @@ import java.util.List;
 public record Definitions(List<Item> items) {
   /** One definition. */
   sealed interface Item {
-    /** The source's OID of the relation or function that it belongs to; 0 if there is none. */
+    /**
+     * The source's OID of the relation, function or type that it belongs to; 0 if there is none.
+     */
     int owner();
   }
+
+  /**
+   * The role that owns an object, if it has less rights on the source than Tidemark.
+   *
+   * @param role not quoted
+   * @param schema the object's, not quoted
+   */
+  record Author(int owner, String role, String schema) implements Item {}
 
   /** A plain or partitioned table. */
   record Relation(
@@ -29,7 +42,8 @@ public record Definitions(List<Item> items) {
   }
 
   /** A column; {@code generated} is its expression. */
-  record Column(String name, String type, boolean notNull, String generated, boolean virtual) {
+  record Column(
+      int number, String name, String type, boolean notNull, String generated, boolean virtual) {
     String unquoted() {
       return name.startsWith("\"")
           ? name.substring(1, name.length() - 1).replace("\"\"", "\"")
@@ -64,7 +78,20 @@ public record Definitions(List<Item> items) {
       String method,
       String constraint,
       String parent)
-      implements Item {}
+      implements Item {
+    Index renamed(UnaryOperator<String> tables) {
+      return new Index(
+          owner,
+          tables.apply(table),
+          name,
+          qualifiedName,
+          unique,
+          exclusion,
+          method,
+          constraint,
+          parent);
+    }
+  }
 
   /**
    * A constraint without an index of its own.
@@ -86,6 +113,11 @@ public record Definitions(List<Item> items) {
       DOMAIN,
       FOREIGN_KEY
     }
+
+    Constraint renamed(UnaryOperator<String> tables) {
+      return new Constraint(
+          owner, kind, tables.apply(target), name, tables.apply(definition), valid, index);
+    }
   }
 
   /** A sequence, and the columns that own it or name it in their default. */
@@ -104,7 +136,11 @@ public record Definitions(List<Item> items) {
   }
 
   /** Anything that is simply run. */
-  record Statement(Stage stage, int owner, String subject, String sql) implements Item {}
+  record Statement(Stage stage, int owner, String subject, String sql) implements Item {
+    Statement renamed(UnaryOperator<String> tables) {
+      return new Statement(stage, owner, tables.apply(subject), tables.apply(sql));
+    }
+  }
 
   /** When a statement is run. */
   enum Stage {
@@ -122,6 +158,28 @@ public record Definitions(List<Item> items) {
     REFRESH,
     /** Never: it is only reported. */
     UNSUPPORTED
+  }
+
+  private record Body(
+      List<Author> authors,
+      List<Relation> relations,
+      List<Index> indexes,
+      List<Constraint> constraints,
+      List<Sequence> sequences,
+      List<Statement> statements) {}
+
+  static Definitions parse(String json) {
+    Body body = Json.read(json, Body.class);
+    return new Definitions(
+        Stream.<List<? extends Item>>of(
+                body.authors(),
+                body.relations(),
+                body.indexes(),
+                body.constraints(),
+                body.sequences(),
+                body.statements())
+            .<Item>flatMap(List::stream)
+            .toList());
   }
 
   <T extends Item> List<T> all(Class<T> kind) {

@@ -76,7 +76,8 @@ record LocalTables(Session session, Spread spread) implements Home {
     String type =
         column.type().startsWith(stored.get().type()) ? column.type() : stored.get().type();
     String generated = stored.get().generated() ? column.generated() : "";
-    return List.of(new Column(column.name(), type, false, generated, false).declaration());
+    return List.of(
+        new Column(column.number(), column.name(), type, false, generated, false).declaration());
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Parent;
@@ -30,14 +31,23 @@ public final class Outline {
   private final Map<Integer, Relation> kept = new LinkedHashMap<>();
   private final Map<Integer, Relation> leftOut = new LinkedHashMap<>();
   private final Map<Integer, List<Relation>> children = new HashMap<>();
+  private final Map<Integer, Set<Integer>> members = new HashMap<>();
+  private final Set<String> mismatches = new TreeSet<>();
 
   public Outline(Catalog catalog, Definitions definitions) {
     this.catalog = catalog;
-    this.definitions = definitions;
     definitions.all(Relation.class).forEach(relation -> leftOut.put(relation.owner(), relation));
+    Map<Integer, Relation> read = Map.copyOf(leftOut);
+    catalog.parents().forEach(parent -> members.put(parent.id(), Set.copyOf(parent.members())));
     for (Parent parent : catalog.parents()) {
-      if (leftOut.containsKey(parent.id()) && catalog.table(parent.id()).isEmpty()) {
+      if (catalog.table(parent.id()).isPresent()) {
+        continue;
+      }
+      if (read.containsKey(parent.id())
+          && parent.members().stream().allMatch(member -> isBelow(member, parent.id(), read))) {
         keep(parent.id(), Sql.name(parent), declared(parent.columns()));
+      } else {
+        mismatches.add(catalog.nameOf(parent.id()));
       }
     }
     for (Table table : catalog.tables()) {
@@ -46,7 +56,12 @@ public final class Outline {
         columns.add(
             each.place(),
             new Column(
-                Sql.name(each.name()), each.type(), false, each.expression(), !each.stored()));
+                each.number(),
+                Sql.name(each.name()),
+                each.type(),
+                false,
+                each.expression(),
+                !each.stored()));
       }
       if (keep(table.id(), Sql.name(table), columns)) {
         tables.put(table.id(), table);
@@ -57,6 +72,7 @@ public final class Outline {
         kept.put(relation.owner(), leftOut.remove(relation.owner()));
       }
     }
+    this.definitions = TableRenames.between(read, kept).applyTo(definitions);
     for (Relation relation : kept.values()) {
       parents(relation)
           .forEach(
@@ -65,8 +81,15 @@ public final class Outline {
     }
   }
 
+  private static boolean isBelow(int relation, int ancestor, Map<Integer, Relation> read) {
+    return relation == ancestor
+        || (read.containsKey(relation)
+            && read.get(relation).parents().stream().anyMatch(id -> isBelow(id, ancestor, read)));
+  }
+
   /**
-   * The catalog has the last word on names and columns: the definitions may be older, or absent.
+   * The catalog has the last word on names, columns and parents: the definitions may be older,
+   * newer, or absent.
    */
   private boolean keep(int id, String name, List<Column> columns) {
     if (catalog.isClosed(id)) {
@@ -75,33 +98,60 @@ public final class Outline {
     Relation defined =
         Optional.ofNullable(leftOut.remove(id))
             .orElse(new Relation(id, name, false, List.of(), "", List.of(), ""));
-    List<Column> merged = new ArrayList<>();
-    for (Column column : columns) {
-      merged.add(
-          defined.columns().stream()
-              .filter(each -> each.unquoted().equals(column.unquoted()))
-              .findAny()
-              .map(
-                  each ->
-                      new Column(
-                          each.name(),
-                          column.type(),
-                          each.notNull(),
-                          each.generated(),
-                          each.virtual()))
-              .orElse(column));
+    List<Column> merged = columns.stream().map(column -> merge(column, defined)).toList();
+    List<Integer> parents = defined.parents().stream().filter(each -> !hasLeft(id, each)).toList();
+    boolean sameName = bare(defined.name()).equals(bare(name));
+    if (!sameName
+        || !parents.equals(defined.parents())
+        || !names(merged).equals(names(defined.columns()))) {
+      mismatches.add(catalog.nameOf(id));
     }
     kept.put(
         id,
         new Relation(
             id,
-            bare(defined.name()).equals(bare(name)) ? defined.name() : name,
+            sameName ? defined.name() : name,
             false,
             merged,
             defined.partitionKey(),
-            defined.parents(),
+            parents,
             defined.bound()));
     return true;
+  }
+
+  /** Columns are matched by number, which outlasts a rename. */
+  private static Column merge(Column column, Relation defined) {
+    return defined.columns().stream()
+        .filter(each -> each.number() == column.number())
+        .findAny()
+        .map(
+            each ->
+                new Column(
+                    each.number(),
+                    each.unquoted().equals(column.unquoted()) ? each.name() : column.name(),
+                    column.type(),
+                    each.notNull(),
+                    column.generated().isEmpty() ? each.generated() : column.generated(),
+                    each.virtual()))
+        .orElse(column);
+  }
+
+  /** Whether the catalog shows that the relation's rows are no longer among the parent's. */
+  private boolean hasLeft(int relation, int parent) {
+    return !members
+        .getOrDefault(parent, Set.of())
+        .containsAll(members.getOrDefault(relation, Set.of(relation)));
+  }
+
+  private static List<String> names(List<Column> columns) {
+    return columns.stream().map(Column::unquoted).toList();
+  }
+
+  /**
+   * The replicated relations whose name, columns or parents are not as the definitions have them.
+   */
+  List<String> mismatches() {
+    return List.copyOf(mismatches);
   }
 
   private static String bare(String quoted) {
@@ -110,7 +160,10 @@ public final class Outline {
 
   private static List<Column> declared(List<Table.Column> columns) {
     return columns.stream()
-        .map(column -> new Column(Sql.name(column.name()), column.type(), false, "", false))
+        .map(
+            column ->
+                new Column(
+                    column.number(), Sql.name(column.name()), column.type(), false, "", false))
         .collect(Collectors.toCollection(ArrayList::new));
   }
 

@@ -6,6 +6,7 @@ public enum Phase {
   OPEN("opening the tables for writing"),
   UNIQUE_INDEXES("building unique indexes; their tables refuse writes until then"),
   OTHER_INDEXES("building the indexes that the replica lacked"),
+  VALIDATION("checking the rows against constraints that may be out of date"),
   FOREIGN_KEYS("validating foreign keys"),
   REFRESH("filling materialized views, and gathering statistics"),
   TIDY("removing Tidemark's own tables"),

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import tidemark.node.Json;
 import tidemark.node.postgres.Session;
+import tidemark.node.promote.convert.DefinitionChoice.Certainty;
 
 /** One server's steps, while they are being planned. */
 public final class Steps {
@@ -25,7 +26,16 @@ public final class Steps {
 
   private final List<Step> steps = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
-  private boolean trusted = true;
+  private final Certainty certainty;
+
+  public Steps(Certainty certainty) {
+    this.certainty = certainty;
+  }
+
+  /** Whether the rows are known to obey the checks and NOT NULL constraints of the definitions. */
+  boolean constraintsAreProven() {
+    return certainty == Certainty.EXACT;
+  }
 
   public void add(Phase phase, String subject, String sql) {
     steps.add(new Step(steps.size(), phase, subject, sql, "", false, null));
@@ -47,14 +57,6 @@ public final class Steps {
     notes.add(sentence);
   }
 
-  /** The definitions may be older than the rows, so what they say of those has to be checked. */
-  public void distrust() {
-    trusted = false;
-    note(
-        "The source was lost before it had reported the definitions after its last schema change."
-            + " Tables and columns are right; check the constraints, views and functions that it touched.");
-  }
-
   public void store(Session session) throws SQLException {
     session.call(
         """
@@ -63,6 +65,8 @@ public final class Steps {
         """,
         Json.write(steps));
     session.call(
-        "UPDATE tidemark.promotion SET notes = ?, trusted = ?", Json.write(notes), trusted);
+        "UPDATE tidemark.promotion SET notes = ?, trusted = ?",
+        Json.write(notes),
+        certainty != Certainty.UNKNOWN);
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Table;
@@ -110,24 +111,69 @@ record TableSteps(Outline outline, Home home, Steps steps) {
             relation.isPartitioned() ? " PARTITION BY " + relation.partitionKey() : "");
   }
 
+  /**
+   * Key columns are known to have no nulls. If the others are not, a check keeps new nulls out of
+   * them until the old rows have been scanned, which does not hold up readers or writers.
+   */
   private void forbidNulls(Relation relation) {
-    List<String> names =
+    Map<Boolean, List<String>> proven =
         relation.columns().stream()
             .filter(column -> column.notNull() && !column.virtual())
-            .map(Column::name)
-            .toList();
-    if (!names.isEmpty()) {
+            .collect(
+                Collectors.partitioningBy(
+                    column -> steps.constraintsAreProven() || isInEveryKey(relation, column),
+                    Collectors.mapping(Column::name, Collectors.toList())));
+    String subject = "NOT NULL on " + relation.name();
+    List<String> now = proven.get(true);
+    if (!now.isEmpty()) {
       steps.add(
           Phase.CONVERT,
-          "NOT NULL on " + relation.name(),
-          call(
-              "given",
-              relation.name(),
-              String.join(" IS DISTINCT FROM NULL AND ", names) + " IS DISTINCT FROM NULL",
-              names.stream()
-                  .map(name -> "ALTER " + name + " SET NOT NULL")
-                  .collect(Collectors.joining(", ", "ALTER TABLE " + relation.name() + " ", ""))));
+          subject,
+          call("given", relation.name(), notNull(now), setNotNull(relation, now)));
     }
+    List<String> later = proven.get(false);
+    if (later.isEmpty()) {
+      return;
+    }
+    String alter = "ALTER TABLE " + relation.name();
+    boolean hasRows = home instanceof LocalTables && !relation.isPartitioned();
+    if (hasRows) {
+      steps.add(
+          Phase.CONVERT,
+          "the check for " + subject,
+          alter
+              + " ADD CONSTRAINT _tm_not_null CHECK (%s) NO INHERIT NOT VALID"
+                  .formatted(notNull(later)));
+      steps.add(
+          Phase.VALIDATION, "validating " + subject, alter + " VALIDATE CONSTRAINT _tm_not_null");
+    }
+    steps.add(Phase.VALIDATION, subject, setNotNull(relation, later));
+    if (hasRows) {
+      steps.add(
+          Phase.VALIDATION,
+          "dropping the check for " + subject,
+          alter + " DROP CONSTRAINT _tm_not_null");
+    }
+  }
+
+  private boolean isInEveryKey(Relation relation, Column column) {
+    return outline.rowsOf(relation.owner()).stream()
+        .allMatch(
+            table ->
+                table.key().stream()
+                    .anyMatch(
+                        key ->
+                            table.columns().get(key.position()).name().equals(column.unquoted())));
+  }
+
+  private static String notNull(List<String> columns) {
+    return String.join(" IS DISTINCT FROM NULL AND ", columns) + " IS DISTINCT FROM NULL";
+  }
+
+  private static String setNotNull(Relation relation, List<String> columns) {
+    return columns.stream()
+        .map(name -> "ALTER " + name + " SET NOT NULL")
+        .collect(Collectors.joining(", ", "ALTER TABLE " + relation.name() + " ", ""));
   }
 
   private static String former(Relation relation) {

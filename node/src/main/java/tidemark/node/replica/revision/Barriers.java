@@ -33,7 +33,6 @@ import tidemark.node.replica.view.Views;
 public final class Barriers {
   private static final Logger LOG = LoggerFactory.getLogger(Barriers.class);
 
-  private static final int DEFINITIONS_KEPT = 100;
   private static final int TABLES_NAMED = 3;
 
   private static final String MEETING = Sql.load(Barriers.class, "meeting.sql");
@@ -131,9 +130,6 @@ public final class Barriers {
         session.impatient(Duration.ofMillis(silence));
       }
     }
-    if (revision instanceof Revision.Ddl ddl) {
-      define(session, step.commit(), ddl.definitions());
-    }
     if (revision instanceof Revision.Open
         && !new Revisions(session).latest().catalog().isCopyingAny()) {
       session.execute(Fragments.DELETE_UNSPENT);
@@ -215,25 +211,5 @@ public final class Barriers {
             Database.firstLine(failure),
             hint + " Tidemark then goes on by itself.");
     return new SQLException(problem.toString(), failure.getSQLState(), failure);
-  }
-
-  /**
-   * Stores the source's definitions for a promotion, and removes old ones. A promotion merges the
-   * last few, since DDL transactions that overlap do not see each other's changes. An empty one
-   * tells it that those before are out of date.
-   */
-  private static void define(Session session, Lsn commit, String definitions) throws SQLException {
-    session.call(
-        """
-        INSERT INTO tidemark.definitions VALUES (?::pg_lsn, ?) ON CONFLICT (lsn) DO UPDATE SET body = excluded.body;
-        WITH past AS (SELECT lsn, body = '' AS empty FROM tidemark.definitions
-                      WHERE lsn <= (SELECT '0/0'::pg_lsn + collected FROM tidemark_data.shard))
-        DELETE FROM tidemark.definitions WHERE lsn IN (
-          (SELECT lsn FROM past WHERE NOT empty ORDER BY lsn DESC OFFSET ?)
-          UNION ALL (SELECT lsn FROM past WHERE empty ORDER BY lsn DESC OFFSET 1))
-        """,
-        commit.toString(),
-        definitions,
-        DEFINITIONS_KEPT);
   }
 }

@@ -33,8 +33,7 @@ public final class SourceCatalog {
     queries.put("excluded", array(Selection.asLike(selection.exclude())));
     queries.put("locale", DatabaseLocale.QUERY);
     queries.put("named", array(selection.names()));
-    for (String part :
-        List.of("carried", "column", "selected", "tables", "refusals", "definitions")) {
+    for (String part : List.of("carried", "column", "selected", "tables", "refusals")) {
       queries.put(part, query(part + ".sql"));
     }
   }
@@ -82,11 +81,6 @@ public final class SourceCatalog {
         Map.of(),
         Moment.ZERO,
         read(session, NAMING, Naming.class).get(0));
-  }
-
-  /** All that the source has beside its rows, as JSON. Only a promotion needs it. */
-  public static String definitions(Session session) throws SQLException {
-    return session.text(Sql.load(SourceCatalog.class, "definitions.sql"));
   }
 
   /** The body of the function that describes what a DDL command has changed. */

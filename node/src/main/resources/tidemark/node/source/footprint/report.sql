@@ -7,7 +7,6 @@ DECLARE
   _stale oid[] := '{}';
   _each oid;
   _notice json;
-  _definitions text := '';
   _seen pg_snapshot := pg_current_snapshot();
 BEGIN
   PERFORM set_config({name}.notes(), 'busy', true);
@@ -35,19 +34,8 @@ BEGIN
   _examined := ARRAY(SELECT unnest(_examined) EXCEPT SELECT unnest(_stale));
   _among := _examined || ARRAY(SELECT unnest({name}.ancestors(oid)) FROM unnest(_examined) oid);
 
-  -- Printing them takes a third of a millisecond a table, so in a large schema capture asks for them afterwards.
-  IF $1 = 'definitions' OR (SELECT count(*) FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = '{name}') <= 200 THEN
-    BEGIN
-      PERFORM set_config('lock_timeout', '50ms', true);
-      _definitions := ({definitions});
-      RAISE SQLSTATE 'TM000'; -- Lets go of the locks that this took.
-    EXCEPTION WHEN OTHERS THEN
-      NULL;
-    END;
-  END IF;
-
   SELECT json_build_object(
-    'command', $1, 'examined', _examined::int4[], 'stale', _stale::int4[], 'tokens', $5, 'definitions', _definitions,
+    'command', $1, 'examined', _examined::int4[], 'stale', _stale::int4[], 'tokens', $5,
     'tables', (
       SELECT coalesce(json_agg(json_build_object(
         'table', described,

@@ -1,14 +1,16 @@
 -- All that a promoted replica needs beside the rows, as the JSON of a Definitions record.
 -- Run it with search_path = pg_catalog, so that every name comes out qualified.
 --
--- Printing a definition takes a share lock on the tables that it mentions. Waiting for another
--- transaction's DDL could deadlock with it, so whatever is locked is passed over and listed as "busy".
+-- Printing a definition takes a share lock on the tables that it mentions. So whatever is locked
+-- exclusively is passed over, and listed as "busy".
 WITH locked AS MATERIALIZED (
   SELECT relation AS oid FROM pg_locks
-  WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock' AND pid IS DISTINCT FROM pg_backend_pid()
+  WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock' AND relation IN (SELECT oid FROM pg_class WHERE relpersistence <> 't')
     AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
 ), busy AS MATERIALIZED (
   SELECT oid FROM locked
+  UNION
+  SELECT indrelid FROM pg_index WHERE indexrelid IN (TABLE locked)
   UNION
   SELECT CASE classid WHEN 'pg_proc'::regclass THEN objid
            WHEN 'pg_rewrite'::regclass THEN (SELECT ev_class FROM pg_rewrite WHERE oid = objid)
@@ -41,7 +43,7 @@ WITH locked AS MATERIALIZED (
   WHERE typnamespace IN (SELECT oid FROM space) AND y.oid NOT IN (SELECT oid FROM foreign_to_us)
     AND (typtype IN ('e', 'd', 'r') OR typtype = 'c' AND (SELECT relkind FROM pg_class WHERE oid = typrelid) = 'c')
 ), routine AS MATERIALIZED (
-  SELECT p.oid, prokind, proowner, proacl, proparallel, format('%s.%I(%s)', pronamespace::regnamespace, proname, oidvectortypes(proargtypes)) AS name,
+  SELECT p.oid, prokind, proowner, proacl, prosqlbody IS NOT NULL AS parsed, format('%s.%I(%s)', pronamespace::regnamespace, proname, oidvectortypes(proargtypes)) AS name,
          format('%s.%I', pronamespace::regnamespace, proname) AS bare_name,
          EXISTS (SELECT FROM pg_depend d WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND (refclassid = 'pg_class'::regclass
            OR refclassid = 'pg_type'::regclass AND EXISTS (SELECT FROM pg_type y JOIN pg_type e ON e.oid IN (y.oid, y.typelem)
@@ -88,17 +90,14 @@ WITH locked AS MATERIALIZED (
          format('CREATE %sSEQUENCE %s AS %s %s', CASE relpersistence WHEN 'u' THEN 'UNLOGGED ' END, name, seqtypid::regtype, options)
   FROM seq WHERE deptype IS DISTINCT FROM 'i'
   UNION ALL
-  SELECT CASE WHEN needs_tables THEN 'CODE' ELSE 'FOUNDATION' END, oid, oid, 'function ' || name, pg_get_functiondef(oid) FROM routine WHERE prokind <> 'a'
+  SELECT CASE WHEN needs_tables THEN 'CODE' ELSE 'FOUNDATION' END, oid, oid, 'function ' || name, pg_get_functiondef(oid)
+  FROM routine WHERE prokind <> 'a' AND NOT parsed
   UNION ALL
   SELECT 'CODE', oid, oid, 'aggregate ' || name, format('CREATE AGGREGATE %s(%s) (%s)', bare_name,
     coalesce(nullif(pg_get_function_arguments(oid), ''), '*'), concat_ws(', ', 'SFUNC = ' || aggtransfn, 'STYPE = ' || aggtranstype::regtype,
     'FINALFUNC = ' || nullif(aggfinalfn::oid, 0)::regproc, CASE WHEN aggfinalextra THEN 'FINALFUNC_EXTRA' END,
     'INITCOND = ' || quote_literal(agginitval), CASE aggkind WHEN 'h' THEN 'HYPOTHETICAL' END))
   FROM routine JOIN pg_aggregate ON aggfnoid = oid
-  UNION ALL
-  SELECT 'CODE', oid, oid, lower(word) || ' ' || name, format('CREATE %s %s%s AS %s%s', word, name, ' WITH (' || options || ')',
-         rtrim(pg_get_viewdef(oid), ';'), CASE relkind WHEN 'm' THEN ' WITH NO DATA' END)
-  FROM rel WHERE relkind IN ('v', 'm')
   UNION ALL
   SELECT 'DEFAULT', 0, oid, 'the default of ' || name, format('ALTER DOMAIN %s SET DEFAULT %s', name, pg_get_expr(typdefaultbin, 0))
   FROM typ WHERE typdefaultbin IS NOT NULL
@@ -108,24 +107,13 @@ WITH locked AS MATERIALIZED (
   UNION ALL
   SELECT 'DEFAULT', of, oid, 'sequence ' || name, CASE deptype
     WHEN 'a' THEN format('ALTER SEQUENCE %s OWNED BY %s.%s', name, of::regclass, owning_column)
-    ELSE format('ALTER TABLE %s ALTER %s ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)', of::regclass, owning_column,
+    ELSE format('ALTER TABLE %s ALTER %s SET NOT NULL; ALTER TABLE %1$s ALTER %2$s ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)', of::regclass, owning_column,
                 CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END, name, options) END
   FROM seq WHERE of IN (SELECT oid FROM rel)
   UNION ALL
   SELECT 'RULE', r.oid, t.oid, format('trigger %I on %s', tgname, name), concat(pg_get_triggerdef(t.oid), CASE WHEN tgenabled <> 'O' THEN
          format('; ALTER TABLE %s %s TRIGGER %I', name, CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END, tgname) END)
   FROM rel r JOIN pg_trigger t ON tgrelid = r.oid WHERE NOT tgisinternal AND tgparentid = 0
-  UNION ALL
-  SELECT 'RULE', r.oid, w.oid, format('rule %I on %s', rulename, name), concat(pg_get_ruledef(w.oid), CASE WHEN ev_enabled <> 'O' THEN
-         format(' ALTER TABLE %s %s RULE %I', name, CASE ev_enabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END, rulename) END)
-  FROM rel r JOIN pg_rewrite w ON ev_class = r.oid WHERE rulename <> '_RETURN'
-  UNION ALL
-  SELECT 'RULE', r.oid, p.oid, format('policy %I on %s', polname, name), format('CREATE POLICY %I ON %s AS %s FOR %s TO %s%s%s', polname, name,
-    CASE WHEN polpermissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END,
-    CASE polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE' WHEN 'd' THEN 'DELETE' ELSE 'ALL' END,
-    (SELECT string_agg(CASE role WHEN 0 THEN 'PUBLIC' ELSE role::regrole::text END, ', ') FROM unnest(polroles) role),
-    ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
-  FROM rel r JOIN pg_policy p ON polrelid = r.oid
   UNION ALL
   SELECT 'RULE', oid, 0, 'row security on ' || name, format('ALTER TABLE %s %s', name, concat_ws(', ',
          CASE WHEN relrowsecurity THEN 'ENABLE ROW LEVEL SECURITY' END, CASE WHEN relforcerowsecurity THEN 'FORCE ROW LEVEL SECURITY' END))
@@ -185,11 +173,30 @@ WITH locked AS MATERIALIZED (
     UNION ALL SELECT tableoid, oid FROM pg_event_trigger WHERE evtname !~ '^tidemark_'
     UNION ALL SELECT tableoid, oid FROM pg_publication WHERE pubname !~ '^tidemark_') other(class, oid)
   WHERE oid NOT IN (SELECT oid FROM foreign_to_us)
+), deferred(stage, owner, rank, subject, query) AS (
+  -- Printing a query keeps its tables locked until the transaction ends. So each of these is left to a query of its own.
+  SELECT CASE WHEN needs_tables THEN 'CODE' ELSE 'FOUNDATION' END, oid, oid, 'function ' || name, format('SELECT pg_get_functiondef(%s)', oid)
+  FROM routine WHERE parsed
+  UNION ALL
+  SELECT 'CODE', oid, oid, lower(word) || ' ' || name, format($$SELECT %L || rtrim(pg_get_viewdef(%s::oid), ';') || %L$$,
+         format('CREATE %s %s%s AS ', word, name, ' WITH (' || options || ')'), oid, CASE relkind WHEN 'm' THEN ' WITH NO DATA' ELSE '' END)
+  FROM rel WHERE relkind IN ('v', 'm')
+  UNION ALL
+  SELECT 'RULE', r.oid, w.oid, format('rule %I on %s', rulename, name), format('SELECT pg_get_ruledef(%s) || %L', w.oid, CASE ev_enabled WHEN 'O' THEN '' ELSE
+         format(' ALTER TABLE %s %s RULE %I', name, CASE ev_enabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END, rulename) END)
+  FROM rel r JOIN pg_rewrite w ON ev_class = r.oid WHERE rulename <> '_RETURN'
+  UNION ALL
+  SELECT 'RULE', r.oid, p.oid, format('policy %I on %s', polname, name), format(
+    $$SELECT (SELECT concat(%L, ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
+              FROM pg_policy WHERE oid = %s)$$,
+    format('CREATE POLICY %I ON %s AS %s FOR %s TO %s', polname, name, CASE WHEN polpermissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END,
+      CASE polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE' WHEN 'd' THEN 'DELETE' ELSE 'ALL' END,
+      (SELECT string_agg(CASE role WHEN 0 THEN 'PUBLIC' ELSE role::regrole::text END, ', ') FROM unnest(polroles) role)), p.oid)
+  FROM rel r JOIN pg_policy p ON polrelid = r.oid
 )
 SELECT json_build_object(
-  'transaction', coalesce(pg_current_xact_id_if_assigned()::text, '0')::int8,
-  'snapshot', pg_current_snapshot()::text,
   'busy', ARRAY(SELECT oid::int4 FROM busy WHERE oid IS NOT NULL),
+  'authors', '[]'::json,
   'relations', ARRAY(
     SELECT json_build_object('owner', oid::int4, 'name', name, 'unlogged', relpersistence = 'u',
       'columns', coalesce(columns, '[]'),
@@ -197,9 +204,9 @@ SELECT json_build_object(
       'parents', ARRAY(SELECT inhparent::int4 FROM pg_inherits WHERE inhrelid = oid ORDER BY inhseqno),
       'bound', coalesce(pg_get_expr(relpartbound, 0), ''))
     FROM rel LEFT JOIN (
-      SELECT oid, json_agg(json_build_object('name', name, 'type', type,
+      SELECT oid, json_agg(json_build_object('number', attnum, 'name', name, 'type', type,
         'not_null', attnotnull AND (oid, attnum) NOT IN (SELECT conrelid, conkey[1] FROM pg_constraint WHERE contype = 'n' AND NOT convalidated),
-        'generated', CASE attgenerated WHEN '' THEN '' ELSE expression END, 'virtual', attgenerated = 'v') ORDER BY attnum) AS columns
+        'generated', CASE attgenerated WHEN '' THEN '' ELSE coalesce(expression, '') END, 'virtual', attgenerated = 'v') ORDER BY attnum) AS columns
       FROM col GROUP BY oid) listed USING (oid)
     WHERE relkind IN ('r', 'p') ORDER BY oid),
   'indexes', ARRAY(
@@ -239,5 +246,6 @@ SELECT json_build_object(
       JOIN col USING (oid, attnum) WHERE relkind IN ('r', 'p') GROUP BY sequence) listed USING (oid)
     ORDER BY oid),
   'statements', ARRAY(
-    SELECT json_build_object('stage', stage, 'owner', owner::int4, 'subject', subject, 'sql', sql)
-    FROM statement ORDER BY rank, subject, sql))::text
+    SELECT json_build_object('stage', stage, 'owner', owner::int4, 'subject', subject, 'sql', sql, 'query', query)
+    FROM (SELECT *, NULL AS query FROM statement UNION ALL SELECT stage, owner, rank, subject, NULL, query FROM deferred) listed
+    ORDER BY rank, subject, sql))::text

@@ -1,0 +1,23 @@
+package tidemark.node.promote.definitions;
+
+import tidemark.core.log.Lsn;
+
+/**
+ * The source's definitions, as they were read once.
+ *
+ * @param lsn the end of the WAL when the reading ended: it has nothing that was committed later
+ * @param unchangedUntil no DDL was committed between {@code lsn} and here; zero if the reading
+ *     overlapped with DDL, or passed over a locked table
+ * @param seenMicros the source's time when these were last known to be its definitions
+ * @param body the JSON of {@code definitions.sql}
+ */
+public record DefinitionReading(Lsn lsn, Lsn unchangedUntil, long seenMicros, String body) {
+  /** Whether these are proven to be the definitions at that LSN. */
+  public boolean isExactAt(Lsn wanted) {
+    return wanted.covers(lsn) && unchangedUntil.covers(wanted);
+  }
+
+  public boolean isExact() {
+    return isExactAt(lsn);
+  }
+}

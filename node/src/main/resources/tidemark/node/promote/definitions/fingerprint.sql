@@ -1,0 +1,40 @@
+-- A text that changes whenever a definition does. It locks no table of a user's.
+--
+-- A changed catalog row is a new row version, with a new xmin. pg_class is hashed by its content instead, since
+-- TRUNCATE and VACUUM FULL replace its rows too. Temporary objects are skipped.
+WITH temporary_relation AS MATERIALIZED (SELECT oid FROM pg_class WHERE relpersistence = 't'),
+     temporary_schema AS MATERIALIZED (SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_(toast_)?temp_')
+SELECT concat_ws(' ', count(*), sum(xmin::text::int8), (
+  SELECT sum(hashtextextended(concat_ws(' ', oid, relname, relnamespace, relowner, relacl, reloptions, relpersistence, relispartition,
+                                        relpartbound, relrowsecurity, relforcerowsecurity, relreplident, relispopulated) COLLATE "C", 0))
+  FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relkind <> 't'))
+FROM (
+  SELECT xmin FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0 AND attrelid NOT IN (TABLE temporary_relation)
+  UNION ALL SELECT xmin FROM pg_attrdef WHERE adrelid NOT IN (TABLE temporary_relation)
+  UNION ALL SELECT xmin FROM pg_index WHERE indrelid NOT IN (TABLE temporary_relation)
+  UNION ALL SELECT xmin FROM pg_trigger WHERE tgrelid NOT IN (TABLE temporary_relation)
+  UNION ALL SELECT xmin FROM pg_rewrite WHERE ev_class NOT IN (TABLE temporary_relation)
+  UNION ALL SELECT xmin FROM pg_sequence WHERE seqrelid NOT IN (TABLE temporary_relation)
+  UNION ALL SELECT xmin FROM pg_inherits WHERE inhrelid NOT IN (TABLE temporary_relation)
+  UNION ALL SELECT xmin FROM pg_constraint WHERE connamespace NOT IN (TABLE temporary_schema)
+  UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typnamespace NOT IN (TABLE temporary_schema)
+  UNION ALL SELECT xmin FROM pg_proc WHERE (oid >= 16384 OR proacl IS NOT NULL) AND pronamespace NOT IN (TABLE temporary_schema)
+  UNION ALL SELECT xmin FROM pg_namespace WHERE oid NOT IN (TABLE temporary_schema)
+  UNION ALL SELECT xmin FROM pg_description WHERE objoid >= 16384
+  -- ALTER SEQUENCE ... OWNED BY changes nothing else.
+  UNION ALL SELECT xmin FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid IN (SELECT seqrelid FROM pg_sequence EXCEPT TABLE temporary_relation)
+  UNION ALL SELECT xmin FROM pg_enum
+  UNION ALL SELECT xmin FROM pg_policy
+  UNION ALL SELECT xmin FROM pg_statistic_ext
+  UNION ALL SELECT xmin FROM pg_extension
+  UNION ALL SELECT xmin FROM pg_default_acl
+  UNION ALL SELECT xmin FROM pg_event_trigger
+  UNION ALL SELECT xmin FROM pg_publication
+  UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
+  UNION ALL SELECT xmin FROM pg_opclass WHERE oid >= 16384
+  UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
+  UNION ALL SELECT xmin FROM pg_collation WHERE oid >= 16384
+  UNION ALL SELECT xmin FROM pg_ts_config WHERE oid >= 16384
+  UNION ALL SELECT xmin FROM pg_database WHERE datname = current_database()
+  UNION ALL SELECT hashtext(concat_ws(' ', oid, rolname, rolsuper) COLLATE "C")::oid::text::xid FROM pg_roles
+) versions
