@@ -3,6 +3,7 @@ package tidemark.lab;
 import tidemark.lab.bench.BenchCommand;
 import tidemark.lab.bench.PlotCommand;
 import tidemark.lab.demo.DemoCommand;
+import tidemark.lab.fuzz.FuzzCommand;
 import tidemark.lab.generator.GeneratorCommand;
 import tidemark.lab.scenario.ScenarioCommand;
 import tidemark.node.cli.Tidemark;
@@ -19,6 +20,7 @@ public final class Lab {
             new BenchCommand(),
             new PlotCommand(),
             new ScenarioCommand(),
+            new FuzzCommand(),
             new GeneratorCommand()));
   }
 }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
@@ -29,6 +30,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Scratch scratch;
   private final Shape shape;
+  private final Optional<Path> launcher;
   private final List<Database> heads;
   private final Map<String, Child> nodes = new LinkedHashMap<>();
   private final Map<String, String> settings;
@@ -44,6 +46,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Map<String, Map<String, String>> ownSettings = new HashMap<>();
     private final List<String> jvmOptions = new ArrayList<>();
     private Shape shape = Shape.SMALL;
+    private Optional<Path> launcher = Optional.empty();
 
     private Builder(String sourceUri, List<Database> heads) {
       this.heads = heads;
@@ -92,6 +95,12 @@ public final class LocalCluster implements AutoCloseable {
       return this;
     }
 
+    /** Runs nodes and commands through the {@code tidemark} script of another build. */
+    public Builder launcher(Path script) {
+      launcher = Optional.of(script.toAbsolutePath());
+      return this;
+    }
+
     /** Adds a JVM option for every node. */
     public Builder jvmOption(String option) {
       jvmOptions.add(option);
@@ -122,6 +131,7 @@ public final class LocalCluster implements AutoCloseable {
   private LocalCluster(Scratch scratch, Builder wanted) {
     this.scratch = scratch;
     shape = wanted.shape;
+    launcher = wanted.launcher;
     heads = wanted.heads;
     ownSettings = wanted.ownSettings;
     settings = shape.equals(Shape.RUN) ? new LinkedHashMap<>() : members();
@@ -133,9 +143,15 @@ public final class LocalCluster implements AutoCloseable {
     }
     for (Shape.Node node : shape.nodes()) {
       String mainClass = wanted.mainClasses.getOrDefault(node.name(), MAIN_CLASS);
-      List<String> command = Jvm.command(wanted.jvmOptions, mainClass, arguments(node));
+      List<String> command = commandLine(wanted.jvmOptions, mainClass, arguments(node));
       nodes.put(node.name(), Child.start(scratch, node.name(), command));
     }
+  }
+
+  private List<String> commandLine(List<String> options, String mainClass, List<String> arguments) {
+    return launcher
+        .map(script -> Stream.concat(Stream.of(script.toString()), arguments.stream()).toList())
+        .orElseGet(() -> Jvm.command(options, mainClass, arguments));
   }
 
   /** Changes the cluster file, as {@link Builder#set} does. A node reads it when it starts. */
@@ -279,7 +295,8 @@ public final class LocalCluster implements AutoCloseable {
     List<String> all = new ArrayList<>(List.of(arguments));
     all.add(
         shape.equals(Shape.RUN) ? "--data-dir=" + dataFolder("run") : "--config=" + configFile());
-    return Child.java(scratch, arguments[0] + "-" + commands.incrementAndGet(), MAIN_CLASS, all);
+    String name = arguments[0] + "-" + commands.incrementAndGet();
+    return Child.start(scratch, name, commandLine(Jvm.shortLived(), MAIN_CLASS, all));
   }
 
   /** The end of every node's log, to explain a failure. */

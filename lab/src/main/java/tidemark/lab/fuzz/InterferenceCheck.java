@@ -1,0 +1,68 @@
+package tidemark.lab.fuzz;
+
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.regex.Pattern;
+import tidemark.lab.fuzz.FindingException.Kind;
+
+/**
+ * Recognizes harm to the source. The workload has no publication and no advisory lock, and names
+ * nothing "tidemark", so an error or a lock wait that involves one of these is Tidemark's doing.
+ */
+final class InterferenceCheck {
+  /** With these the server logs each lock wait, with the functions that it happened in. */
+  static final Map<String, String> SERVER_SETTINGS =
+      Map.of("log_lock_waits", "on", "deadlock_timeout", "15ms", "log_line_prefix", "%a|");
+
+  /** What the workload's event trigger logs when it fires for DDL that is not the workload's. */
+  static final String FOREIGN_DDL = "audit of foreign DDL";
+
+  private static final Pattern TIDEMARKS_ERROR = Pattern.compile("publication|publish|tidemark");
+
+  /** The classes are pg_publication, pg_publication_rel and pg_publication_namespace. */
+  private static final Pattern TIDEMARKS_LOCK =
+      Pattern.compile("tidemark|advisory lock|of class (6104|6106|6237) ");
+
+  private static final Pattern ENTRY_START =
+      Pattern.compile("(?m)^(?=[^|\\n]*\\|(LOG|WARNING|ERROR|FATAL): )");
+
+  private final boolean enabled;
+  private int charactersChecked;
+
+  InterferenceCheck(boolean enabled) {
+    this.enabled = enabled;
+  }
+
+  void checkError(SQLException error, String statement) {
+    // A session that is killed may be anywhere, also in one of Tidemark's functions.
+    boolean killed = "57P01".equals(error.getSQLState());
+    if (enabled && !killed && TIDEMARKS_ERROR.matcher(error.getMessage()).find()) {
+      throw new FindingException(
+          Kind.SOURCE_ERROR,
+          "%s%nfailed with %s: %s".formatted(statement, error.getSQLState(), error.getMessage()));
+    }
+  }
+
+  /**
+   * Checks what is new in the source's server log.
+   *
+   * @param installing whether Tidemark may still be creating its objects, which any audit will see
+   */
+  void checkServerLog(String log, boolean installing) {
+    if (!enabled) {
+      return;
+    }
+    for (String entry : ENTRY_START.split(log.substring(charactersChecked))) {
+      boolean inWorkload = entry.startsWith(SourceSession.APPLICATION);
+      if (inWorkload
+          && entry.contains("still waiting for")
+          && TIDEMARKS_LOCK.matcher(entry).find()) {
+        throw new FindingException(Kind.SOURCE_WAIT, "the source logged:\n" + entry.strip());
+      }
+      if (entry.contains("LOG:  " + FOREIGN_DDL) && (inWorkload || !installing)) {
+        throw new FindingException(Kind.USER_TRIGGER_FIRED, "the source logged:\n" + entry.strip());
+      }
+    }
+    charactersChecked = log.length();
+  }
+}

@@ -1,0 +1,172 @@
+package tidemark.lab.fuzz;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import tidemark.core.log.Lsn;
+import tidemark.lab.fuzz.FindingException.Kind;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Wait;
+
+/** One client of the replica. A read is empty if the server as a whole refused it, or was away. */
+final class ReplicaReader implements AutoCloseable {
+  private static final String TABLES =
+      """
+      SELECT format('%I.%I', n.nspname, c.relname)
+      FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+      WHERE c.relkind = 'v' AND n.nspname !~ '^(pg_|tidemark|information_schema)' ORDER BY 1""";
+
+  /** The outer join gives the LSN for an empty table too. */
+  private static final String ONE_TABLE =
+      """
+      SELECT tidemark.consistent_lsn(), t.*
+      FROM (SELECT) one LEFT JOIN (SELECT true, * FROM %s) t ON true""";
+
+  /** Transaction rollbacks (40001 above all), lost connections, and servers that shut down. */
+  private static final Pattern RETRYABLE = Pattern.compile("40...|08...|57P0.");
+
+  private static final Set<String> UNKNOWN_NAME = Set.of("42P01", "3F000");
+
+  private final Database head;
+  private final Random random;
+  private Connection connection;
+  private Lsn highest = Lsn.ZERO;
+
+  private interface Reading<T> {
+    Optional<T> run() throws SQLException;
+  }
+
+  ReplicaReader(Database head, long seed) {
+    this.head = head;
+    random = new Random(seed);
+  }
+
+  /** One of the kinds of read, at random. */
+  Optional<ReplicaRead> readAnything() {
+    return switch (random.nextInt(8)) {
+      case 0 -> readAll(Duration.ofMillis(random.nextInt(150)));
+      case 1, 2, 3 -> readAll(Duration.ZERO);
+      default -> attempt(this::readOneTable);
+    };
+  }
+
+  /** Reads every table in one snapshot, which is first left to age. */
+  Optional<ReplicaRead> readAll(Duration age) {
+    return attempt(
+        () -> {
+          Queries.execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+          Lsn lsn = queryLsn();
+          List<String> tables = new ArrayList<>(Queries.column(connection, TABLES));
+          Collections.shuffle(tables, random);
+          Wait.sleep(age);
+          Map<String, TableContent> answers = new TreeMap<>();
+          Set<String> refused = new HashSet<>();
+          Queries.execute(connection, "SAVEPOINT reading");
+          for (String table : tables) {
+            try {
+              answers.put(table, TableContent.read(connection, table));
+            } catch (SQLException e) {
+              if (!UNKNOWN_NAME.contains(e.getSQLState())) {
+                requireRetryable(e, table + " at " + lsn);
+                refused.add(table);
+              }
+              Queries.execute(connection, "ROLLBACK TO reading");
+            }
+          }
+          Queries.execute(connection, "COMMIT");
+          return Optional.of(new ReplicaRead(lsn, queryLsn(), answers, refused, true));
+        });
+  }
+
+  /** Reads a table and the LSN in one READ COMMITTED statement. */
+  private Optional<ReplicaRead> readOneTable() throws SQLException {
+    queryLsn();
+    List<String> tables = Queries.column(connection, TABLES);
+    if (tables.isEmpty()) {
+      return Optional.empty();
+    }
+    String table = tables.get(random.nextInt(tables.size()));
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(ONE_TABLE.formatted(table))) {
+      List<String> columns = TableContent.columnNames(result);
+      List<List<String>> rows = Queries.rows(result);
+      Lsn lsn = movedForward(Lsn.parse(rows.get(0).get(0)));
+      int width = columns.size();
+      TableContent content =
+          TableContent.of(
+              columns.subList(2, width),
+              rows.stream()
+                  .filter(row -> row.get(1) != null)
+                  .map(row -> row.subList(2, width))
+                  .toList());
+      return Optional.of(new ReplicaRead(lsn, lsn, Map.of(table, content), Set.of(), false));
+    } catch (SQLException e) {
+      if (!UNKNOWN_NAME.contains(e.getSQLState())) {
+        requireRetryable(e, table);
+      }
+      return Optional.empty();
+    }
+  }
+
+  Optional<Lsn> consistentLsn() {
+    return attempt(() -> Optional.of(queryLsn()));
+  }
+
+  private Lsn queryLsn() throws SQLException {
+    return movedForward(Lsn.parse(Queries.value(connection, "SELECT tidemark.consistent_lsn()")));
+  }
+
+  private Lsn movedForward(Lsn lsn) {
+    if (!lsn.covers(highest)) {
+      throw new FindingException(
+          Kind.LSN_MOVED_BACKWARD, "a reader saw %s, and then %s".formatted(highest, lsn));
+    }
+    highest = lsn;
+    return lsn;
+  }
+
+  private <T> Optional<T> attempt(Reading<T> reading) {
+    try {
+      if (connection == null) {
+        connection = Queries.connect(head, "reader");
+      }
+      return reading.run();
+    } catch (SQLException e) {
+      close();
+      // Until Tidemark has set the replica up, its functions do not exist.
+      if (!highest.equals(Lsn.ZERO)) {
+        requireRetryable(e, "the consistent LSN");
+      }
+      Wait.sleep(Duration.ofMillis(50));
+      return Optional.empty();
+    }
+  }
+
+  private static void requireRetryable(SQLException e, String what) {
+    if (!RETRYABLE.matcher(String.valueOf(e.getSQLState())).matches()) {
+      throw new FindingException(
+          Kind.READ_ERROR,
+          "reading %s failed with %s: %s".formatted(what, e.getSQLState(), e.getMessage()));
+    }
+  }
+
+  @Override
+  public void close() {
+    if (connection != null) {
+      Queries.discard(connection);
+      connection = null;
+    }
+  }
+}

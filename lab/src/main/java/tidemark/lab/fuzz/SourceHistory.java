@@ -1,0 +1,127 @@
+package tidemark.lab.fuzz;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.lab.fuzz.FindingException.Kind;
+import tidemark.lab.fuzz.SourceState.Promise;
+import tidemark.lab.fuzz.SourceState.SourceTable;
+
+/** The source's state after each commit of a round, by which reads of the replica are judged. */
+final class SourceHistory {
+  private final List<SourceState> states = new ArrayList<>();
+  private final FuzzCounts counts;
+
+  SourceHistory(FuzzCounts counts) {
+    this.counts = counts;
+    states.add(new SourceState(0, Lsn.ZERO, Lsn.ZERO, Map.of()));
+  }
+
+  void add(SourceState state) {
+    states.add(state);
+  }
+
+  void replaceLatestTables(Map<String, SourceTable> tables) {
+    SourceState old = latest();
+    states.set(states.size() - 1, new SourceState(old.line(), old.before(), old.after(), tables));
+  }
+
+  SourceState latest() {
+    return states.get(states.size() - 1);
+  }
+
+  /**
+   * Fails unless the whole read equals one state that the source may have had at its LSN. There are
+   * two only if the LSN lies in the few bytes of WAL that were written while a commit ran. Every
+   * commit that began before the read ended must have been added.
+   */
+  void check(ReplicaRead read) {
+    FindingException first = null;
+    for (int i = states.size() - 1; i >= 0; i--) {
+      SourceState state = states.get(i);
+      if (state.before().covers(read.lsn())) {
+        continue;
+      }
+      Optional<FindingException> difference = difference(read, i);
+      if (difference.isEmpty()) {
+        count(read, state);
+        return;
+      }
+      first = first == null ? difference.get() : first;
+      if (read.lsn().covers(state.after())) {
+        break;
+      }
+    }
+    throw first;
+  }
+
+  private Optional<FindingException> difference(ReplicaRead read, int index) {
+    SourceState state = states.get(index);
+    String where =
+        " at %s, after the commit in line %d (%s)"
+            .formatted(
+                read.lsn(),
+                state.line(),
+                read.complete()
+                    ? "in a snapshot that ended at " + read.lsnAfterwards()
+                    : "in one statement");
+    for (Map.Entry<String, TableContent> answer : read.answers().entrySet()) {
+      String name = answer.getKey();
+      SourceTable table = state.tables().get(name);
+      if (table == null) {
+        return finding(Kind.EXTRA_TABLE, name + " answers, but the source lacks it" + where);
+      }
+      TableContent expected = table.content().orElse(answer.getValue());
+      if (!expected.equals(answer.getValue())) {
+        String how = expected.differenceFrom(answer.getValue());
+        return finding(Kind.WRONG_ANSWER, name + " differs" + where + ": " + how);
+      }
+    }
+    for (Map.Entry<String, SourceTable> table : state.tables().entrySet()) {
+      String name = table.getKey();
+      if (read.complete()
+          && table.getValue().promise() != Promise.MAY_BE_MISSING
+          && !read.answers().containsKey(name)
+          && !read.refused().contains(name)
+          && !goneBy(read.lsnAfterwards(), name, index)) {
+        return finding(Kind.MISSING_TABLE, name + " is unknown on the replica" + where);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** PostgreSQL looks names up outside the snapshot, so one that has gone since is gone for it. */
+  private boolean goneBy(Lsn lsn, String name, int index) {
+    long oid = states.get(index).tables().get(name).oid();
+    return states.subList(index + 1, states.size()).stream()
+        .filter(later -> !later.before().covers(lsn))
+        .map(later -> later.tables().get(name))
+        .anyMatch(
+            table ->
+                table == null || table.oid() != oid || table.promise() == Promise.MAY_BE_MISSING);
+  }
+
+  private static Optional<FindingException> finding(Kind kind, String detail) {
+    return Optional.of(new FindingException(kind, detail));
+  }
+
+  private void count(ReplicaRead read, SourceState state) {
+    for (String name : read.answers().keySet()) {
+      boolean known = state.tables().get(name).content().isPresent();
+      counts.add(known ? FuzzCounts.Count.READS_COMPARED : FuzzCounts.Count.READS_NOT_COMPARED, 1);
+    }
+    counts.add(FuzzCounts.Count.READS_REFUSED, read.refused().size());
+  }
+
+  /** The tables that refused a read of the latest state, other than those that may stay closed. */
+  List<String> wronglyClosed(ReplicaRead read) {
+    Map<String, SourceTable> tables = latest().tables();
+    return read.refused().stream()
+        .filter(
+            name -> !tables.containsKey(name) || tables.get(name).promise() == Promise.MUST_OPEN)
+        .sorted()
+        .toList();
+  }
+}

@@ -1,0 +1,234 @@
+package tidemark.lab.fuzz;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import tidemark.core.log.Lsn;
+import tidemark.lab.fuzz.FindingException.Kind;
+import tidemark.lab.fuzz.FuzzCounts.Count;
+import tidemark.lab.rig.Child;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.Site;
+import tidemark.lab.rig.Wait;
+
+/** The servers of one round. It runs steps on them, and throws at the first finding. */
+final class StepRunner implements AutoCloseable {
+  /** The session whose transaction touches no table, and is left open by {@code settle}. */
+  static final int UNRELATED_SESSION = 9;
+
+  private static final Shape ONE_NODE = Shape.parse("coordination+queue+capture+gate+apply");
+
+  /** Only processes are killed, so nothing needs to reach the disk. */
+  private static final Map<String, String> SMALL_SERVER =
+      Map.of("shared_buffers", "32MB", "fsync", "off", "jit", "off");
+
+  private final Optional<Path> launcher;
+  private final Duration timeout;
+  private final FuzzCounts counts;
+  private final StatementLog log = new StatementLog();
+  private final InterferenceCheck interference;
+  private final SourceHistory history;
+  private Postgres sourceServer;
+  private Database source;
+  private SourceDriver driver;
+  private Site replica;
+  private LocalCluster tidemark;
+  private BackgroundReaders backgroundReaders;
+  private ReplicaReader reader;
+  private boolean installing = true;
+
+  StepRunner(Optional<Path> launcher, Duration timeout, boolean readsOnly, FuzzCounts counts) {
+    this.launcher = launcher;
+    this.timeout = timeout;
+    this.counts = counts;
+    interference = new InterferenceCheck(!readsOnly);
+    history = new SourceHistory(counts);
+  }
+
+  /** Returns false for a statement that has failed or is still waiting. */
+  boolean run(Step step) throws SQLException {
+    int line = log.add(step);
+    boolean succeeded = true;
+    if (step instanceof Step.Sql sql) {
+      succeeded = driver.execute(sql, line);
+    } else if (step instanceof Step.Control control) {
+      perform(control.action(), control.argument());
+    }
+    checkBackground();
+    return succeeded;
+  }
+
+  private void perform(Step.Action action, String argument) throws SQLException {
+    if (action.name().startsWith("KILL") || action.name().startsWith("CRASH")) {
+      counts.add(Count.KILLS, 1);
+    }
+    switch (action) {
+      case SERVERS -> startServers(argument.split(" "));
+      case START_TIDEMARK -> startTidemark();
+      case CATCH_UP -> catchUp();
+      case SETTLE -> settle();
+      case EXPECT_OPEN -> expectOpen(argument);
+      case RESYNC -> tidemark.command("resync", "--no-wait", argument).awaitExit(timeout);
+      case CANCEL -> driver.cancel(Integer.parseInt(argument));
+      case KILL_SESSION -> driver.kill(Integer.parseInt(argument));
+      case KILL_TIDEMARK -> tidemark.nodes().forEach(Child::restart);
+      case KILL_TIDEMARK_CONNECTIONS -> driver.killTidemarksConnections();
+      case CRASH_SOURCE -> {
+        crash(sourceServer);
+        driver.close();
+        // The WAL may now end below the latest state's LSN, which could then never be reached.
+        driver.execute(new Step.Sql(SourceSession.SUPERUSER, "SELECT"), log.lines().size());
+      }
+      case CRASH_REPLICA -> crash(replica.servers().get(Integer.parseInt(argument)).postgres());
+    }
+  }
+
+  private void startServers(String[] versionAndShards) {
+    Map<String, String> settings = new HashMap<>(SMALL_SERVER);
+    settings.putAll(InterferenceCheck.SERVER_SETTINGS);
+    settings.put("wal_writer_delay", "10ms");
+    settings.put("max_prepared_transactions", "10");
+    // The least there is, so that a transaction of a thousand rows is streamed.
+    settings.put("logical_decoding_work_mem", "64kB");
+    sourceServer = Postgres.start(Postgres.Version.valueOf(versionAndShards[0]), settings);
+    source = sourceServer.createDatabase("source");
+    driver = new SourceDriver(source, history, interference, log, counts, timeout);
+    Site.Layout layout = Site.Layout.of(Integer.parseInt(versionAndShards[1]), 1);
+    replica = Site.start(layout, () -> Postgres.start(SMALL_SERVER));
+  }
+
+  private void startTidemark() {
+    LocalCluster.Builder cluster =
+        LocalCluster.between(source.uri(), replica)
+            .shape(ONE_NODE)
+            .channels(4)
+            .jvmOption("-XX:TieredStopAtLevel=1");
+    launcher.ifPresent(cluster::launcher);
+    tidemark = cluster.start();
+    Database head = replica.heads().get(0).database();
+    backgroundReaders = new BackgroundReaders(head);
+    reader = new ReplicaReader(head, 0);
+  }
+
+  private static void crash(Postgres server) {
+    server.halt();
+    server.restart();
+  }
+
+  private void checkBackground() {
+    if (tidemark != null) {
+      backgroundReaders.checkAgainst(history);
+      if (!tidemark.nodes().stream().allMatch(Child::isAlive)) {
+        throw new FindingException(Kind.REPLICA_STOPPED, "Tidemark has exited");
+      }
+    }
+  }
+
+  /** Returns a read of all tables in the source's latest state. */
+  private ReplicaRead catchUp() {
+    Lsn goal = history.latest().after();
+    List<ReplicaRead> read = new ArrayList<>();
+    boolean reached =
+        await(
+            () -> {
+              if (reader.consistentLsn().filter(lsn -> lsn.covers(goal)).isPresent()) {
+                reader.readAll(Duration.ZERO).ifPresent(read::add);
+              }
+              return !read.isEmpty();
+            });
+    if (!reached) {
+      throw new FindingException(
+          Kind.REPLICA_STOPPED,
+          "the consistent LSN did not reach %s in %d s; it is %s"
+              .formatted(
+                  goal,
+                  timeout.toSeconds(),
+                  reader.consistentLsn().map(Lsn::toString).orElse("refused")));
+    }
+    history.check(read.get(0));
+    interference.checkServerLog(sourceServer.log(), installing);
+    installing = false;
+    return read.get(0);
+  }
+
+  private void settle() throws SQLException {
+    driver.rollBackAllBut(UNRELATED_SESSION);
+    driver.rereadLatestState();
+    List<String> closed = new ArrayList<>();
+    boolean opened =
+        await(
+            () -> {
+              closed.clear();
+              closed.addAll(history.wronglyClosed(catchUp()));
+              return closed.isEmpty();
+            });
+    if (!opened) {
+      throw new FindingException(
+          Kind.STAYS_CLOSED,
+          "%s still refuse reads after %d s".formatted(closed, timeout.toSeconds()));
+    }
+  }
+
+  private void expectOpen(String table) {
+    if (history.wronglyClosed(catchUp()).contains(table)) {
+      throw new FindingException(
+          Kind.CLOSED_FOR_NEW_PARTITION,
+          table + " refuses reads after a new partition was created");
+    }
+  }
+
+  private boolean await(BooleanSupplier condition) {
+    return Wait.until(
+        timeout,
+        () -> {
+          checkBackground();
+          return condition.getAsBoolean();
+        });
+  }
+
+  SourceDriver source() {
+    return driver;
+  }
+
+  SourceState latestState() {
+    return history.latest();
+  }
+
+  List<String> statementLog() {
+    return log.lines();
+  }
+
+  /** What Tidemark says of itself, and its whole log. */
+  String diagnosis() {
+    if (tidemark == null) {
+      return "";
+    }
+    Child status = tidemark.command("status");
+    Wait.until(timeout, () -> !status.isAlive());
+    return status.log()
+        + tidemark.nodes().stream().map(Child::log).collect(Collectors.joining("\n", "\n", ""));
+  }
+
+  @Override
+  @SuppressWarnings("EmptyTryBlock")
+  public void close() {
+    try (Postgres last = sourceServer;
+        Site site = replica;
+        SourceDriver sessions = driver;
+        LocalCluster cluster = tidemark;
+        ReplicaReader one = reader;
+        BackgroundReaders others = backgroundReaders) {
+      // Closes those that were started, in reverse order.
+    }
+  }
+}

@@ -1,0 +1,23 @@
+-- Each table and parent of the source, and what docs/data.md promises of it. It locks none of them.
+WITH RECURSIVE relation AS (
+  SELECT c.oid, format('%I.%I', n.nspname, c.relname) AS name,
+         c.relpersistence = 'u' AS unlogged,
+         NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped) AS no_columns,
+         c.relkind = 'r'
+           AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped)
+           AND NOT EXISTS (SELECT FROM pg_index
+                           WHERE indrelid = c.oid AND indimmediate AND indisvalid
+                             AND CASE c.relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END)
+           AS virtual_without_key
+  FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+  WHERE c.relkind IN ('r', 'p') AND n.nspname !~ '^(pg_|tidemark|information_schema)'
+), unfit AS (
+  SELECT oid FROM relation WHERE unlogged OR virtual_without_key
+  UNION
+  SELECT inhparent FROM pg_inherits JOIN unfit ON unfit.oid = inhrelid
+)
+SELECT name, oid,
+       CASE WHEN unlogged OR no_columns THEN 'MAY_BE_MISSING'
+            WHEN oid IN (TABLE unfit) THEN 'MAY_STAY_CLOSED'
+            ELSE 'MUST_OPEN' END
+FROM relation
