@@ -44,7 +44,8 @@ public final class ApplyRole {
 
   private void follow(Scope role) throws Exception {
     coordinator.awaitConnection();
-    Shift.Means means = new Shift.Means(config, Setup.await(coordinator), ledgers, new Signal());
+    Setup setup = Setup.await(coordinator).inForceFor(role, coordinator);
+    Shift.Means means = new Shift.Means(config, setup, ledgers, new Signal());
     ledgers.connect(); // Until then the channels are better off where they are.
     long queues = means.setup().queues();
     new GateLinks(

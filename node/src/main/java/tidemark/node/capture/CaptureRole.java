@@ -71,6 +71,7 @@ public final class CaptureRole {
     Notes notes = new Notes();
     if (post.share() == 0) {
       term.keep(new Retry("capture's notes"), scope -> notes.keepWriting(coordinator));
+      FullResyncWatch.start(term, config, coordinator, leadership);
     }
     Source source = Source.of(config);
     term.keep(
@@ -85,6 +86,7 @@ public final class CaptureRole {
         post.share() == 0
             ? new Preparation(config, source, notes).prepare(scope, coordinator, leadership)
             : Setup.await(coordinator).checkFits(config);
+    setup.inForceFor(scope, coordinator);
     notes.copied();
     SequenceWatch.start(scope, config, setup.queues());
     DefinitionWatch.start(scope, config, setup.queues());

@@ -39,7 +39,7 @@ import tidemark.node.terminal.ProgressBar;
       "Copy tables from the source again.",
       "Meanwhile they raise SQLSTATE 40001 on the replica, and all other tables go on."
     },
-    footer = {"%nExample:", "  tidemark resync public.accounts public.holds"})
+    footer = {"%nExamples:", "  tidemark resync public.accounts public.holds", "  tidemark resync --all"})
 final class ResyncCommand implements Callable<Integer> {
   private static final long LOOK_MILLIS = 500;
   private static final Set<Closure.Cause> LASTING =
@@ -48,18 +48,49 @@ final class ResyncCommand implements Callable<Integer> {
   @Mixin private Locator locator;
 
   @Parameters(
-      arity = "1..*",
+      arity = "0..*",
       paramLabel = "TABLE",
       description = "As schema.table. A partitioned table stands for all its partitions.")
-  private List<String> names;
+  private List<String> names = List.of();
+
+  @Option(
+      names = "--all",
+      description = "Copy all tables, with a new slot: after the slot was lost, or Tidemark's objects on the source were damaged. It asks first.")
+  private boolean all;
+
+  @Mixin private Consent consent;
 
   @Option(names = "--no-wait", description = "Return as soon as it has been asked for.")
   private boolean noWait;
 
   record Result(List<String> tables, String requestedAt, boolean done) {}
 
+  /** {@code lsn} is that of the new copy, and null until it is done. */
+  record ResultOfAll(boolean all, boolean done, String lsn) {}
+
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws Exception {
+    if (all != names.isEmpty()) {
+      throw new ConfigException("name some tables, or give --all, but not both", "", "See \"tidemark resync --help\".");
+    }
+    return all ? copyAll() : copyNamed();
+  }
+
+  private int copyAll() throws Exception {
+    Config config = locator.databases();
+    FullResyncRun run = new FullResyncRun(config, () -> locator.anew(config));
+    run.request(consent);
+    System.err.println("Asked for a new copy of all tables.");
+    Optional<Lsn> copied = noWait ? Optional.empty() : run.await();
+    if (locator.json) {
+      System.out.println(Json.write(new ResultOfAll(true, copied.isPresent(), copied.map(Lsn::toString).orElse(null))));
+    } else {
+      System.out.println(copied.map(lsn -> "Done, as of " + lsn + ".").orElse("Tidemark makes it as soon as it runs. \"tidemark status\" shows how far it is."));
+    }
+    return 0;
+  }
+
+  private int copyNamed() throws InterruptedException {
     Config config = locator.config();
     List<Integer> tables = new ArrayList<>();
     try (Scope scope = new Scope()) {

@@ -70,9 +70,19 @@ public final class Coordinator implements AutoCloseable {
     return versioned(path, type).map(Versioned::value);
   }
 
+  /** Tells this value from any other that has had the path; 0 if there is none. It may be late. */
+  public long creation(String path) throws Exception {
+    Stat stat = client.checkExists().forPath(ROOT + path);
+    return stat == null ? 0 : stat.getCzxid();
+  }
+
   public <T> T await(String path, Class<T> type) throws Exception {
-    awaitPath(ROOT + path);
-    return read(path, type).orElseThrow();
+    Optional<T> value = Optional.empty();
+    while (value.isEmpty()) {
+      awaitPath(ROOT + path);
+      value = read(path, type);
+    }
+    return value.get();
   }
 
   public <T> Versioned<T> readOrCreate(String path, T initial, Class<T> type) throws Exception {

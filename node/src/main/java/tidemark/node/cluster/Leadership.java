@@ -123,6 +123,12 @@ public final class Leadership {
     }
   }
 
+  public void delete(String path) throws Exception {
+    if (coordinator.hasPath(Coordinator.ROOT + path)) {
+      office.during(term, client.transactionOp().delete().forPath(Coordinator.ROOT + path));
+    }
+  }
+
   /** Fails if the value has changed since it was read. */
   public void replace(String path, int version, Object value) throws Exception {
     office.during(

@@ -1,5 +1,6 @@
 package tidemark.node.gate;
 
+import tidemark.node.cluster.Coordinator;
 import java.time.Duration;
 import java.util.Optional;
 import org.apache.zookeeper.KeeperException;
@@ -37,6 +38,10 @@ public final class Pause {
     this.term = term;
     intake = term.hub().intake();
     term.coordinator().read(PATH, Stored.class).map(Stored::hold).ifPresent(intake::hold);
+  }
+
+  public static boolean isStored(Coordinator coordinator) throws Exception {
+    return coordinator.read(PATH, Stored.class).map(Stored::hold).isPresent();
   }
 
   /** A gate that has been replaced fails instead, and so lets its successor answer. */

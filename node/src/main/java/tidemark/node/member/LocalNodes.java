@@ -26,6 +26,10 @@ public final class LocalNodes {
             member -> Files.isDirectory(member.dataDir().resolve("queue")) || listens(member));
   }
 
+  public static boolean areAllHere(Config config) {
+    return !config.members().isEmpty() && config.members().stream().allMatch(member -> mayRunHere(config, member));
+  }
+
   /** They stop with the scope. Returns their names. */
   public static List<String> start(Scope scope, Config config) {
     return config.members().stream()

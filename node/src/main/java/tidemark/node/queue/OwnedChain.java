@@ -13,6 +13,8 @@ import tidemark.node.cluster.DeposedException;
 
 /** A chain that one capture attempt has claimed. Each change is a compare-and-set. */
 final class OwnedChain {
+  static final String FOLDER = "/queues";
+
   private final Ledgers ledgers;
   private final String path;
   private Chain chain;
@@ -35,7 +37,7 @@ final class OwnedChain {
   }
 
   static String path(int queue) {
-    return "/queues/" + queue;
+    return FOLDER + "/" + queue;
   }
 
   /** Fences the last ledger, and returns where the queue ends, if it has ever had a ledger. */

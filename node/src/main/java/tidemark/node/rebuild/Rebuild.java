@@ -245,6 +245,7 @@ final class Rebuild {
     }
     checkLocale(copy, target);
     leadership.confirm();
+    archive.confirmCurrent();
     return new Target(copy, target, target.beginCopy(setup.id(), copy, found));
   }
 }

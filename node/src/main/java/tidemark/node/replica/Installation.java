@@ -39,6 +39,9 @@ public final class Installation {
    */
   public record Stored(String id, int attempt, Optional<String> setup) {}
 
+  /** About two seconds. */
+  private static final int GRACE_LOOKS = 100;
+
   private final Session session;
 
   public Installation(Session session) {
@@ -133,9 +136,21 @@ public final class Installation {
         """);
     if (found.isPresent()) {
       // An older snapshot would still see the consistent LSN, and the new tables empty.
-      endSessions("backend_xmin IS NOT NULL");
+      endOldSnapshots();
     }
     return begun;
+  }
+
+  /** Readers get a moment to finish. Those that begin from now on are refused, and need no ending. */
+  private void endOldSnapshots() throws SQLException {
+    String old = "backend_xmin IS NOT NULL AND xact_start <= " + Sql.literal(session.text("SELECT clock_timestamp()"));
+    String readers =
+        "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend'"
+            + " AND (application_name !~ '^tidemark ' OR application_name = 'tidemark reader') AND " + old + ")";
+    for (int look = 0; look < GRACE_LOOKS && session.holds(readers); look++) {
+      session.execute("SELECT pg_sleep(0.02)");
+    }
+    endSessions(old);
   }
 
   /**

@@ -63,7 +63,9 @@ public final class Replica {
     Promoted.refuse(session, database.uri(), onlySite);
     if (onlyCopy
         && installed
-        && session.holds("SELECT queues <> ? FROM tidemark_data.setup", queues)) {
+        && session.holds(
+            // After "resync --all", whoever still works on the old queues is about to start again.
+            "SELECT ? NOT IN (queues, previous_queues) FROM tidemark_data.setup, tidemark_data.full_resync", queues)) {
       throw new ConfigException(
           "the replica is not the one that these queues were feeding",
           database.uri() + " has been set up or taken over by another Tidemark.",

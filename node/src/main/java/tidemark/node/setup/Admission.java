@@ -26,6 +26,11 @@ public record Admission(
     return coordinator.read(PATH, Admission.class);
   }
 
+  /** New queues hold no WAL yet. */
+  static void forget(Leadership capture) throws Exception {
+    capture.delete(PATH);
+  }
+
   public void write(Leadership capture) throws Exception {
     capture.write(PATH, this);
   }

@@ -51,6 +51,18 @@ public final class Archive {
     }
   }
 
+  /** Fails if {@code resync --all} has given these queues up. */
+  public void confirmCurrent() throws Exception {
+    setup.confirmCurrent(coordinator);
+  }
+
+  void erase() throws Exception {
+    for (String entry : coordinator.children(folder)) {
+      coordinator.delete(folder + "/" + entry);
+    }
+    coordinator.delete(folder);
+  }
+
   private NavigableSet<Long> commits() throws Exception {
     return coordinator.children(folder).stream()
         .map(Long::valueOf)

@@ -94,7 +94,10 @@ public final class Preflight {
       Optional<Installation.Stored> stored = installation.stored();
       Optional<Setup> setup = stored.flatMap(Setup::in);
       if (setup.isPresent()) {
-        checkResumption(scope, setup.get());
+        problems.addAll(setup.get().conflictsWith(config));
+        if (FullResyncRequest.on(session).isEmpty()) {
+          checkSlot(scope, setup.get());
+        }
         return;
       }
       Optional<Catalog> catalog = checkSource(scope, stored.isPresent());
@@ -158,8 +161,7 @@ public final class Preflight {
     }
   }
 
-  private void checkResumption(Scope scope, Setup setup) {
-    problems.addAll(setup.conflictsWith(config));
+  private void checkSlot(Scope scope, Setup setup) {
     try {
       source.released(scope, setup.slot());
     } catch (ConfigException e) {

@@ -1,5 +1,7 @@
 package tidemark.node.setup;
 
+import tidemark.node.postgres.Session;
+import tidemark.node.queue.QueueReset;
 import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -72,36 +74,68 @@ public final class Preparation {
     if (known.isPresent()) {
       return known.get().checkFits(config);
     }
-    List<Problem> outages = Preflight.check(config, true);
-    if (!outages.isEmpty()) {
-      throw new ProblemException(outages);
-    }
     try (Scope scope = parent.own(new Scope())) {
+      Optional<FullResyncRequest> resync = checkedResync(scope);
+      List<Problem> outages = resync.isPresent() ? List.of() : Preflight.check(config, true);
+      if (!outages.isEmpty()) {
+        throw new ProblemException(outages);
+      }
+      QueueReset.run(coordinator, leadership);
+      Admission.forget(leadership);
       Installation installation = new Installation(replica.open(scope, "setup"));
       Optional<Installation.Stored> whole =
-          installation.stored().filter(s -> s.setup().isPresent());
+          installation.stored().filter(s -> s.setup().isPresent() && resync.isEmpty());
       Setup setup =
-          whole.isPresent() ? adopt(scope, installation, whole.get()) : copy(scope, installation);
+          whole.isPresent() ? adopt(scope, installation, whole.get()) : copy(scope, installation, resync);
       setup.store(leadership);
       return setup;
     }
   }
 
-  private Setup copy(Scope scope, Installation installation) throws Exception {
+  /** Each shard that is being copied again knows of the request, in case the first loses its disk. */
+  private Optional<FullResyncRequest> checkedResync(Scope parent) throws SQLException {
+    try (Scope scope = parent.own(new Scope())) {
+      for (Copy copy : firstCopies(config)) {
+        Session session;
+        try {
+          session = Database.replica(copy.uri()).open(scope, "setup");
+        } catch (SQLException e) {
+          return Optional.empty(); // The preflight check explains it.
+        }
+        if (FullResyncRequest.on(session).isPresent()) {
+          return Optional.of(new FullResync(config).checked(session, Optional.empty()));
+        } else if (new Installation(session).stored().isPresent()) {
+          break;
+        }
+      }
+      return Optional.empty();
+    }
+  }
 
+  private Setup copy(Scope scope, Installation installation, Optional<FullResyncRequest> resync)
+      throws Exception {
+    Optional<Setup> previous = resync.flatMap(FullResyncRequest::previous);
     Optional<Installation.Stored> earlier = earlierAttempt(scope, installation);
     String id = earlier.map(Installation.Stored::id).orElseGet(Preparation::newId);
-    int attempt = earlier.map(Installation.Stored::attempt).orElse(0) + 1;
+    int attempt = 1 + Math.max(earlier.map(Installation.Stored::attempt).orElse(0), previous.map(setup -> setup.slot().attempt()).orElse(0));
     List<Target> targets = new ArrayList<>();
     Map<Shard, Loader> loaders = new LinkedHashMap<>();
     for (Copy copy : firstCopies(config)) {
       Installation target =
           targets.isEmpty() ? installation : Installation.open(scope, copy.uri(), "setup");
       Optional<Installation.Stored> found = target.stored();
-      if (targets.isEmpty() && found.flatMap(Installation.Stored::setup).isPresent()) {
+      if (targets.isEmpty() && found.flatMap(Installation.Stored::setup).isPresent()
+          && (resync.isEmpty() || FullResyncRequest.on(target.session()).isEmpty())) {
         throw new DeposedException("capture"); // Another attempt has finished meanwhile.
       }
+      if (resync.isPresent()) {
+        resync.get().save(target.session()); // The copy is about to forget its set-up and its LSN.
+      }
       Installation.Stored begun = target.beginCopy(id, copy, found, attempt);
+      if (resync.isPresent()) {
+        FullResyncRequest.make(target.session());
+        resync.get().save(target.session());
+      }
       // The first is attached last: once it is whole, all are.
       targets.add(0, new Target(copy.shard(), target, begun));
       loaders.put(copy.shard(), new Loader(scope, copy, begun.attempt()));
@@ -111,13 +145,22 @@ public final class Preparation {
     LOG.info("creating a replication slot on {}", config.source());
     Source.Snapshot snapshot =
         source.snapshot(scope, id, targets.get(targets.size() - 1).stored().attempt());
-    Plan plan = planner(config).plan(snapshot.catalog().tables(), snapshot.lsn());
+    resync.ifPresent(request -> FullResync.checkNotBehind(snapshot.lsn(), request.floor()));
+    // The heads' tables are partitioned by the plan, and stay.
+    Plan plan =
+        previous
+            .map(Setup::plan)
+            .map(old -> new Plan(snapshot.lsn(), old.channels(), old.shards(), old.slices()))
+            .orElseGet(() -> planner(config).plan(snapshot.catalog().tables(), snapshot.lsn()));
     Catalog catalog =
         new InitialCopy(snapshot, new Router(snapshot.catalog(), plan), loaders, notes::copying)
-            .run(scope, Lsn.ZERO, InitialCopy.connections(config));
+            .run(scope, resync.isPresent() ? snapshot.lsn() : Lsn.ZERO, InitialCopy.connections(config));
     Setup setup = Setup.first(id, snapshot.slot(), catalog, plan, config);
     for (Target target : targets) {
       target.attach(setup);
+    }
+    for (Target target : resync.isPresent() ? targets : List.<Target>of()) {
+      FullResyncRequest.fulfil(target.installation().session());
     }
     return setup;
   }
@@ -199,8 +242,8 @@ public final class Preparation {
           "the queues are gone, and held changes that the replica has not",
           "The replica is at %s, but the source has released its log up to %s."
               .formatted(consistent, released),
-          "Bring the queue and coordination nodes' folders back, or run \"tidemark destroy\" and"
-              + " start again with an empty replica.");
+          "Bring the queue and coordination nodes' folders back, or run \"tidemark resync --all\" to"
+              + " copy the tables again.");
     }
   }
 

@@ -1,5 +1,8 @@
 package tidemark.node.setup;
 
+import tidemark.node.task.Scope;
+import org.apache.zookeeper.KeeperException;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -44,6 +47,7 @@ public record Setup(
     long queues,
     Lsn start) {
   private static final String PATH = "/setup";
+  private static final long WATCH_MILLIS = 500;
 
   public Setup {
     captures = Math.max(1, captures); // Not stored before there could be several.
@@ -76,6 +80,36 @@ public record Setup(
 
   void store(Leadership capture) throws Exception {
     capture.create(PATH, this);
+  }
+
+  static void discard(Leadership capture) throws Exception {
+    capture.delete(PATH);
+  }
+
+  /** Fails the scope once {@code resync --all} has discarded this set-up, so that it starts again. */
+  public Setup inForceFor(Scope scope, Coordinator coordinator) {
+    scope.spawn(
+        "watching the set-up",
+        () -> {
+          for (long confirmed = -1; ; Thread.sleep(WATCH_MILLIS)) {
+            try {
+              long creation = coordinator.creation(PATH);
+              if (creation != confirmed) {
+                confirmCurrent(coordinator);
+                confirmed = creation;
+              }
+            } catch (KeeperException e) {
+              // No role stops because ZooKeeper is away.
+            }
+          }
+        });
+    return this;
+  }
+
+  void confirmCurrent(Coordinator coordinator) throws Exception {
+    if (read(coordinator).filter(stored -> stored.queues == queues).isEmpty()) {
+      throw new IOException("\"tidemark resync --all\" is replacing the slot and the queues");
+    }
   }
 
   /** The one that a copy holds, from when its first copy is whole. */
@@ -152,6 +186,6 @@ public record Setup(
     return new Problem(
         what + " cannot change",
         asItWas + ".",
-        "Change it back, or run \"tidemark destroy\" and start again with an empty replica.");
+        "Change it back, or run a second Tidemark into an empty replica and move the readers to that.");
   }
 }

@@ -6,13 +6,13 @@ import tidemark.node.config.ConfigException;
 
 /** The ways in which a source can stop being the one that we were reading. */
 final class SlotProblems {
-  private static final String START_OVER =
-      "Run \"tidemark destroy\" and start again with an empty replica.";
+  private static final String RESYNC =
+      "Run \"tidemark resync --all\", which copies the tables again and keeps the replica's grants"
+          + " and your own objects.";
 
   private static final String DIVERGED =
       "The replica stays readable, and may hold transactions that this server lacks. Bring the"
-          + " right server back; or save what you need, run \"tidemark destroy\" and start again"
-          + " with an empty replica.";
+          + " right server back; or save what you need and run \"tidemark resync --all\".";
 
   private SlotProblems() {}
 
@@ -21,7 +21,7 @@ final class SlotProblems {
       throw new ConfigException(
           "the source is not the one that the replica was copied from",
           "It identifies itself as %s, not %s.".formatted(system, slot.system()),
-          "Check the source's URI. If the source has been replaced for good: " + START_OVER);
+          "Check the source's URI. If the source has been replaced for good, run \"tidemark destroy\" and start again with an empty replica.");
     }
   }
 
@@ -32,7 +32,7 @@ final class SlotProblems {
           "It starts at %s, but %s is needed.".formatted(released, needed),
           "If the data directory is an old copy, remove it: the queues are then rebuilt from the"
               + " replica's position. If that fails too, something else has read, advanced or recreated the slot. "
-              + START_OVER);
+              + RESYNC);
     }
   }
 
@@ -73,11 +73,11 @@ final class SlotProblems {
         "the log of replication slot %s is gone from the source".formatted(slot.name()),
         "The slot was dropped or invalidated (see max_slot_wal_keep_size), or this server is a"
             + " backup or a standby that had no copy of it. Changes may have been missed since.",
-        START_OVER);
+        RESYNC);
   }
 
   static ProblemException lost(String what) {
     return new ProblemException(
-        what + " is gone from the source", "Changes may have been missed since.", START_OVER);
+        what + " is gone from the source", "Changes may have been missed since.", RESYNC);
   }
 }

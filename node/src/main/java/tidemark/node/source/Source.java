@@ -30,7 +30,12 @@ public interface Source {
    * @param system tells this source from any other at the same address
    * @param name of the replication slot, and of all else that Tidemark made on the source
    */
-  record Slot(String system, String name) {}
+  record Slot(String system, String name) {
+    /** The number of the attempt at copying that made it. */
+    public int attempt() {
+      return Integer.parseInt(name.substring(name.lastIndexOf('_') + 1));
+    }
+  }
 
   /**
    * The rows at an LSN. Every transaction that was open when it was asked for has ended by then.

@@ -5,6 +5,9 @@ COMMENT ON SCHEMA tidemark_data IS 'Tidemark''s storage. Its tables hold unpubli
 -- One row. "setup" stays null until the first copy is whole; "attempt" fences those who prepare it.
 CREATE TABLE tidemark_data.setup (id text NOT NULL, attempt int NOT NULL, place text, queues int8, setup text, format int NOT NULL DEFAULT {format});
 
+-- One row, for "resync --all" (see FullResyncRequest).
+CREATE TABLE tidemark_data.full_resync AS SELECT false AS requested, 0::int8 AS floor, NULL::text AS previous, 0::int8 AS previous_queues;
+
 -- One row, for heads: the LSN below which versions may be gone, and the turn of the one head that may read.
 CREATE TABLE tidemark_data.shard AS SELECT 0::int8 AS collected, 0::int8 AS fence;
 

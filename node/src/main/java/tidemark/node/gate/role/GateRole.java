@@ -93,7 +93,7 @@ public final class GateRole {
     try {
       lookout.start(scope, coordinator);
       StatusPoster.startAll(scope, config, this::news);
-      Hub hub = new Hub(Setup.await(coordinator), config);
+      Hub hub = new Hub(Setup.await(coordinator).inForceFor(scope, coordinator), config);
       Term term = new Term(config, coordinator, ledgers, leadership, hub);
       lookout.identify(hub.setup().id());
       Diagnosis diagnosis = new Diagnosis(config, hub, lookout);

@@ -1,0 +1,38 @@
+package tidemark.node.capture;
+
+import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.Leadership;
+import tidemark.node.config.Config;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.gate.Pause;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.setup.FullResync;
+import tidemark.node.setup.FullResyncRequest;
+import tidemark.node.task.Scope;
+import java.time.Duration;
+
+/** Has capture's leader notice {@code tidemark resync --all}, whatever state its attempt is in. */
+final class FullResyncWatch {
+  private static final long POLL_MILLIS = 1000;
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private FullResyncWatch() {}
+
+  static void start(Scope term, Config config, Coordinator coordinator, Leadership leadership) {
+    if (!(config.source() instanceof DatabaseUri)) {
+      return;
+    }
+    term.keepQuietly(
+        "copying all tables again",
+        scope -> {
+          Session first = Database.replica(config.replica()).open(scope, "resync").impatient(TIMEOUT);
+          for (; ; Thread.sleep(POLL_MILLIS)) {
+            // A pause promises readers one LSN until it ends.
+            if (FullResyncRequest.on(first).isPresent() && !Pause.isStored(coordinator)) {
+              new FullResync(config).discardSetup(first, coordinator, leadership);
+            }
+          }
+        });
+  }
+}
