@@ -71,6 +71,7 @@ final class Attempt {
 
   private final Pacer pacer;
   private final Feed feed;
+  private final Path dataDir;
   private final Moment highestMark;
 
   /** What all attempts of a node use; {@code folder} is its data directory. */
@@ -83,7 +84,8 @@ final class Attempt {
     share = setup.share(means.share());
     number = share.attempt(epoch);
     feed = means.feed();
-    Parking parking = new Parking(means.folder());
+    dataDir = means.folder();
+    Parking parking = new Parking(dataDir);
     long began = System.nanoTime();
     writers = takeOver(scope, config.queue(), sharedByWriters(scope, means, parking));
     List<Offset> ends = writers.stream().map(QueueWriter::end).toList();
@@ -154,6 +156,10 @@ final class Attempt {
     } catch (Exception e) {
       throw new CompletionException(e);
     }
+  }
+
+  Path dataDir() {
+    return dataDir;
   }
 
   Pacer pacer() {

@@ -1,5 +1,6 @@
 package tidemark.node.capture;
 
+import java.time.Duration;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Leadership;
 import tidemark.node.config.Config;
@@ -10,7 +11,6 @@ import tidemark.node.postgres.Session;
 import tidemark.node.setup.FullResync;
 import tidemark.node.setup.FullResyncRequest;
 import tidemark.node.task.Scope;
-import java.time.Duration;
 
 /** Has capture's leader notice {@code tidemark resync --all}, whatever state its attempt is in. */
 final class FullResyncWatch {
@@ -26,7 +26,8 @@ final class FullResyncWatch {
     term.keepQuietly(
         "copying all tables again",
         scope -> {
-          Session first = Database.replica(config.replica()).open(scope, "resync").impatient(TIMEOUT);
+          Session first =
+              Database.replica(config.replica()).open(scope, "resync").impatient(TIMEOUT);
           for (; ; Thread.sleep(POLL_MILLIS)) {
             // A pause promises readers one LSN until it ends.
             if (FullResyncRequest.on(first).isPresent() && !Pause.isStored(coordinator)) {

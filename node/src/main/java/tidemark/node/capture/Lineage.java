@@ -1,5 +1,6 @@
 package tidemark.node.capture;
 
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
@@ -51,6 +52,8 @@ final class Lineage {
   private final Moment resume;
   private final Moment queued;
   private final Landmarks landmarks;
+  private final LargeTransactionHint hint = new LargeTransactionHint();
+  private final Path dataDir;
   private volatile Optional<Admission> noted;
 
   /** Asking again at once would have the source decode the same log, for the same answer. */
@@ -67,6 +70,7 @@ final class Lineage {
     this.leadership = leadership;
     resume = attempt.pacer().lowestMark();
     queued = attempt.highestMark();
+    dataDir = attempt.dataDir();
     noted = Admission.read(coordinator);
     landmarks = new Landmarks(resume);
   }
@@ -83,7 +87,9 @@ final class Lineage {
     Trail.Copies copies = copies(ask ? extents(scope) : List.of());
     try {
       log.checkContinues(
-          new Trail(before, landmark(), queued, copies, amidLargeTransaction()), resume.lsn());
+          new Trail(before, landmark(), queued, copies, amidLargeTransaction()),
+          resume.lsn(),
+          dataDir);
     } catch (ProblemException e) {
       refusal = Optional.of(new Refusal(now, e, System.nanoTime()));
       throw e;
@@ -93,7 +99,13 @@ final class Lineage {
 
   /** Returns the event as capture is to see it. For the reader's thread. */
   Event see(Event event) {
-    return landmarks.see(event);
+    Event seen = landmarks.see(event);
+    if (landmarks.isBetweenTransactions()) {
+      hint.sawNoOpenTransaction(landmarks.latest().isPresent());
+    } else {
+      hint.sawOpenTransaction();
+    }
+    return seen;
   }
 
   boolean isBetweenTransactions() {
@@ -140,8 +152,7 @@ final class Lineage {
   }
 
   private boolean amidLargeTransaction() {
-    return landmarks
-        .amidLargeTransaction()
+    return hint.amidLargeTransaction()
         .or(() -> noted.map(Admission::amidLargeTransaction))
         .orElse(false);
   }

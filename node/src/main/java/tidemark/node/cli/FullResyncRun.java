@@ -68,7 +68,8 @@ final class FullResyncRun {
 
   /**
    * Returns the LSN of the new copy once readers see it. Nodes that are stopped run here meanwhile,
-   * if they are all on this machine. If they are not, nothing is returned: it is left to their start.
+   * if they are all on this machine. If they are not, nothing is returned: it is left to their
+   * start.
    */
   Optional<Lsn> await() throws Exception {
     try (Scope scope = new Scope()) {
@@ -77,18 +78,24 @@ final class FullResyncRun {
           return Optional.empty();
         }
         runsHere = LocalNodes.start(scope, config);
-        runsHere.forEach(name -> System.err.println("running the stopped node " + name + " meanwhile"));
+        runsHere.forEach(
+            name -> System.err.println("running the stopped node " + name + " meanwhile"));
       }
       scope.runAside("resync", this::awaitCopies);
-      Lsn start = fulfilled().orElseThrow(() -> new IOException("the replica has just gone away")).start();
-      scope.runAside("resync", () -> Arrival.at(config.sites().get(0), replicator).await(start, Optional.empty()));
+      Lsn start =
+          fulfilled().orElseThrow(() -> new IOException("the replica has just gone away")).start();
+      scope.runAside(
+          "resync",
+          () -> Arrival.at(config.sites().get(0), replicator).await(start, Optional.empty()));
       return Optional.of(start);
     }
   }
 
   private void awaitCopies() throws InterruptedException {
     try (ProgressBar bar = new ProgressBar()) {
-      while (fulfilled().filter(setup -> config.copies().stream().noneMatch(copy -> lacks(copy, setup))).isEmpty()) {
+      while (fulfilled()
+          .filter(setup -> config.copies().stream().noneMatch(copy -> lacks(copy, setup)))
+          .isEmpty()) {
         Optional<Status> now = status();
         bar.update(
             now.map(Status::copying).map(copying -> copying.percent() / 100.0).orElse(0.0),
@@ -117,7 +124,8 @@ final class FullResyncRun {
   private static boolean lacks(Copy copy, Setup setup) {
     try (Scope scope = new Scope()) {
       Installation each = Installation.open(scope, copy.uri(), "resync");
-      return each.stored().isPresent() && Setup.on(each).filter(found -> found.queues() == setup.queues()).isEmpty();
+      return each.stored().isPresent()
+          && Setup.on(each).filter(found -> found.queues() == setup.queues()).isEmpty();
     } catch (SQLException e) {
       return false;
     }

@@ -39,7 +39,11 @@ import tidemark.node.terminal.ProgressBar;
       "Copy tables from the source again.",
       "Meanwhile they raise SQLSTATE 40001 on the replica, and all other tables go on."
     },
-    footer = {"%nExamples:", "  tidemark resync public.accounts public.holds", "  tidemark resync --all"})
+    footer = {
+      "%nExamples:",
+      "  tidemark resync public.accounts public.holds",
+      "  tidemark resync --all"
+    })
 final class ResyncCommand implements Callable<Integer> {
   private static final long LOOK_MILLIS = 500;
   private static final Set<Closure.Cause> LASTING =
@@ -55,7 +59,8 @@ final class ResyncCommand implements Callable<Integer> {
 
   @Option(
       names = "--all",
-      description = "Copy all tables, with a new slot: after the slot was lost, or Tidemark's objects on the source were damaged. It asks first.")
+      description =
+          "Copy all tables, with a new slot: after the slot was lost, or Tidemark's objects on the source were damaged. It asks first.")
   private boolean all;
 
   @Mixin private Consent consent;
@@ -71,7 +76,8 @@ final class ResyncCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     if (all != names.isEmpty()) {
-      throw new ConfigException("name some tables, or give --all, but not both", "", "See \"tidemark resync --help\".");
+      throw new ConfigException(
+          "name some tables, or give --all, but not both", "", "See \"tidemark resync --help\".");
     }
     return all ? copyAll() : copyNamed();
   }
@@ -83,9 +89,15 @@ final class ResyncCommand implements Callable<Integer> {
     System.err.println("Asked for a new copy of all tables.");
     Optional<Lsn> copied = noWait ? Optional.empty() : run.await();
     if (locator.json) {
-      System.out.println(Json.write(new ResultOfAll(true, copied.isPresent(), copied.map(Lsn::toString).orElse(null))));
+      System.out.println(
+          Json.write(
+              new ResultOfAll(true, copied.isPresent(), copied.map(Lsn::toString).orElse(null))));
     } else {
-      System.out.println(copied.map(lsn -> "Done, as of " + lsn + ".").orElse("Tidemark makes it as soon as it runs. \"tidemark status\" shows how far it is."));
+      System.out.println(
+          copied
+              .map(lsn -> "Done, as of " + lsn + ".")
+              .orElse(
+                  "Tidemark makes it as soon as it runs. \"tidemark status\" shows how far it is."));
     }
     return 0;
   }

@@ -1,6 +1,5 @@
 package tidemark.node.gate;
 
-import tidemark.node.cluster.Coordinator;
 import java.time.Duration;
 import java.util.Optional;
 import org.apache.zookeeper.KeeperException;
@@ -8,6 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
+import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Message;
 import tidemark.node.task.Scope;
 

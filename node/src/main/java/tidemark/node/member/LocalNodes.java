@@ -27,7 +27,8 @@ public final class LocalNodes {
   }
 
   public static boolean areAllHere(Config config) {
-    return !config.members().isEmpty() && config.members().stream().allMatch(member -> mayRunHere(config, member));
+    return !config.members().isEmpty()
+        && config.members().stream().allMatch(member -> mayRunHere(config, member));
   }
 
   /** They stop with the scope. Returns their names. */

@@ -141,12 +141,18 @@ public final class Installation {
     return begun;
   }
 
-  /** Readers get a moment to finish. Those that begin from now on are refused, and need no ending. */
+  /**
+   * Readers get a moment to finish. Those that begin from now on are refused, and need no ending.
+   */
   private void endOldSnapshots() throws SQLException {
-    String old = "backend_xmin IS NOT NULL AND xact_start <= " + Sql.literal(session.text("SELECT clock_timestamp()"));
+    String old =
+        "backend_xmin IS NOT NULL AND xact_start <= "
+            + Sql.literal(session.text("SELECT clock_timestamp()"));
     String readers =
         "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend'"
-            + " AND (application_name !~ '^tidemark ' OR application_name = 'tidemark reader') AND " + old + ")";
+            + " AND (application_name !~ '^tidemark ' OR application_name = 'tidemark reader') AND "
+            + old
+            + ")";
     for (int look = 0; look < GRACE_LOOKS && session.holds(readers); look++) {
       session.execute("SELECT pg_sleep(0.02)");
     }

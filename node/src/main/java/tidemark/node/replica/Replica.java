@@ -65,7 +65,8 @@ public final class Replica {
         && installed
         && session.holds(
             // After "resync --all", whoever still works on the old queues is about to start again.
-            "SELECT ? NOT IN (queues, previous_queues) FROM tidemark_data.setup, tidemark_data.full_resync", queues)) {
+            "SELECT ? NOT IN (queues, previous_queues) FROM tidemark_data.setup, tidemark_data.full_resync",
+            queues)) {
       throw new ConfigException(
           "the replica is not the one that these queues were feeding",
           database.uri() + " has been set up or taken over by another Tidemark.",

@@ -28,8 +28,8 @@ import tidemark.node.task.Scope;
  * new slot and new queues. It is the way on when the WAL can no longer be followed.
  *
  * <p>The command leaves a {@link FullResyncRequest} on the first copy. Capture's leader sees that,
- * and removes the {@link Setup} from ZooKeeper. Every role then starts again and waits for a new one,
- * which {@link Preparation} makes as it made the first. Each step can be repeated.
+ * and removes the {@link Setup} from ZooKeeper. Every role then starts again and waits for a new
+ * one, which {@link Preparation} makes as it made the first. Each step can be repeated.
  */
 public final class FullResync {
   private static final Logger LOG = LoggerFactory.getLogger(FullResync.class);
@@ -54,7 +54,9 @@ public final class FullResync {
     Optional<Setup> present = Setup.read(coordinator);
     if (present.isPresent() && FullResyncRequest.on(first).isPresent()) {
       checked(first, present).save(first);
-      LOG.info("giving up slot {} and the queues, to copy all tables again", present.get().slot().name());
+      LOG.info(
+          "giving up slot {} and the queues, to copy all tables again",
+          present.get().slot().name());
       Setup.discard(leadership);
       new Archive(coordinator, present.get()).erase();
     }
@@ -98,10 +100,15 @@ public final class FullResync {
         Session session = database.open(scope, "check");
         Optional<Installation.Stored> stored = new Installation(session).stored();
         Optional<FullResyncRequest> request = FullResyncRequest.on(session);
-        previous = previous.or(() -> request.flatMap(FullResyncRequest::previous)).or(() -> stored.flatMap(Setup::in));
+        previous =
+            previous
+                .or(() -> request.flatMap(FullResyncRequest::previous))
+                .or(() -> stored.flatMap(Setup::in));
         floor = floor.max(request.map(FullResyncRequest::floor).orElse(Lsn.ZERO));
         if (stored.isPresent()) {
-          floor = floor.max(Extent.read(session, stored.get().id()).map(Extent::furthest).orElse(Lsn.ZERO));
+          floor =
+              floor.max(
+                  Extent.read(session, stored.get().id()).map(Extent::furthest).orElse(Lsn.ZERO));
         }
       } catch (SQLException e) {
         if (Preparation.firstCopies(config).contains(copy)) {
@@ -118,7 +125,8 @@ public final class FullResync {
     if (!source.covers(floor)) {
       throw new ProblemException(
           "the source's WAL ends below the replica's position",
-          "The source is at %s and the replica has reached %s, so a new copy would move the consistent LSN backward.".formatted(source, floor),
+          "The source is at %s and the replica has reached %s, so a new copy would move the consistent LSN backward."
+              .formatted(source, floor),
           "Repeat this on the source until its result is above the replica's position, and try again:"
               + " SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal();");
     }

@@ -25,7 +25,8 @@ public record FullResyncRequest(Lsn floor, Optional<Setup> previous) {
             row ->
                 new FullResyncRequest(
                     new Lsn(row.getLong(1)),
-                    Optional.ofNullable(row.getString(2)).map(json -> Json.read(json, Setup.class))));
+                    Optional.ofNullable(row.getString(2))
+                        .map(json -> Json.read(json, Setup.class))));
   }
 
   /** Making it twice is the same as making it once. */

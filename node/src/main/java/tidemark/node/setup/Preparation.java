@@ -1,7 +1,5 @@
 package tidemark.node.setup;
 
-import tidemark.node.postgres.Session;
-import tidemark.node.queue.QueueReset;
 import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -34,6 +32,8 @@ import tidemark.node.load.InitialCopy;
 import tidemark.node.load.Loader;
 import tidemark.node.load.Pieces;
 import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.queue.QueueReset;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.revision.Revisions;
 import tidemark.node.source.Source;
@@ -86,13 +86,17 @@ public final class Preparation {
       Optional<Installation.Stored> whole =
           installation.stored().filter(s -> s.setup().isPresent() && resync.isEmpty());
       Setup setup =
-          whole.isPresent() ? adopt(scope, installation, whole.get()) : copy(scope, installation, resync);
+          whole.isPresent()
+              ? adopt(scope, installation, whole.get())
+              : copy(scope, installation, resync);
       setup.store(leadership);
       return setup;
     }
   }
 
-  /** Each shard that is being copied again knows of the request, in case the first loses its disk. */
+  /**
+   * Each shard that is being copied again knows of the request, in case the first loses its disk.
+   */
   private Optional<FullResyncRequest> checkedResync(Scope parent) throws SQLException {
     try (Scope scope = parent.own(new Scope())) {
       for (Copy copy : firstCopies(config)) {
@@ -117,14 +121,19 @@ public final class Preparation {
     Optional<Setup> previous = resync.flatMap(FullResyncRequest::previous);
     Optional<Installation.Stored> earlier = earlierAttempt(scope, installation);
     String id = earlier.map(Installation.Stored::id).orElseGet(Preparation::newId);
-    int attempt = 1 + Math.max(earlier.map(Installation.Stored::attempt).orElse(0), previous.map(setup -> setup.slot().attempt()).orElse(0));
+    int attempt =
+        1
+            + Math.max(
+                earlier.map(Installation.Stored::attempt).orElse(0),
+                previous.map(setup -> setup.slot().attempt()).orElse(0));
     List<Target> targets = new ArrayList<>();
     Map<Shard, Loader> loaders = new LinkedHashMap<>();
     for (Copy copy : firstCopies(config)) {
       Installation target =
           targets.isEmpty() ? installation : Installation.open(scope, copy.uri(), "setup");
       Optional<Installation.Stored> found = target.stored();
-      if (targets.isEmpty() && found.flatMap(Installation.Stored::setup).isPresent()
+      if (targets.isEmpty()
+          && found.flatMap(Installation.Stored::setup).isPresent()
           && (resync.isEmpty() || FullResyncRequest.on(target.session()).isEmpty())) {
         throw new DeposedException("capture"); // Another attempt has finished meanwhile.
       }
@@ -154,7 +163,10 @@ public final class Preparation {
             .orElseGet(() -> planner(config).plan(snapshot.catalog().tables(), snapshot.lsn()));
     Catalog catalog =
         new InitialCopy(snapshot, new Router(snapshot.catalog(), plan), loaders, notes::copying)
-            .run(scope, resync.isPresent() ? snapshot.lsn() : Lsn.ZERO, InitialCopy.connections(config));
+            .run(
+                scope,
+                resync.isPresent() ? snapshot.lsn() : Lsn.ZERO,
+                InitialCopy.connections(config));
     Setup setup = Setup.first(id, snapshot.slot(), catalog, plan, config);
     for (Target target : targets) {
       target.attach(setup);

@@ -1,13 +1,12 @@
 package tidemark.node.setup;
 
-import tidemark.node.task.Scope;
-import org.apache.zookeeper.KeeperException;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.apache.zookeeper.KeeperException;
 import tidemark.core.Problem;
 import tidemark.core.log.Format;
 import tidemark.core.log.Lsn;
@@ -23,6 +22,7 @@ import tidemark.node.config.ConfigException;
 import tidemark.node.config.Selection;
 import tidemark.node.replica.Installation;
 import tidemark.node.source.Source;
+import tidemark.node.task.Scope;
 
 /**
  * What every node must agree on. ZooKeeper holds it, and so does the replica, so that queues that
@@ -86,7 +86,9 @@ public record Setup(
     capture.delete(PATH);
   }
 
-  /** Fails the scope once {@code resync --all} has discarded this set-up, so that it starts again. */
+  /**
+   * Fails the scope once {@code resync --all} has discarded this set-up, so that it starts again.
+   */
   public Setup inForceFor(Scope scope, Coordinator coordinator) {
     scope.spawn(
         "watching the set-up",

@@ -7,6 +7,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -105,7 +106,7 @@ final class GeneratorSource implements Source {
       }
 
       @Override
-      public void checkContinues(Trail trail, Lsn resume) {
+      public void checkContinues(Trail trail, Lsn resume, Path dataDir) {
         // A generator's log follows from its seed, which is part of its identity.
       }
 

@@ -15,15 +15,11 @@ import tidemark.core.source.Event;
  * commits with a change count: one without is sent only if the source happened to stream it early.
  */
 public final class Landmarks {
-  private static final int LARGE_CHANGES = 100_000;
-
   /** For each open transaction with a change, the oldest savepoint that has one. */
   private final Map<Integer, Integer> changed = new HashMap<>();
 
   private Event.Context lastChange = new Event.Context(0, -1);
   private Moment counted;
-  private long openChanges;
-  private volatile Optional<Boolean> amidLarge = Optional.empty();
   private Lsn after;
   private volatile Optional<Trail.Landmark> latest = Optional.empty();
   private volatile Optional<Trail.Landmark> latestPunctual = Optional.empty();
@@ -39,17 +35,6 @@ public final class Landmarks {
    * the stream does not admit: such a one names no savepoint, so its rollback would go unseen.
    */
   public Event see(Event event) {
-    Event seen = track(event);
-    openChanges = changed.isEmpty() ? 0 : openChanges + 1;
-    if (openChanges == LARGE_CHANGES) {
-      amidLarge = Optional.of(true);
-    } else if (openChanges == 0 && latest.isPresent() && amidLarge.orElse(true)) {
-      amidLarge = Optional.of(false);
-    }
-    return seen;
-  }
-
-  private Event track(Event event) {
     if (event instanceof Event.Content content) {
       Event.Context context =
           content instanceof Event.Notice notice ? notice.origin() : content.context();
@@ -87,11 +72,6 @@ public final class Landmarks {
   /** Whether a new stream would have to send no change a second time. */
   public boolean isBetweenTransactions() {
     return changed.isEmpty();
-  }
-
-  /** Not known until many changes, or a new commit, have been seen. */
-  public Optional<Boolean> amidLargeTransaction() {
-    return amidLarge;
   }
 
   public Optional<Trail.Landmark> latest() {

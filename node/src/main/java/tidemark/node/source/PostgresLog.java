@@ -1,6 +1,7 @@
 package tidemark.node.source;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +75,8 @@ final class PostgresLog implements Source.Log {
   }
 
   @Override
-  public void checkContinues(Trail trail, Lsn resume) throws IOException, SQLException {
+  public void checkContinues(Trail trail, Lsn resume, Path dataDir)
+      throws IOException, SQLException {
     Timelines.Branch read =
         trail.incarnation().isPresent()
             ? branchOf(trail.incarnation().get())
@@ -92,16 +94,17 @@ final class PostgresLog implements Source.Log {
       throw SlotProblems.restored("Its slot begins before the snapshot that was copied.");
     }
     if (!released.max(trail.noted().after()).covers(trail.lastWitness())) {
-      reread(trail, released.max(trail.noted().after().min(resume)), resume);
+      reread(trail, released.max(trail.noted().after().min(resume)), resume, dataDir);
     }
   }
 
-  private void reread(Trail trail, Lsn from, Lsn resume) throws IOException, SQLException {
+  private void reread(Trail trail, Lsn from, Lsn resume, Path dataDir)
+      throws IOException, SQLException {
     Scope rereading = scope.own(new Scope());
     Source.Stream stream = start(rereading, from);
     // The slot's last holder may have moved it meanwhile.
     Rereading again =
-        new Rereading(rereading, stream, from.max(PostgresSource.released(session, slot)));
+        new Rereading(rereading, stream, from.max(PostgresSource.released(session, slot)), dataDir);
     again.check(trail);
     if (again.rewindTo(resume)) {
       reread = Optional.of(again);

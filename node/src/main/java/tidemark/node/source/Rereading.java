@@ -20,18 +20,19 @@ import tidemark.node.task.Scope;
  * kept, and once they have passed, capture goes on with this very stream.
  */
 final class Rereading implements Source.Stream {
+  private static final long KEPT_IN_MEMORY_BYTES = 16 << 20;
+
   /** Room for a batch of some ten million rows, which would take a minute to decode again. */
-  private static final Spool.Limits KEPT =
-      new Spool.Limits(16 << 20, 2L << 30, Path.of(System.getProperty("java.io.tmpdir")));
+  private static final long KEPT_BYTES = 2L << 30;
 
   private final Source.Stream stream;
   private final Lsn from;
   private final Spool kept;
 
-  Rereading(Scope scope, Source.Stream stream, Lsn from) {
+  Rereading(Scope scope, Source.Stream stream, Lsn from, Path dataDir) {
     this.stream = stream;
     this.from = from;
-    kept = scope.own(new Spool(KEPT));
+    kept = scope.own(new Spool(new Spool.Limits(KEPT_IN_MEMORY_BYTES, KEPT_BYTES, dataDir)));
   }
 
   /** Fails unless the commits are those that the trail tells of. */

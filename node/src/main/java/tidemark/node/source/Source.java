@@ -1,6 +1,7 @@
 package tidemark.node.source;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.List;
@@ -101,8 +102,9 @@ public interface Source {
 
     /**
      * Fails unless this log goes on from the one that was read, and is to be from {@code resume}.
+     * What it has to read for that may be kept in {@code dataDir}.
      */
-    void checkContinues(Trail trail, Lsn resume) throws IOException, SQLException;
+    void checkContinues(Trail trail, Lsn resume, Path dataDir) throws IOException, SQLException;
 
     /** Takes the slot from whoever holds it. Fails if it has been released beyond {@code lsn}. */
     Stream from(Lsn lsn) throws IOException, SQLException;
