@@ -31,6 +31,11 @@ public record Skew(long bytes, long micros) {
         new Lsn(add(consistent.lsn().bits(), bytes)), add(consistent.micros(), micros));
   }
 
+  /** Whether a limit is safe for a copy that has this consistent LSN. */
+  public boolean permits(Moment limit, Moment consistent) {
+    return limit.floor(limit(consistent)).equals(limit);
+  }
+
   private static long add(long base, long distance) {
     return base > Long.MAX_VALUE - distance ? Long.MAX_VALUE : base + distance;
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.LoggerFactory;
+import tidemark.core.gate.Skew;
 import tidemark.node.Complaint;
 import tidemark.node.apply.write.ApplySession;
 import tidemark.node.apply.write.Backends;
@@ -77,6 +78,7 @@ final class Shift implements AutoCloseable {
     Barriers barriers = new Barriers(means.config(), copy);
     Backends backends = new Backends(run, replica, barriers);
     backends.endZombies(placement.epoch());
+    awaitSafeLimit(backends);
     long trayBytes = Dispatcher.batchBytes(placement.channels().size()) / 2;
     List<Channel> channels =
         placement.channels().stream()
@@ -104,6 +106,17 @@ final class Shift implements AutoCloseable {
           });
     }
     keepWatching(backends, lanes);
+  }
+
+  /**
+   * The server may have come back with an old disk before the gate has noticed that it was away.
+   * The gate's in-step limit then still counts from a consistent LSN that the server has lost.
+   */
+  private void awaitSafeLimit(Backends backends) throws SQLException, InterruptedException {
+    Skew skew = means.config().apply().skew();
+    while (!skew.permits(latest.limit(), backends.consistent())) {
+      Thread.sleep(WATCH_MILLIS);
+    }
   }
 
   /** Notices a restart of the server even while no lane has work, and explains slow batches. */

@@ -21,14 +21,19 @@ final class Location {
   @Option(
       names = {"-D", "--data-dir"},
       paramLabel = "DIR",
-      description = "The folder of \"tidemark run\" (default: " + DataDir.DEFAULT + ").")
+      description =
+          "The folder of \"tidemark run\" (default: " + DataDir.DEFAULT + ", beside the file).")
   private Optional<Path> dataDir = Optional.empty();
 
   Optional<Path> file() {
     return file;
   }
 
+  /** The default lies beside the file, so that the file finds it from any folder. */
   Path dataDir() {
-    return dataDir.or(() -> ConfigFile.local(file).dataDir()).orElse(Path.of(DataDir.DEFAULT));
+    return dataDir
+        .or(() -> ConfigFile.local(file).dataDir())
+        .or(() -> file.map(path -> path.toAbsolutePath().resolveSibling(DataDir.DEFAULT)))
+        .orElse(Path.of(DataDir.DEFAULT));
   }
 }

@@ -31,7 +31,10 @@ public final class ConfigFile {
     public static final Flags NONE =
         new Flags(Optional.empty(), Optional.empty(), Optional.empty());
 
-    /** For a command that never connects to the replica, and so need not be told of one. */
+    /**
+     * For a command that never connects to the replica, and so need not be told of one. It stands
+     * in only if the file has no sites of its own.
+     */
     public static final Optional<String> ANY_REPLICA = Optional.of("postgresql://");
 
     public Flags(Optional<String> source, Optional<String> replica, Optional<Integer> channels) {
@@ -52,9 +55,10 @@ public final class ConfigFile {
 
   public static Config read(Optional<Path> file, Flags flags) {
     ConfigFile reader = new ConfigFile(file);
+    boolean unneeded = flags.replica().equals(Flags.ANY_REPLICA) && reader.hasSites();
     return reader.config(
         reader.uri("source", flags.source(), SourceUri::parse),
-        reader.uri("replica", flags.replica(), DatabaseUri::parse),
+        reader.uri("replica", unneeded ? Optional.empty() : flags.replica(), DatabaseUri::parse),
         flags);
   }
 
@@ -144,9 +148,7 @@ public final class ConfigFile {
   private <T> Optional<T> uri(String key, Optional<String> flag, Function<String, T> parser) {
     Optional<T> inFile = root.get(key, value -> parser.apply(Section.text(value)));
     String hint = "Give --%s postgresql://user@host:5432/database.".formatted(key);
-    if (flag.isEmpty()
-        && !root.has(key)
-        && !(key.equals("replica") && !root.section("sites").keys().isEmpty())) {
+    if (flag.isEmpty() && !root.has(key) && !(key.equals("replica") && hasSites())) {
       root.complain(new Problem("no " + key + " is given", "", hint));
     }
     try {
@@ -155,6 +157,10 @@ public final class ConfigFile {
       root.complain(new Problem("the " + key + " URI is not valid", e.getMessage(), hint));
       return Optional.empty();
     }
+  }
+
+  private boolean hasSites() {
+    return !root.section("sites").keys().isEmpty();
   }
 
   private Map<String, List<Integer>> plan(int channels) {

@@ -267,6 +267,14 @@ public final class CopyState {
     return consistent;
   }
 
+  /**
+   * Its consistent LSN while the gate is connected to it, and otherwise zero: a server that is away
+   * may return with less, and one that is being built does not yet hold what it is kept at.
+   */
+  synchronized Moment confirmed() {
+    return phase == Phase.FOLLOWING ? consistent : Moment.ZERO;
+  }
+
   public synchronized Phase phase() {
     return phase;
   }

@@ -101,8 +101,12 @@ public final class Hub {
     }
     return new Message.Clearances(
         seat.placements().stream()
-            .map(placed -> intake.clear(placed, siteOfCopy.get(placed.copy()).limit()))
+            .map(placed -> intake.clear(placed, limitOf(placed.copy())))
             .toList());
+  }
+
+  private Moment limitOf(String copy) {
+    return siteOfCopy.get(copy).limit(copies.get(copy));
   }
 
   /** What was reported under another placement than the node's present ones is of no use. */
@@ -120,6 +124,13 @@ public final class Hub {
 
   public void published(SiteState site, Moment consistent) {
     if (site.published(consistent)) {
+      placer.wakeAll();
+    }
+  }
+
+  /** A copy of the site has moved its consistent LSN, from which in-step mode counts. */
+  public void copyAdvanced(SiteState site) {
+    if (site.isInStep()) {
       placer.wakeAll();
     }
   }

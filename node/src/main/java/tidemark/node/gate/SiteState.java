@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import tidemark.core.gate.Skew;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.schema.Catalog;
@@ -34,9 +35,6 @@ public final class SiteState {
   private final Map<DatabaseUri, String> spareFailures = new ConcurrentHashMap<>();
   private Lsn expired = Lsn.ZERO;
   private volatile Moment consistent = Moment.ZERO;
-
-  /** Zero while its only server is away, since that may return with less. */
-  private volatile Moment inStepWith = Moment.ZERO;
 
   private volatile Moment unshown = Moment.ZERO;
   private volatile long epoch;
@@ -96,15 +94,26 @@ public final class SiteState {
 
   /** Returns whether that moves the limit of in-step mode. */
   boolean published(Moment now) {
-    Moment before = limit();
+    Moment before = consistent;
     consistent = now;
-    inStepWith = now;
     catalogs.forgetBelow(now.lsn());
-    return !limit().equals(before);
+    return isInStep() && !now.equals(before);
   }
 
-  Moment limit() {
-    return settings.skew().limit(inStepWith.max(unshown));
+  boolean isInStep() {
+    return !settings.skew().equals(Skew.UNLIMITED);
+  }
+
+  /**
+   * How far a copy may apply. In-step mode counts from the copy's own consistent LSN, which keeps
+   * its channels together whether or not the head reads it. Behind a head it also counts from the
+   * site's, which keeps the shards together.
+   */
+  Moment limit(CopyState copy) {
+    Moment own = copy.confirmed();
+    return settings
+        .skew()
+        .limit(copy.copy().behindHead() ? own.floor(consistent.max(unshown)) : own);
   }
 
   /** A copy that was filled from the source cannot show what came before its snapshot. */
@@ -145,8 +154,6 @@ public final class SiteState {
 
   /** Its only server has failed. */
   public void closed() {
-    inStepWith = Moment.ZERO;
-    unshown = Moment.ZERO;
     open = false;
   }
 

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.log.Moment;
 import tidemark.core.publish.Proposal;
 import tidemark.node.gate.CopyState;
 import tidemark.node.gate.Hub;
@@ -32,6 +33,7 @@ public final class CopyKeeper {
   private final SiteState site;
   private final CopyState state;
   private final Replica replica;
+  private Moment announced = Moment.ZERO;
 
   public CopyKeeper(Term term, SiteState site, CopyState state) {
     this.term = term;
@@ -56,8 +58,8 @@ public final class CopyKeeper {
     state.failed(reason);
     if (!state.copy().behindHead()) {
       site.closed();
-      hub.placer().wakeAll();
     }
+    hub.placer().wakeAll();
     hub.placer().reconsider();
     site.due().raise();
   }
@@ -79,6 +81,7 @@ public final class CopyKeeper {
     }
     state.connected(builds, session.checkpoint(Proposal.NONE), session.floor());
     hub.placer().reconsider();
+    announced = Moment.ZERO;
     announce();
     // After the head's probes, of which there is one for each copy.
     int chore = site.copies().size() + 2 * site.copies().indexOf(state);
@@ -134,6 +137,10 @@ public final class CopyKeeper {
   }
 
   private void announce() {
+    if (!announced.equals(state.consistent())) {
+      announced = state.consistent();
+      hub.copyAdvanced(site);
+    }
     if (state.copy().behindHead()) {
       site.due().raise();
     } else {

@@ -3,6 +3,7 @@ package tidemark.node.apply.write;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import tidemark.core.log.Moment;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.replica.Replica;
@@ -44,6 +45,13 @@ public final class Backends {
       return change.map(subject -> subject + "being made");
     }
     return Optional.of(change.orElse("") + BLOCKED + String.join(", ", holders));
+  }
+
+  /** How far the server has durably applied all its channels. */
+  public Moment consistent() throws SQLException {
+    return session
+        .first("SELECT lsn, micros FROM tidemark.consistent", Session::moment)
+        .orElse(Moment.ZERO);
   }
 
   /** Fails if the server has restarted, which may have taken back the latest commits. */
