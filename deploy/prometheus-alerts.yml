@@ -43,6 +43,13 @@ groups:
         annotations:
           summary: "{{ $labels.site }} refuses readers."
 
+      - alert: TidemarkTableClosed
+        expr: max by (job, site) (tidemark_closed_tables) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.site }} has {{ $value }} closed tables. "tidemark status" names each, with the reason and the fix.'
+
       - alert: TidemarkPausedLong
         expr: max by (job) (tidemark_paused) == 1
         for: 1h

@@ -42,3 +42,18 @@ An outside check saw 2 MB between the highest `applied_lsn` and the lowest `reac
 No channel was ahead. All had been filled from one snapshot, but their stored reach stays under the gate, and `tidemark.progress` showed
 that. It now shows the snapshot. Reading that code turned up a real gap: a lone server that came back with an old disk was applied to under
 the limit from before, until the gate had asked it again. Now the limit is withdrawn while it is away. No test forces that race.
+
+## The limit is each copy's own
+Two reports had one cause: the limit was counted from the *site's* consistent LSN, and sent to all its copies.
+
+- With one table locked on a copy that the head did not read, the site went on, and so did that copy's other channels. A skew of 2 s reached 12.7 s.
+- A lone replica showed 1 MB against 256 kB for 3 s as it was given up. By reading the code: when a rebuild begins, the queues are held at the gate,
+  and the site's limit was raised to there so that other shards could go on. The old workers of the copy itself ran on until they were
+  told to stop, under that limit. We did not reproduce the timing; `SiteStateTest` shows the limit that they were given.
+
+Now a copy's limit is counted from the lower of its own consistent LSN and the site's, and from zero while it is away or being built.
+We did not make the site wait for its spares: a spare exists so that one slow copy does not stop the site. So the skew bounds the channels
+within each copy, and the shards that the head reads, but not how far a spare may trail.
+
+One race was left: a server returns with an old disk, and its workers connect before the gate has noticed that it was gone.
+The workers now compare the limit with the server's own consistent LSN before they start. No test forces that race.

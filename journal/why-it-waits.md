@@ -25,8 +25,7 @@ the source's end  ≥  read by capture  ≥  the gate  ≥  the lowest reach  �
 
 A stage is to blame if it has been handed something that it has not passed on. `diagnosis.Hindrance` looks from the right, and stops at
 the first gap that has stood for 0.8 s, since whatever is further left may only be backed up behind it. In the two stages that
-have channels, the lowest channel is the one. If everything moves but the lag is over 2 s, the gaps are measured in commit time, and
-the widest is named.
+have channels, the lowest channel is the one. If everything moves but the lag is over 2 s, the stage that has held its oldest WAL the longest is named.
 
 The *words* come from whoever was closest, and only once something is slow. A lane that has been at one batch for 300 ms has
 `pg_blocking_pids` asked for it; a queue's writer says how long its oldest frame has gone unanswered. They travel in messages that
@@ -77,3 +76,17 @@ An independent check found them. Both came of taking a guess for a figure.
 
 A later check set the source's clock an hour ahead for 8 s. Commit times only grow, so for an hour every commit had no age, and a backlog of 55 s
 that moved showed as 120 ms. The gate now keeps the ends of the log that it has seen, and the lag is at least the age of the first one not reached.
+
+## Commit times do not say where WAL has waited
+The gaps between the positions were once measured in commit time, and what was left of the lag was put down to the source. Two reports showed that to be wrong.
+A burst of commits that is a minute old, all read and queued, spans a few seconds of commit time, so most of the lag fell to the source: "its commits
+arrive late". And a queue was blamed for any gap at all between capture and the gate, also one that had opened a millisecond ago, after a long wait for the decoder.
+
+Each stage now has a `StageDelay`: for how long, by the gate's own clock, it has held the oldest WAL that it was handed. Under 0.4 s it is not blamed.
+We also considered following the oldest unpublished commit through the stages. After a downtime, that blames the source for as long as the backlog lasts.
+
+## Two loose figures
+- **A lower LSN in the next answer.** The check asked several nodes in turn, and each reused its last report for 200 ms. A report is now shared only by
+  requests that arrived before the gate was asked. A new gate still shows what a server with an old disk holds, with `readable` false.
+- **131 MB queued, against a cap of 16.** The figure was the queues' ends less the replica's cursors. After an old disk or during a rebuild, those cursors lie in frames that were
+  trimmed long ago. Capture now reports how much it has trimmed. Both causes were found by reading the code.

@@ -203,6 +203,10 @@ public final class Capture {
     return full && read.covers(readBefore) ? Optional.of(Throttle.QUEUES_FULL) : Optional.empty();
   }
 
+  public boolean areQueuesHalfFull() {
+    return unappliedBytes() + unacknowledgedBytes > settings.queueCapBytes() / 2;
+  }
+
   public long framesSent() {
     return framesSent;
   }

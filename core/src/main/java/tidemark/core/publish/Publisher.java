@@ -41,8 +41,11 @@ public final class Publisher {
 
   /** Whether publishing now should move the consistent LSN, or its time. */
   public boolean isDue() {
-    Moment lowest = lowestHint();
-    return !consistent.covers(lowest) || lowest.micros() > consistent.micros();
+    return wouldAdvance(lowestHint());
+  }
+
+  public boolean wouldAdvance(Moment next) {
+    return !consistent.covers(next) || next.micros() > consistent.micros();
   }
 
   public Moment lowestHint() {
@@ -83,10 +86,11 @@ public final class Publisher {
 
   /**
    * Takes a gate that is no older than the connection to the server. Everything ever published lies
-   * at or below it, so reaching it proves that the server has lost nothing (rule 7).
+   * at or below it, so reaching it proves that the server has lost nothing (rule 7). Of several,
+   * the lowest is enough.
    */
   public void mustReach(Moment gate) {
-    proof = proof.or(() -> Optional.of(gate));
+    proof = Optional.of(proof.orElse(gate).min(gate));
   }
 
   public boolean mayServe() {

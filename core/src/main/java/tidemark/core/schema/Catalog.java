@@ -78,6 +78,21 @@ public record Catalog(
         tables, parents, types, dated, closed.isEmpty() ? Moment.ZERO : since, naming);
   }
 
+  /** For the catalog in force at {@code now}: the last moment at which no relation was closed. */
+  public Moment lastWhole(Moment now) {
+    if (closed.isEmpty()) {
+      return now;
+    }
+    return incompleteSince.equals(Moment.ZERO) ? Moment.ZERO : incompleteSince.justBefore();
+  }
+
+  /** The closed relations, in the order of their names. */
+  public Map<String, Closure> closuresByName() {
+    Map<String, Closure> byName = new TreeMap<>();
+    closed.forEach((relation, closure) -> byName.put(nameOf(relation), closure));
+    return byName;
+  }
+
   /** The name that operators know a table or a parent by. */
   public String nameOf(int relation) {
     return table(relation)

@@ -99,6 +99,7 @@ final class Attempt {
     pacer =
         new Pacer(
             capture, inflow, parking, Collections.max(List.of(config.tick(), config.round())));
+    pacer.trimmed(trimmedBytes());
     scope.spawn("pacer", pacer::run);
     scope.keep(new Retry("trimming the queues"), unused -> keepTrimming());
     scope.keepSoon(
@@ -141,8 +142,12 @@ final class Attempt {
             recovered,
             frame -> writers.get(share.indexOf(frame.queue())).append(frame));
     // Until the gate says more: what has been trimmed was applied.
-    capture.applied(channels().mapToLong(index -> writers.get(index).start().bytes()).sum());
+    capture.applied(trimmedBytes());
     return capture;
+  }
+
+  private long trimmedBytes() {
+    return channels().mapToLong(index -> writers.get(index).start().bytes()).sum();
   }
 
   private void acknowledged(Frame frame) {
@@ -257,6 +262,7 @@ final class Attempt {
         long frames = finished.get(index);
         writers.get(index).trim(end -> end.frames() <= frames);
       }
+      pacer.trimmed(trimmedBytes());
     }
   }
 

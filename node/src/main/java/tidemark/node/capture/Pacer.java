@@ -37,7 +37,7 @@ final class Pacer {
    */
   private static final long IDLE_NANOS = Duration.ofMillis(100).toNanos();
 
-  record State(Moment read, Moment vouched, List<Tail> tails, String throttle) {}
+  record State(Moment read, Moment vouched, List<Tail> tails, String throttle, Moment holdBefore) {}
 
   private final Capture capture;
   private final Inflow inflow;
@@ -46,6 +46,11 @@ final class Pacer {
   private final Signal marksChanged = new Signal();
   private volatile Moment lowestMark;
   private volatile Message.Durable durable = Message.Durable.UNKNOWN;
+
+  private volatile long trimmedBytes;
+
+  /** The commit that closed a table, once the sites that wait for closed tables must apply it. */
+  private Moment holdLifted = Moment.ZERO;
 
   private Moment lastCut = Moment.ZERO;
   private long lastCutNanos = System.nanoTime();
@@ -125,7 +130,28 @@ final class Pacer {
     Share share = capture.share();
     List<Tail> tails =
         IntStream.range(0, share.size()).map(share::queue).mapToObj(capture::tail).toList();
-    return new State(capture.read(), capture.vouched(), tails, throttle().orElse(""));
+    return new State(capture.read(), capture.vouched(), tails, throttle().orElse(""), holdBefore());
+  }
+
+  /**
+   * A site that waits for closed tables keeps them readable by not applying the commit that closed
+   * them. That ends when their new rows are on the way, since a table opens only after the sites
+   * have taken those, or when the frames kept for the site threaten to fill the queues.
+   */
+  private Moment holdBefore() {
+    Moment closing = capture.catalog().incompleteSince();
+    if (!durable.frames().isEmpty() && capture.areQueuesHalfFull()) {
+      holdLifted = closing;
+    }
+    return closing.lsn().equals(holdLifted.lsn()) ? Moment.ZERO : closing;
+  }
+
+  void trimmed(long bytes) {
+    trimmedBytes = bytes;
+  }
+
+  long trimmedBytes() {
+    return trimmedBytes;
   }
 
   synchronized Optional<String> throttle() {
@@ -154,6 +180,7 @@ final class Pacer {
 
   synchronized void offer(Notice.Piece piece, Load load) {
     capture.offered().put(piece, load);
+    holdLifted = capture.catalog().incompleteSince();
   }
 
   synchronized void withdrawPieces() {

@@ -40,6 +40,7 @@ final class Reporter implements Supplier<Message> {
 
     List<Message.End> ends = new ArrayList<>();
     List<Message.Trouble> troubles = new ArrayList<>();
+
     for (int index = 0; index < frames.length; index++) {
       Tail tail = state.tails().get(index);
       // The segment is read after the tail, so it is never older.
@@ -52,12 +53,20 @@ final class Reporter implements Supplier<Message> {
         frames[index] = tail.frames();
         segments[index] = segment.number();
       }
+
       Optional<String> trouble = writers.get(index).trouble();
       if (trouble.isPresent()) {
         troubles.add(new Message.Trouble(share.queue(index), trouble.get()));
       }
     }
     first = false;
-    return new Message.Marks(state.read(), state.vouched(), ends, troubles, state.throttle());
+    return new Message.Marks(
+        state.read(),
+        state.vouched(),
+        ends,
+        troubles,
+        state.throttle(),
+        pacer.trimmedBytes(),
+        state.holdBefore());
   }
 }

@@ -16,6 +16,8 @@ import tidemark.node.config.ConfigException;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Site;
 import tidemark.node.monitor.Arrival;
+import tidemark.node.monitor.ClosedTables;
+import tidemark.node.monitor.StatusText;
 import tidemark.node.postgres.Database;
 import tidemark.node.task.Scope;
 
@@ -23,7 +25,8 @@ import tidemark.node.task.Scope;
     name = "wait",
     description = {
       "Wait until readers of the replica see an LSN.",
-      "Without --lsn, that is all that the source has committed by now."
+      "Without --lsn, that is all that the source has committed by now.",
+      "Tables that are closed there are named, with the reason and the fix."
     },
     footer = {
       "%nExamples:",
@@ -33,7 +36,9 @@ import tidemark.node.task.Scope;
       "%nIn SQL, on the replica: CALL tidemark.wait_for_lsn('16/B374D848', '10s');"
     })
 final class WaitCommand implements Callable<Integer> {
-  private record Result(String lsn, String consistentLsn) {}
+  private static final long CLOSED_POLL_MILLIS = 200;
+
+  private record Result(String lsn, String consistentLsn, ClosedTables closed) {}
 
   @Mixin private Locator locator;
 
@@ -55,6 +60,9 @@ final class WaitCommand implements Callable<Integer> {
       description = "With --lsn, on a machine that has no configuration.")
   private Optional<String> replica = Optional.empty();
 
+  @Option(names = "--whole", description = "Also wait until no table is closed.")
+  private boolean whole;
+
   @Override
   public Integer call() throws Exception {
     if (replica.isPresent() && lsn.isEmpty()) {
@@ -68,6 +76,7 @@ final class WaitCommand implements Callable<Integer> {
             .orElseGet(() -> Site.ofOneServer(Site.DEFAULT, Arguments.replica(replica.get())));
     Lsn target = lsn.orElseGet(() -> endOfLog(config.orElseThrow()));
     Arrival arrival = Arrival.at(chosen, () -> config.flatMap(locator::anew));
+    long began = System.nanoTime();
     Lsn reached =
         arrival
             .await(target, timeout)
@@ -77,10 +86,26 @@ final class WaitCommand implements Callable<Integer> {
                         "the replica has not reached %s in time".formatted(target),
                         arrival.explain(target),
                         "See \"tidemark status\"."));
-    System.out.println(
-        locator.json
-            ? Json.write(new Result(target.toString(), reached.toString()))
-            : "Consistent at " + reached + ".");
+    Optional<ClosedTables> closed = arrival.closedSince(reached);
+    while (whole && closed.isPresent()) {
+      if (timeout.filter(time -> System.nanoTime() - began > time.toNanos()).isPresent()) {
+        throw new ProblemException(
+            "the replica has reached %s, but tables are still closed".formatted(target),
+            String.join("\n", closed.get().details(StatusText.USUAL_ROWS)),
+            "See \"tidemark status\".");
+      }
+      Thread.sleep(CLOSED_POLL_MILLIS);
+      closed = arrival.closedSince(reached);
+    }
+    if (locator.json) {
+      System.out.println(
+          Json.write(new Result(target.toString(), reached.toString(), closed.orElse(null))));
+    } else {
+      System.out.println(
+          "Consistent at " + reached + (closed.isEmpty() ? "." : ", except for closed tables:"));
+      closed.ifPresent(
+          tables -> tables.details(StatusText.USUAL_ROWS).forEach(System.out::println));
+    }
     return 0;
   }
 

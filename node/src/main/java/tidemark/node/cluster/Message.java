@@ -59,8 +59,18 @@ public sealed interface Message {
    * @param vouched the mark of each of its channels that is not among the {@code ends}. Such a one
    *     has had no frame since it was last named on this link, so a quiet channel takes no room.
    * @param throttle why reading has stopped; empty if it has not
+   * @param trimmedBytes how much has been trimmed from its channels' queues since they began
+   * @param holdBefore the commit that closed a table, while the sites that wait for closed tables
+   *     should not apply it; otherwise zero
    */
-  record Marks(Moment read, Moment vouched, List<End> ends, List<Trouble> troubles, String throttle)
+  record Marks(
+      Moment read,
+      Moment vouched,
+      List<End> ends,
+      List<Trouble> troubles,
+      String throttle,
+      long trimmedBytes,
+      Moment holdBefore)
       implements Message {
     public static final String QUEUES_FULL = "the queues have reached their cap";
   }

@@ -85,12 +85,19 @@ final class MessageCodec {
     marks.read().writeTo(out);
     marks.vouched().writeTo(out);
     out.list(marks.ends(), MessageCodec::write).list(marks.troubles(), MessageCodec::write);
-    out.text(marks.throttle());
+    out.text(marks.throttle()).varint(marks.trimmedBytes());
+    marks.holdBefore().writeTo(out);
   }
 
   private static Message.Marks marks(ByteReader in) {
     return new Message.Marks(
-        Moment.read(in), Moment.read(in), in.list(MessageCodec::end), troubles(in), in.text());
+        Moment.read(in),
+        Moment.read(in),
+        in.list(MessageCodec::end),
+        troubles(in),
+        in.text(),
+        in.varint(),
+        Moment.read(in));
   }
 
   private static void write(Message.End end, ByteWriter out) {

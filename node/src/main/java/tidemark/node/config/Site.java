@@ -9,13 +9,15 @@ import tidemark.core.routing.Shard;
  *
  * @param heads none if it is one server, which readers then connect to directly
  * @param copies every copy of every shard, shard by shard
+ * @param waitsForClosedTables whether it publishes only LSNs at which no table is closed
  */
-public record Site(String name, List<DatabaseUri> heads, List<Copy> copies) {
+public record Site(
+    String name, List<DatabaseUri> heads, List<Copy> copies, boolean waitsForClosedTables) {
   /** The name of the site that the top-level {@code replica} setting makes. */
   public static final String DEFAULT = "replica";
 
   public static Site ofOneServer(String name, DatabaseUri uri) {
-    return new Site(name, List.of(), List.of(new Copy(name, Shard.WHOLE, 0, uri, false)));
+    return new Site(name, List.of(), List.of(new Copy(name, Shard.WHOLE, 0, uri, false)), false);
   }
 
   static Site ofShards(String name, List<DatabaseUri> heads, List<List<DatabaseUri>> shards) {
@@ -27,7 +29,11 @@ public record Site(String name, List<DatabaseUri> heads, List<Copy> copies) {
                 name, new Shard(shard, shards.size()), index, shards.get(shard).get(index), true));
       }
     }
-    return new Site(name, heads, copies);
+    return new Site(name, heads, copies, false);
+  }
+
+  Site waitingForClosedTables(boolean waits) {
+    return new Site(name, heads, copies, waits);
   }
 
   /** Where readers connect. */

@@ -14,10 +14,13 @@ final class SitesReader {
   /** {@code replica} is the top-level setting, which makes the first site. */
   static List<Site> read(Section root, Optional<DatabaseUri> replica) {
     List<Site> sites = new ArrayList<>();
-    replica.ifPresent(uri -> sites.add(Site.ofOneServer(Site.DEFAULT, uri)));
+    boolean waits = waitsForClosedTables(root).orElse(false);
+    replica.ifPresent(
+        uri -> sites.add(Site.ofOneServer(Site.DEFAULT, uri).waitingForClosedTables(waits)));
     Section all = root.section("sites");
     for (String name : all.keys()) {
-      site(all, name).ifPresent(sites::add);
+      boolean thisWaits = waitsForClosedTables(all.section(name)).orElse(waits);
+      site(all, name).ifPresent(site -> sites.add(site.waitingForClosedTables(thisWaits)));
     }
     if (sites.stream().map(Site::shards).filter(shards -> shards > 1).distinct().count() > 1) {
       root.complain(
@@ -52,6 +55,17 @@ final class SitesReader {
     return replica
         .map(uri -> Site.ofOneServer(name, uri))
         .or(() -> heads.flatMap(front -> shards.map(back -> Site.ofShards(name, front, back))));
+  }
+
+  private static Optional<Boolean> waitsForClosedTables(Section section) {
+    return section.get(
+        "on-closed-table",
+        value ->
+            switch (Section.text(value)) {
+              case "wait" -> true;
+              case "continue" -> false;
+              default -> throw new IllegalArgumentException("It must be \"continue\" or \"wait\".");
+            });
   }
 
   private static DatabaseUri uri(Object value) {

@@ -12,6 +12,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tail;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Closure;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
@@ -19,6 +20,7 @@ import tidemark.node.gate.CopyState;
 import tidemark.node.gate.Hub;
 import tidemark.node.gate.Intake;
 import tidemark.node.gate.SiteState;
+import tidemark.node.monitor.ClosedTables;
 import tidemark.node.monitor.Report;
 import tidemark.node.monitor.Status;
 
@@ -33,6 +35,7 @@ public final class Diagnosis {
   private final Hub hub;
   private final Lookout lookout;
   private final Map<SiteState, Lag> lags = new LinkedHashMap<>();
+  private final Map<SiteState, PipelineDelays> delays = new HashMap<>();
   private final History history = new History();
   private final Chronicle chronicle = new Chronicle();
   private final List<TextColumnWatch> textColumns;
@@ -44,6 +47,7 @@ public final class Diagnosis {
     this.hub = hub;
     this.lookout = lookout;
     hub.sites().forEach(site -> lags.put(site, new Lag(System.nanoTime())));
+    hub.sites().forEach(site -> delays.put(site, new PipelineDelays()));
     textColumns = hub.sites().stream().map(TextColumnWatch::new).toList();
   }
 
@@ -73,6 +77,14 @@ public final class Diagnosis {
     Upstream upstream = Upstream.look(hub.intake(), lookout);
     long now = upstream.nowNanos();
     lags.forEach((site, lag) -> lag.look(now, site.consistent(), upstream.end()));
+    delays.forEach(
+        (site, stages) ->
+            stages.observe(
+                now,
+                upstream.sendable(),
+                upstream.read().lsn(),
+                upstream.gate().lsn(),
+                passedOn(site, upstream)));
 
     SiteState first = hub.sites().get(0);
     Lsn consistent = first.consistent().lsn();
@@ -89,6 +101,12 @@ public final class Diagnosis {
           queuedBytes());
     }
     return upstream;
+  }
+
+  /** A site that has all that it may apply is not slow, even if it waits short of the gate. */
+  private Lsn passedOn(SiteState site, Upstream upstream) {
+    Moment frontier = site.frontier();
+    return (frontier.covers(hub.intake().gateOf(site.site())) ? upstream.gate() : frontier).lsn();
   }
 
   public synchronized Report report() {
@@ -110,6 +128,7 @@ public final class Diagnosis {
             ? null
             : Math.max(0, upstream.sourceLsn().bits() - consistent.bits()),
         own.waitingFor(),
+        own.closed(),
         hub.sites().stream()
             .flatMap(each -> each.copies().stream())
             .flatMap(copy -> copy.progress().stream())
@@ -160,19 +179,45 @@ public final class Diagnosis {
     Intake intake = hub.intake();
     long all =
         IntStream.range(0, hub.setup().channels()).mapToLong(c -> intake.tail(c).bytes()).sum();
-    return Math.max(0, all - durable.bytes());
+    // A copy with an old disk, or one being rebuilt, can stand in frames that are long gone.
+    long trimmed =
+        intake.allHeard().stream().mapToLong(heard -> heard.marks().trimmedBytes()).sum();
+    return Math.max(0, all - Math.max(trimmed, durable.bytes()));
   }
 
   private Status.Site site(SiteState site, Upstream upstream) {
     Lag lag = lags.get(site);
     long millis = lagMillis(site, upstream);
+    Optional<ClosedTables> closed = closedTables(site, lag.consistent());
     return new Status.Site(
         site.site().name(),
         lag.consistent().toString(),
+        hub.intake().gateOf(site.site()).toString(),
         site.head().map(DatabaseUri::toString).orElse(null),
         site.isOpen(),
         lag.isKnown(System.currentTimeMillis()) ? millis : null,
-        new Hindrance(hub, site, upstream, tables()).find(lag, millis).orElse(null));
+        new Hindrance(hub, site, upstream, delays.get(site), tables())
+            .find(lag, millis, closed)
+            .orElse(null),
+        closed.orElse(null));
+  }
+
+  /** Those that refuse the site's readers, or that it waits for. */
+  private Optional<ClosedTables> closedTables(SiteState site, Moment consistent) {
+    if (consistent.lsn().equals(Lsn.ZERO)) {
+      return Optional.empty();
+    }
+    Moment frontier = site.frontier();
+    Map<String, Closure> closures = site.closures(frontier);
+    Lsn whole = site.lastWhole(frontier).lsn();
+    Optional<Moment> held = hub.intake().heldAt(site.site()).filter(frontier::covers);
+    if (closures.isEmpty() && held.isPresent()) {
+      closures = lookout.captured().closuresByName();
+      whole = held.get().lsn();
+    }
+    // A table that is closed in the first copy has never been whole on the replica.
+    boolean fromTheStart = whole.equals(Lsn.ZERO) || whole.bits() + 1 == hub.setup().start().bits();
+    return ClosedTables.of(closures, Optional.of(whole).filter(unused -> !fromTheStart));
   }
 
   private List<Status.Channel> channels(SiteState site, Upstream upstream) {

@@ -14,13 +14,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Quantity;
 import tidemark.node.gate.CopyState;
 import tidemark.node.gate.Hub;
 import tidemark.node.gate.Pause;
 import tidemark.node.gate.SiteState;
+import tidemark.node.monitor.ClosedTables;
 import tidemark.node.monitor.Status;
 import tidemark.node.monitor.Status.Wait;
 
@@ -31,22 +31,23 @@ import tidemark.node.monitor.Status.Wait;
  *
  * @param tables those of each channel
  */
-record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> tables) {
+record Hindrance(
+    Hub hub, SiteState site, Upstream upstream, PipelineDelays delays, List<List<String>> tables) {
   /** A site that moves, but is later than this, is given a reason too. */
   private static final long BEHIND_MILLIS = 2000;
 
   private static final long TROUBLE_HEARD_MILLIS = 2500;
   private static final String BACKLOG = "it is working off a backlog";
 
-  Optional<Wait> find(Lag lag, long lagMillis) {
+  Optional<Wait> find(Lag lag, long lagMillis, Optional<ClosedTables> closedTables) {
     boolean stuck = lag.isStuck(upstream.nowNanos());
-    Moment consistent = lag.consistent();
     return paused()
         .or(this::brokenReplica)
-        .or(() -> stuck && !consistent.covers(upstream.gate()) ? notApplied(lag) : Optional.empty())
+        .or(() -> closedTables.flatMap(this::waitingForClosedTables))
+        .or(() -> stuck && delays.isApplyHolding() ? notApplied(lag) : Optional.empty())
         .or(this::brokenCapture)
         .or(() -> stuck ? beforeTheGate(lagMillis) : Optional.empty())
-        .or(() -> lagMillis < BEHIND_MILLIS ? Optional.empty() : slowest(consistent, lagMillis))
+        .or(() -> lagMillis < BEHIND_MILLIS ? Optional.empty() : slowest())
         .or(this::closed)
         .or(() -> unknown(lag));
   }
@@ -76,6 +77,20 @@ record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> 
         Status.Cause.PAUSE,
         "paused by an operator at %s since %s, until \"tidemark resume\"%s"
             .formatted(held.get().at(), since, besides));
+  }
+
+  /** Whatever keeps the tables from opening is told too. */
+  private Optional<Wait> waitingForClosedTables(ClosedTables closed) {
+    if (!site.site().waitsForClosedTables()) {
+      return Optional.empty();
+    }
+    boolean troubled = slowestCopy().trouble(slowestCopy().laggard()).isPresent();
+    String besides =
+        (troubled ? apply(BACKLOG) : brokenCapture())
+            .map(wait -> "; besides, " + wait.cause() + ": " + wait.reason())
+            .orElse("");
+    String reason = "the site is set to publish nothing until every table is whole" + besides;
+    return Optional.of(new Wait(null, closed.names(), reason, Status.Cause.CLOSED_TABLE, false));
   }
 
   private Optional<Wait> brokenReplica() {
@@ -128,7 +143,7 @@ record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> 
 
   /** The site has all that the gate has let through. */
   private Optional<Wait> beforeTheGate(long lagMillis) {
-    if (!upstream.gate().covers(upstream.read())) {
+    if (delays.isQueueHolding()) {
       return queue("its queue is slow to answer");
     } else if (upstream.throttle().isPresent()) {
       return throttled(upstream.throttle().get());
@@ -157,25 +172,24 @@ record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> 
         : blame(QUEUE, blocked.get(), upstream.queueTroubles().get(blocked.get()));
   }
 
-  /** Everything moves, so the stage in which commits spend the most time is to blame. */
-  private Optional<Wait> slowest(Moment consistent, long lagMillis) {
-    long applying = millisBetween(consistent, upstream.gate(), lagMillis);
-    long queueing = millisBetween(upstream.gate(), upstream.read(), lagMillis);
-    long unread = lagMillis - applying - queueing;
+  /** Everything moves, so the stage in which WAL waits the longest is to blame. */
+  private Optional<Wait> slowest() {
+    Optional<String> throttle = upstream.throttle();
+    Optional<Status.Cause> stage =
+        throttle.isEmpty() ? delays.slowest() : delays.slowestAfterCapture();
     Optional<Wait> found;
-    if (upstream.throttle().isPresent()) {
-      boolean kept = consistent.covers(upstream.gate());
-      found = kept ? throttled(upstream.throttle().get()) : slowerOf(applying, queueing);
-    } else if (unread > Math.max(applying, queueing)) {
+    if (stage.equals(Optional.of(APPLY))) {
+      found = apply(BACKLOG);
+    } else if (stage.equals(Optional.of(QUEUE))) {
+      found = queue("its queue is slow to take frames");
+    } else if (throttle.isPresent()) {
+      found = throttled(throttle.get());
+    } else if (upstream.hasUnread() || upstream.sighting().isEmpty()) {
       found = blame(SOURCE, unread());
     } else {
-      found = slowerOf(applying, queueing);
+      found = apply(BACKLOG); // All has been read, a moment ago.
     }
     return found.map(Wait::whileMoving);
-  }
-
-  private Optional<Wait> slowerOf(long applying, long queueing) {
-    return applying >= queueing ? apply(BACKLOG) : queue("its queue is slow to take frames");
   }
 
   private Optional<Wait> queue(String usual) {
@@ -188,9 +202,7 @@ record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> 
       return "it does not tell the gate where its log ends";
     }
     long bytes = upstream.sourceLsn().bits() - upstream.read().lsn().bits();
-    return upstream.hasUnread()
-        ? Quantity.showBytes(bytes) + " of its log have yet to be read"
-        : "its commits arrive late";
+    return Quantity.showBytes(bytes) + " of its log have yet to be read";
   }
 
   private Optional<Wait> closed() {
@@ -206,11 +218,6 @@ record Hindrance(Hub hub, SiteState site, Upstream upstream, List<List<String>> 
             Comparator.comparing((CopyState copy) -> copy.failure().isEmpty())
                 .thenComparing(copy -> copy.consistent().lsn()))
         .orElseThrow();
-  }
-
-  /** The gap after a quiet spell is no time spent, so none counts for more than the whole lag. */
-  private static long millisBetween(Moment from, Moment to, long lagMillis) {
-    return Math.min(lagMillis, Math.max(0, to.micros() - from.micros()) / 1000);
   }
 
   private static String on(CopyState copy, String reason) {

@@ -9,15 +9,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Notes;
 import tidemark.node.cluster.Presence;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.config.Quantity;
+import tidemark.node.gate.Intake;
 import tidemark.node.monitor.Status;
 import tidemark.node.postgres.Database;
 import tidemark.node.queue.Enrolment;
+import tidemark.node.setup.Archive;
 import tidemark.node.source.LogGauge;
 import tidemark.node.source.Source;
 import tidemark.node.task.Retry;
@@ -48,6 +51,7 @@ public final class Lookout {
   private volatile Notes.Page notes = Notes.Page.BLANK;
   private volatile Optional<Sighting> sighting = Optional.empty();
   private volatile Optional<Exception> refusal = Optional.empty();
+  private volatile Catalog captured = Catalog.EMPTY;
   private volatile Optional<Roll> roll = Optional.empty();
 
   public Lookout(Config config, Member self) {
@@ -66,6 +70,21 @@ public final class Lookout {
   /** From now on only this replicator's slots count. */
   public void identify(String replicator) {
     this.replicator = replicator;
+  }
+
+  /** A site that stops short of a closed table does not know which it is, so capture is asked. */
+  public void keepReadingCatalog(Archive archive, Intake intake) throws Exception {
+    for (; ; Thread.sleep(NOTES_MILLIS)) {
+      boolean held = config.sites().stream().anyMatch(site -> intake.heldAt(site).isPresent());
+      captured = held ? archive.at(Lsn.MAX) : Catalog.EMPTY;
+    }
+  }
+
+  /**
+   * Capture's latest catalog while a site is held before a closed table; otherwise an empty one.
+   */
+  Catalog captured() {
+    return captured;
   }
 
   private void keepReadingNotes(Coordinator coordinator) throws Exception {

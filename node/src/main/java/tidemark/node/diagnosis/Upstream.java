@@ -62,7 +62,12 @@ record Upstream(
 
   /** Whether the source had log, when it was last asked, that capture has not read since. */
   boolean hasUnread() {
-    return sighting.filter(seen -> !read().lsn().covers(seen.reading().sendable())).isPresent();
+    return !read().lsn().covers(sendable());
+  }
+
+  /** How far the source could have sent its WAL when it was last asked; zero if it has not said. */
+  Lsn sendable() {
+    return sighting.map(seen -> seen.reading().sendable()).orElse(Lsn.ZERO);
   }
 
   /**

@@ -244,9 +244,9 @@ public final class CopyState {
     checkpointed(latest);
   }
 
-  public synchronized boolean mayServe(Proof proof) {
-    proof.gate().ifPresent(publisher::mustReach);
-    return publisher.mayServe() && consistent.lsn().covers(floor);
+  public synchronized boolean hasReached(Optional<Moment> proof) {
+    proof.ifPresent(publisher::mustReach);
+    return publisher.mayServe();
   }
 
   /** Never true both ways, so two stuck copies are not given up for each other. */
@@ -263,6 +263,10 @@ public final class CopyState {
     return fence;
   }
 
+  /**
+   * How far all its channels are durably applied. Its site may publish less: behind a head, or
+   * while it waits for closed tables.
+   */
   public Moment consistent() {
     return consistent;
   }

@@ -76,14 +76,17 @@ public final class Hub {
   }
 
   void marks(Message.CaptureHello from, Message.Marks marks) throws IOException {
-    Moment gate = intake.gate();
-    for (CopyState copy : copies.values()) {
-      if (copy.phase() == CopyState.Phase.FOLLOWING
-          && copy.consistent().covers(gate)
-          && (marks.throttle().isEmpty() || intake.held().isPresent())) {
-        copy.headway().content();
+    if (marks.throttle().isEmpty() || intake.held().isPresent()) {
+      for (SiteState site : sites) {
+        Moment gate = intake.gateOf(site.site());
+        for (CopyState copy : site.copies()) {
+          if (copy.phase() == CopyState.Phase.FOLLOWING && copy.consistent().covers(gate)) {
+            copy.headway().content();
+          }
+        }
       }
     }
+
     if (marks.throttle().equals(Message.Marks.QUEUES_FULL)) {
       for (SiteState well : sites.stream().filter(SiteState::isFollowing).toList()) {
         sites.stream().filter(site -> !site.equals(well)).forEach(s -> s.abandonBehind(well));
@@ -99,14 +102,12 @@ public final class Hub {
     if (!seat.isPlaced()) {
       return new Message.Wait();
     }
-    return new Message.Clearances(
-        seat.placements().stream()
-            .map(placed -> intake.clear(placed, limitOf(placed.copy())))
-            .toList());
+    return new Message.Clearances(seat.placements().stream().map(this::clear).toList());
   }
 
-  private Moment limitOf(String copy) {
-    return siteOfCopy.get(copy).limit(copies.get(copy));
+  private Message.Cleared clear(Message.Placement placed) {
+    SiteState site = siteOfCopy.get(placed.copy());
+    return intake.clear(placed, site.site(), site.limit(copies.get(placed.copy())));
   }
 
   /** What was reported under another placement than the node's present ones is of no use. */

@@ -13,6 +13,7 @@ import tidemark.core.log.Tail;
 import tidemark.core.routing.Share;
 import tidemark.node.cluster.Message;
 import tidemark.node.cluster.QueueEnd;
+import tidemark.node.config.Site;
 
 /** What the gate has heard from the captures. */
 public final class Intake {
@@ -29,6 +30,11 @@ public final class Intake {
   private Optional<Heard> throttled = Optional.empty();
 
   private Optional<Pause.Hold> held = Optional.empty();
+
+  /**
+   * See {@link Message.Marks#holdBefore}. Only PostgreSQL closes tables, and it has one capture.
+   */
+  private Moment holdBefore = Moment.ZERO;
 
   Intake(int channels, int captures) {
     attempts = new long[captures];
@@ -52,6 +58,7 @@ public final class Intake {
   synchronized boolean take(Message.CaptureHello from, Message.Marks marks) throws IOException {
     Share share = shareOf(from);
     Moment before = gate.position();
+    Moment heldBefore = holdBefore;
     boolean grown = false;
     BitSet named = new BitSet();
     for (Message.End each : marks.ends()) {
@@ -77,14 +84,15 @@ public final class Intake {
       attempts[share.number()] = from.attempt();
       Heard now = new Heard(from.node(), marks, System.nanoTime());
       heard.put(share.number(), now);
+      holdBefore = marks.holdBefore();
       throttled = marks.throttle().isEmpty() ? throttled : Optional.of(now);
     }
-    return grown || !gate.position().equals(before);
+    return grown || !gate.position().equals(before) || !holdBefore.equals(heldBefore);
   }
 
-  synchronized Message.Cleared clear(Message.Placement placement, Moment limit) {
+  synchronized Message.Cleared clear(Message.Placement placement, Site site, Moment limit) {
     List<QueueEnd> ends = placement.channels().stream().map(this::end).toList();
-    return new Message.Cleared(placement, gate(), limit, ends);
+    return new Message.Cleared(placement, gateOf(site), limit, ends);
   }
 
   public synchronized QueueEnd end(int channel) {
@@ -112,6 +120,18 @@ public final class Intake {
   /** The lowest mark or, during a pause, no more than where that began. */
   public synchronized Moment gate() {
     return held.isPresent() ? held.get().at().min(gate.position()) : gate.position();
+  }
+
+  /** How far a site may apply: up to the gate, unless it stops short of a table's closing. */
+  public synchronized Moment gateOf(Site site) {
+    return heldAt(site).map(gate()::min).orElse(gate());
+  }
+
+  /** Where a site that waits for closed tables stops applying, if it does. */
+  public synchronized Optional<Moment> heldAt(Site site) {
+    return site.waitsForClosedTables() && !holdBefore.equals(Moment.ZERO)
+        ? Optional.of(holdBefore.justBefore())
+        : Optional.empty();
   }
 
   synchronized void hold(Pause.Hold hold) {

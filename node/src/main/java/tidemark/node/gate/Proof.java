@@ -7,6 +7,7 @@ import tidemark.core.log.Moment;
 import tidemark.node.cluster.Leadership;
 import tidemark.node.cluster.Post;
 import tidemark.node.config.Member;
+import tidemark.node.config.Site;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
@@ -37,5 +38,10 @@ public final class Proof {
 
   public Optional<Moment> gate() {
     return epochs.flatMap(intake::gateAsOf);
+  }
+
+  /** The same for one site. One that waits for closed tables has published nothing beyond them. */
+  public Optional<Moment> gateOf(Site site) {
+    return gate().map(gate -> intake.heldAt(site).map(gate::min).orElse(gate));
   }
 }

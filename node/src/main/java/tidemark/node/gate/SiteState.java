@@ -13,6 +13,7 @@ import tidemark.core.gate.Skew;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Closure;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Site;
@@ -44,7 +45,7 @@ public final class SiteState {
   private volatile String headFailure = "";
 
   SiteState(Site site, Config.Apply settings, int channels, Catalog first) {
-    catalogs = new Catalogs(first);
+    catalogs = new Catalogs(first, site.waitsForClosedTables());
     this.site = site;
     this.settings = settings;
     copies = site.copies().stream().map(copy -> new CopyState(copy, channels)).toList();
@@ -111,9 +112,7 @@ public final class SiteState {
    */
   Moment limit(CopyState copy) {
     Moment own = copy.confirmed();
-    return settings
-        .skew()
-        .limit(copy.copy().behindHead() ? own.floor(consistent.max(unshown)) : own);
+    return settings.skew().limit(copy.copy().behindHead() ? own.floor(applied()) : own);
   }
 
   /** A copy that was filled from the source cannot show what came before its snapshot. */
@@ -127,6 +126,34 @@ public final class SiteState {
    */
   public void closingIn(Moment reached) {
     unshown = reached;
+  }
+
+  /** How far all shards have come, whether or not the site shows it. */
+  public Moment applied() {
+    return consistent.max(unshown);
+  }
+
+  /** The last moment up to this one at which no table was closed; zero if there was none. */
+  public Moment lastWhole(Moment reached) {
+    return catalogs.at(reached.lsn()).catalog().lastWhole(reached);
+  }
+
+  /** What the site may publish once its shards have come this far. */
+  public Moment publishable(Moment reached) {
+    return site.waitsForClosedTables() ? lastWhole(reached) : reached;
+  }
+
+  /**
+   * The LSN whose closed tables concern the site: the one that readers see or, if it waits for
+   * them, the one that it would publish otherwise.
+   */
+  public Moment frontier() {
+    return site.waitsForClosedTables() ? applied() : consistent;
+  }
+
+  /** The tables that are closed at the {@link #frontier}, by name. */
+  public Map<String, Closure> closures(Moment frontier) {
+    return catalogs.at(frontier.lsn()).catalog().closuresByName();
   }
 
   /** The number of the active head's turn, which every copy is to take as its fence. */

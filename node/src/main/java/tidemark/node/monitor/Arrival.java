@@ -2,6 +2,7 @@ package tidemark.node.monitor;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,6 +30,7 @@ public final class Arrival {
   private static final long RETRY_MILLIS = 200;
   private static final long STATUS_MILLIS = 1000;
   private static final long DRAW_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int CLOSED_EXPLAINED = 3;
   private static final Duration SILENCE = Duration.ofSeconds(5);
 
   /** A refusal by rule 7, and what a database says before Tidemark has been installed in it. */
@@ -39,6 +41,7 @@ public final class Arrival {
   private final Signal news = new Signal();
   private final AtomicReference<Optional<Lsn>> seen = new AtomicReference<>(Optional.empty());
   private volatile String refusal = "The replica has not answered.";
+  private volatile Optional<DatabaseUri> answering = Optional.empty();
   private volatile Optional<Status> status = Optional.empty();
 
   private Arrival(Site site, Supplier<Optional<Config>> replicator) {
@@ -89,7 +92,40 @@ public final class Arrival {
                         .formatted(
                             lsn, Quantity.showBytes(Math.max(0, target.bits() - lsn.bits()))))
             .orElse(wait.isPresent() ? "" : refusal);
-    return (position + " " + wait.map(Sentence::reason).orElse("")).strip();
+    List<String> parts = new ArrayList<>(List.of(position, wait.map(Sentence::reason).orElse("")));
+    status
+        .flatMap(this::closedIn)
+        .ifPresent(closed -> parts.addAll(closed.details(CLOSED_EXPLAINED)));
+    return String.join(" ", parts).strip();
+  }
+
+  /**
+   * The tables that are closed at an LSN that readers have seen, or at a later one. The gate hears
+   * of an LSN a moment after the readers, so it is asked until it has. Without a gate, its last
+   * report to the replica has to do.
+   */
+  public Optional<ClosedTables> closedSince(Lsn reached) throws InterruptedException {
+    Optional<Config> config = replicator.get();
+    for (long began = System.nanoTime(); config.isPresent(); Thread.sleep(ASK_MILLIS)) {
+      Optional<Status.Site> known =
+          StatusClient.ask(config.get()).flatMap(all -> all.site(site.name()));
+      if (known.filter(it -> Lsn.parse(it.consistentLsn()).covers(reached)).isPresent()) {
+        return known.map(Status.Site::closed);
+      } else if (known.isEmpty() || System.nanoTime() - began > SILENCE.toNanos()) {
+        break;
+      }
+    }
+    try (Scope scope = new Scope()) {
+      return StatusBoard.trace(scope, answering.orElseThrow()).closed();
+    } catch (SQLException e) {
+      return Optional.empty(); // A mere reader may not see the report.
+    }
+  }
+
+  private Optional<ClosedTables> closedIn(Status known) {
+    return known.sites().isEmpty()
+        ? Optional.ofNullable(known.closed())
+        : known.site(site.name()).map(Status.Site::closed);
   }
 
   private double fraction(Optional<Lsn> first, Optional<Lsn> now, Lsn target) {
@@ -117,7 +153,7 @@ public final class Arrival {
     for (; ; Thread.sleep(RETRY_MILLIS)) {
       current.getAndSet(new Scope()).close();
       try {
-        keepAsking(database.open(current.get(), "wait").impatient(SILENCE));
+        keepAsking(database.open(current.get(), "wait").impatient(SILENCE), uri);
       } catch (SQLException e) {
         if (!Database.isAway(e) && !PASSING.contains(Objects.toString(e.getSQLState()))) {
           throw new ConfigException(List.of(database.cannotUse(e)));
@@ -127,9 +163,11 @@ public final class Arrival {
     }
   }
 
-  private void keepAsking(Session session) throws SQLException, InterruptedException {
+  private void keepAsking(Session session, DatabaseUri uri)
+      throws SQLException, InterruptedException {
     for (; ; Thread.sleep(ASK_MILLIS)) {
       Lsn lsn = session.lsn("SELECT tidemark.consistent_lsn()::text");
+      answering = Optional.of(uri);
       Optional<Lsn> before = seen.getAndUpdate(known -> Optional.of(known.orElse(lsn).max(lsn)));
       if (!before.equals(seen.get())) {
         news.raise();

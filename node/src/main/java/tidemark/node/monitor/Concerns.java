@@ -16,7 +16,10 @@ final class Concerns {
     }
     status.sites().stream()
         .skip(1)
-        .filter(site -> site.waitingFor() != null && !site.waitingFor().equals(status.waitingFor()))
+        .filter(
+            site ->
+                isOwn(site.waitingFor(), status.waitingFor())
+                    || isOwn(site.closed(), status.closed()))
         .forEach(site -> concerns.sentences.add("Site " + site.name() + ": " + site.summary()));
     concerns.add(
         "Nodes that are down or in trouble",
@@ -37,6 +40,11 @@ final class Concerns {
             .map(channel -> Integer.toString(channel.channel()))
             .toList());
     return concerns.sentences;
+  }
+
+  /** Whether another site has a trouble, and not the one that has been told of the first site. */
+  private static boolean isOwn(Object trouble, Object ofFirstSite) {
+    return trouble != null && !trouble.equals(ofFirstSite);
   }
 
   private void add(String what, List<String> names) {

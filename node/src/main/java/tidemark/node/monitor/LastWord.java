@@ -80,7 +80,7 @@ final class LastWord {
     Status.Source source = Status.Source.of(reading, Optional.empty(), sourceTrouble);
     if (traces.stream().anyMatch(StatusBoard.Trace::promoted)) {
       Status.Wait wait = Status.Wait.of(Status.Cause.PROMOTED, "the replica has been promoted");
-      return Status.withoutGate(null, null, wait, source);
+      return Status.withoutGate(null, null, wait, null, source);
     }
     Optional<StatusBoard.Trace> latest =
         traces.stream().max(Comparator.comparing(trace -> trace.consistent().orElse(Lsn.ZERO)));
@@ -88,6 +88,7 @@ final class LastWord {
         latest.flatMap(StatusBoard.Trace::consistent).map(Lsn::toString).orElse(null),
         latest.flatMap(StatusBoard.Trace::lagMs).orElse(null),
         Status.Wait.of(Status.Cause.DOWN, reason()),
+        latest.flatMap(StatusBoard.Trace::closed).orElse(null),
         source);
   }
 

@@ -44,7 +44,8 @@ final class Metrics {
           Labels.of("site", firstSite),
           status.consistentLsn(),
           status.lagMs(),
-          status.waitingFor());
+          status.waitingFor(),
+          status.closed());
     }
     status.sites().forEach(site -> metrics.site(site, status));
     status.channels().forEach(metrics::channel);
@@ -85,7 +86,7 @@ final class Metrics {
 
   private void site(Status.Site site, Status status) {
     Labels labels = Labels.of("site", site.name());
-    standing(labels, site.consistentLsn(), site.lagMs(), site.waitingFor());
+    standing(labels, site.consistentLsn(), site.lagMs(), site.waitingFor(), site.closed());
     flag(Gauge.READABLE, labels, site.readable());
     Optional<Long> end = bits(status.source().lsn()).or(() -> bits(status.source().readLsn()));
     set(
@@ -94,11 +95,13 @@ final class Metrics {
         end.flatMap(to -> bits(site.consistentLsn()).map(from -> Math.max(0, to - from))));
   }
 
-  private void standing(Labels site, String consistentLsn, Long lagMs, Status.Wait wait) {
+  private void standing(
+      Labels site, String consistentLsn, Long lagMs, Status.Wait wait, ClosedTables closed) {
     set(Gauge.CONSISTENT_LSN_BYTES, site, bits(consistentLsn));
     set(Gauge.LAG_SECONDS, site, Optional.ofNullable(lagMs).map(Metrics::seconds));
     for (Status.State state : Status.State.values()) {
-      flag(Gauge.STATE, site.add("state", state.toString()), state == Status.State.of(wait));
+      flag(
+          Gauge.STATE, site.add("state", state.toString()), state == Status.State.of(wait, closed));
     }
     for (Status.Cause cause : Status.Cause.values()) {
       flag(
@@ -107,6 +110,22 @@ final class Metrics {
           wait != null && cause == wait.cause());
     }
     set(Gauge.WAITING_FOR_CHANNEL, site, Optional.ofNullable(wait).map(Status.Wait::channel));
+    set(Gauge.WHOLE_LSN_BYTES, site, bits(closed == null ? consistentLsn : closed.wholeLsn()));
+    if (bits(consistentLsn).isPresent()) {
+      set(Gauge.CLOSED_TABLES, site, closed == null ? 0 : closed.count());
+    }
+    if (closed != null) {
+      closed.tables().forEach(table -> closedTable(site, table));
+    }
+  }
+
+  private void closedTable(Labels site, ClosedTables.Table table) {
+    Labels labels =
+        site.add("table", table.name())
+            .add("cause", table.cause())
+            .add("reason", table.reason())
+            .add("fix", table.fix());
+    flag(Gauge.TABLE_CLOSED, labels, true);
   }
 
   private void channel(Status.Channel channel) {

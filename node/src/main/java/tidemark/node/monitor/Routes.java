@@ -7,10 +7,13 @@ import java.io.InputStream;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import tidemark.node.Json;
 import tidemark.node.config.Config;
@@ -21,7 +24,7 @@ final class Routes {
   private static final Duration READY_LAG = Duration.ofSeconds(10);
 
   /** However many ask, the gate is asked no more often than this. */
-  private static final long REUSE_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long SPACING_NANOS = Duration.ofMillis(50).toNanos();
 
   /** Without a gate, each report costs connections to the databases. */
   private static final long REUSE_WHEN_DOWN_NANOS = Duration.ofSeconds(1).toNanos();
@@ -54,7 +57,7 @@ final class Routes {
 
   private final Supplier<Config> config;
   private Optional<Report> latest = Optional.empty();
-  private long staleNanos;
+  private long askedNanos;
 
   Routes(Supplier<Config> config) {
     this.config = config;
@@ -86,34 +89,69 @@ final class Routes {
     return status.state() == Status.State.DOWN ? 503 : 200;
   }
 
-  private synchronized Report report() throws InterruptedException {
-    if (latest.isEmpty() || System.nanoTime() - staleNanos > 0) {
-      latest = Optional.of(StatusClient.report(config.get()));
+  private Report report() throws InterruptedException {
+    return reportSince(System.nanoTime());
+  }
+
+  /**
+   * Requests share a report only if they came before the gate was asked. An older report could have
+   * a lower LSN than another node has shown meanwhile.
+   */
+  private synchronized Report reportSince(long requestNanos) throws InterruptedException {
+    if (latest.isPresent()) {
       boolean down = latest.get().status().state() == Status.State.DOWN;
-      staleNanos = System.nanoTime() + (down ? REUSE_WHEN_DOWN_NANOS : REUSE_NANOS);
+      if (requestNanos - askedNanos < (down ? REUSE_WHEN_DOWN_NANOS : 0)) {
+        return latest.get();
+      }
+      TimeUnit.NANOSECONDS.sleep(askedNanos + SPACING_NANOS - System.nanoTime());
+    }
+    askedNanos = System.nanoTime();
+    latest = Optional.of(StatusClient.report(config.get()));
+    if (latest.get().status().state() == Status.State.DOWN) {
+      askedNanos = System.nanoTime(); // Finding that out can take longer than it is reused.
     }
     return latest.get();
   }
 
-  /** Whether a reader of the site gets an answer now, and one that is fresh enough. */
+  /**
+   * Whether a reader of the site gets an answer now, from every table, and one that is fresh
+   * enough.
+   */
   private Answer readiness(URI request) throws InterruptedException {
     Config now = config.get();
     Duration limit;
     String name;
+    boolean closedAllowed;
     try {
       limit = parameter(request, "lag").map(Quantity::duration).orElse(READY_LAG);
       name = parameter(request, "site").orElse(now.sites().get(0).name());
+      closedAllowed = parameter(request, "closed").map(Routes::isAllow).orElse(false);
     } catch (IllegalArgumentException e) {
-      return Answer.text(400, "write it as /readyz?lag=5s&site=NAME");
+      return Answer.text(400, "write it as /readyz?lag=5s&site=NAME&closed=allow");
     }
     if (now.sites().stream().noneMatch(site -> site.name().equals(name))) {
       return Answer.text(400, "there is no such site");
     }
     Status status = report().status();
     Optional<Status.Site> site = status.site(name);
-    boolean ready = site.filter(it -> it.isReady(limit)).isPresent();
-    String summary = site.map(Status.Site::summary).orElse(status.summary());
-    return Answer.text(ready ? 200 : 503, StatusText.printable(summary));
+    Optional<ClosedTables> closed = site.map(Status.Site::closed);
+    boolean ready =
+        site.filter(it -> it.isReady(limit)).isPresent() && (closedAllowed || closed.isEmpty());
+    List<String> lines = new ArrayList<>();
+    lines.add(site.map(Status.Site::summary).orElse(status.summary()));
+    if (closed.isPresent()) {
+      lines.addAll(closed.get().details(StatusText.USUAL_ROWS));
+      status.warnings().forEach(warning -> lines.addAll(warning.lines().toList()));
+    }
+    lines.replaceAll(StatusText::printable);
+    return Answer.text(ready ? 200 : 503, String.join("\n", lines));
+  }
+
+  private static boolean isAllow(String value) {
+    if (!value.equals("allow")) {
+      throw new IllegalArgumentException(value);
+    }
+    return true;
   }
 
   private static Optional<String> parameter(URI request, String name) {

@@ -11,12 +11,14 @@ public final class Sentence {
 
   private Sentence() {}
 
-  static String of(String consistentLsn, Long lagMs, Status.Wait wait) {
-    return position(consistentLsn, lagMs, wait) + (wait == null ? "" : " " + reason(wait));
+  static String of(String consistentLsn, Long lagMs, Status.Wait wait, ClosedTables closed) {
+    return position(consistentLsn, lagMs, wait)
+        + (wait == null ? "" : " " + reason(wait))
+        + (closed == null ? "" : " " + closed.sentence());
   }
 
   static String position(String consistentLsn, Long lagMs, Status.Wait wait) {
-    Status.State state = Status.State.of(wait);
+    Status.State state = Status.State.of(wait, null);
     // A new gate has 0/0 until the replica has answered it.
     if (consistentLsn == null || consistentLsn.equals(Lsn.ZERO.toString())) {
       return state == Status.State.COPYING ? "No consistent state yet." : "Consistent LSN unknown.";
@@ -39,6 +41,7 @@ public final class Sentence {
     return switch (wait.cause()) {
       case SOURCE, REPLICA -> verb + "the " + wait.cause() + ": " + why;
       case QUEUE -> verb + "the queues: " + why;
+      case CLOSED_TABLE -> verb + "closed tables: " + why;
       case CAPTURE, APPLY -> verb + wait.cause() + ": " + why;
       case COPY, PAUSE, PROMOTED, DOWN ->
           why.substring(0, 1).toUpperCase(Locale.ROOT) + why.substring(1);
@@ -46,8 +49,13 @@ public final class Sentence {
   }
 
   static String few(List<String> names) {
-    return names.size() <= NAMED + 1
+    return few(names, names.size());
+  }
+
+  /** {@code names} are the first of so many. */
+  static String few(List<String> names, int count) {
+    return count <= NAMED + 1
         ? String.join(", ", names)
-        : String.join(", ", names.subList(0, NAMED)) + " and " + (names.size() - NAMED) + " more";
+        : String.join(", ", names.subList(0, NAMED)) + " and " + (count - NAMED) + " more";
   }
 }

@@ -17,6 +17,7 @@ import tidemark.node.source.LogGauge;
  * field.
  *
  * @param lagMs of the first site, which the LSNs, {@code waitingFor} and the channels describe too
+ * @param closed null while every table of that site is whole
  * @param copying the first copy, or a rebuild, that is under way
  * @param throttled why capture has stopped reading, if it has in the last second
  * @param capture the node that leads capture
@@ -28,6 +29,7 @@ public record Status(
     Long lagMs,
     Long lagBytes,
     Wait waitingFor,
+    ClosedTables closed,
     CopyProgress copying,
     String throttled,
     List<String> warnings,
@@ -42,6 +44,7 @@ public record Status(
   /** How a site is doing, in a word. Only the first is a green light. */
   public enum State {
     FOLLOWING,
+    DEGRADED,
     BEHIND,
     WAITING,
     COPYING,
@@ -49,12 +52,13 @@ public record Status(
     PROMOTED,
     DOWN;
 
-    static State of(Wait wait) {
+    static State of(Wait wait, ClosedTables closed) {
       if (wait == null) {
-        return FOLLOWING;
+        return closed == null ? FOLLOWING : DEGRADED;
       }
       return switch (wait.cause()) {
         case SOURCE, CAPTURE, QUEUE, APPLY, REPLICA -> wait.moving() ? BEHIND : WAITING;
+        case CLOSED_TABLE -> WAITING;
         case COPY -> COPYING;
         case PAUSE -> PAUSED;
         case PROMOTED -> PROMOTED;
@@ -76,6 +80,7 @@ public record Status(
     QUEUE,
     APPLY,
     REPLICA,
+    CLOSED_TABLE,
     COPY,
     PAUSE,
     PROMOTED,
@@ -166,6 +171,7 @@ public record Status(
   /**
    * One site.
    *
+   * @param gateLsn how far it may apply: the gate, unless it stops short of a closed table
    * @param head the active one, if any
    * @param readable whether it answers readers
    * @param lagMs null while a new gate has nothing to judge it by
@@ -173,22 +179,24 @@ public record Status(
   public record Site(
       String name,
       String consistentLsn,
+      String gateLsn,
       String head,
       boolean readable,
       Long lagMs,
-      Wait waitingFor) {
+      Wait waitingFor,
+      ClosedTables closed) {
     boolean isReady(Duration lag) {
       return readable && lagMs != null && lagMs <= lag.toMillis();
     }
 
     @JsonProperty
     public State state() {
-      return State.of(waitingFor);
+      return State.of(waitingFor, closed);
     }
 
     @JsonProperty
     public String summary() {
-      return Sentence.of(consistentLsn, lagMs, waitingFor);
+      return Sentence.of(consistentLsn, lagMs, waitingFor, closed);
     }
   }
 
@@ -202,13 +210,13 @@ public record Status(
 
   @JsonProperty
   public State state() {
-    return State.of(waitingFor);
+    return State.of(waitingFor, closed);
   }
 
   /** The answer in one line. */
   @JsonProperty
   public String summary() {
-    return Sentence.of(consistentLsn, lagMs, waitingFor);
+    return Sentence.of(consistentLsn, lagMs, waitingFor, closed);
   }
 
   /** What else is wrong, in a sentence each. */
@@ -230,6 +238,7 @@ public record Status(
         null,
         null,
         wait,
+        null,
         copying.orElse(null),
         null,
         List.of(),
@@ -243,13 +252,15 @@ public record Status(
   }
 
   /** What the databases alone can tell. */
-  static Status withoutGate(String consistentLsn, Long lagMs, Wait wait, Source source) {
+  static Status withoutGate(
+      String consistentLsn, Long lagMs, Wait wait, ClosedTables closed, Source source) {
     return new Status(
         consistentLsn,
         null,
         lagMs,
         null,
         wait,
+        closed,
         null,
         null,
         List.of(),
@@ -270,6 +281,7 @@ public record Status(
         lagMs,
         lagBytes,
         waitingFor,
+        closed,
         copying,
         throttled,
         warnings,

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
+import tidemark.node.Json;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Site;
 import tidemark.node.postgres.Database;
@@ -40,13 +41,15 @@ public final class StatusBoard {
    * @param lagMs at most
    * @param connected a gate's session is still there
    * @param reporting and it has posted lately
+   * @param closed as of the last post
    */
   public record Trace(
       boolean promoted,
       Optional<Lsn> consistent,
       Optional<Long> lagMs,
       boolean connected,
-      boolean reporting) {}
+      boolean reporting,
+      Optional<ClosedTables> closed) {}
 
   private final Session session;
   private final boolean head;
@@ -87,13 +90,14 @@ public final class StatusBoard {
     boolean promoted = Promoted.isSo(session);
     if (promoted || !session.has("tidemark.status")) {
       Optional<Lsn> lsn = promoted ? Optional.empty() : new Installation(session).consistent();
-      return new Trace(promoted, lsn, Optional.empty(), false, false);
+      return new Trace(promoted, lsn, Optional.empty(), false, false, Optional.empty());
     }
     return session
         .first(
             """
             SELECT consistent_lsn::text, (extract(epoch FROM lag) * 1000)::int8,
-                   EXISTS (SELECT FROM tidemark_data.notice, pg_stat_get_activity(notice.pid)), state <> 'down'
+                   EXISTS (SELECT FROM tidemark_data.notice, pg_stat_get_activity(notice.pid)), state <> 'down',
+                   (SELECT brief::json ->> 'closed' FROM tidemark_data.notice)
             FROM tidemark.status
             """,
             row ->
@@ -102,7 +106,9 @@ public final class StatusBoard {
                     Optional.ofNullable(row.getString(1)).map(Lsn::parse),
                     Optional.ofNullable(row.getObject(2, Long.class)),
                     row.getBoolean(3),
-                    row.getBoolean(4)))
+                    row.getBoolean(4),
+                    Optional.ofNullable(row.getString(5))
+                        .map(json -> Json.read(json, ClosedTables.class))))
         .orElseThrow();
   }
 }

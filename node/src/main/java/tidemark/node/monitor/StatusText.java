@@ -53,12 +53,16 @@ public final class StatusText {
   private void answer(Status status) {
     Status.Wait wait = status.waitingFor();
     say(
-        wait == null ? GREEN : BOLD,
+        status.state() == Status.State.FOLLOWING ? GREEN : BOLD,
         Sentence.position(status.consistentLsn(), status.lagMs(), wait));
     if (wait != null) {
       boolean stuck = List.of(Status.State.WAITING, Status.State.DOWN).contains(status.state());
       say(stuck ? RED : YELLOW, Sentence.reason(wait));
       wait.reason().lines().skip(1).forEach(line -> say(PLAIN, line));
+    }
+    if (status.closed() != null) {
+      say(RED, status.closed().sentence());
+      status.closed().details(rows).forEach(line -> say(PLAIN, "  " + line));
     }
     status.concerns().forEach(concern -> say(YELLOW, concern));
     for (String warning : status.warnings()) {

@@ -66,8 +66,8 @@ public final class Drain {
     Status status = awaitGate();
     Lsn gate = Lsn.ZERO;
     // Frames that were on their way may still move it.
-    for (int round = 0; round < MOST_ROUNDS && !gate.covers(gate(status)); round++) {
-      gate = gate(status);
+    for (int round = 0; round < MOST_ROUNDS && !gate.covers(siteGate(status)); round++) {
+      gate = siteGate(status);
       narrator.say("applying up to the gate, " + gate);
       to(gate);
       Thread.sleep(SETTLE_MILLIS);
@@ -75,7 +75,11 @@ public final class Drain {
     }
     List<String> notes = new ArrayList<>();
     Lsn highest = status.channels().stream().map(c -> Lsn.parse(c.mark())).reduce(gate, Lsn::max);
-    if (!gate.covers(gate(status))) {
+    if (!siteGate(status).covers(gate(status))) {
+      notes.add(
+          "The site waits for closed tables, so it ends where every table was whole. What the queues hold up to %s is left out."
+              .formatted(gate(status)));
+    } else if (!gate.covers(gate(status))) {
       notes.add(
           "The gate was still moving, so the source is not lost. Stop its writers: what they commit"
               + " beyond the final LSN is left out.");
@@ -89,6 +93,17 @@ public final class Drain {
 
   private static Lsn gate(Status status) {
     return Lsn.parse(status.gateLsn());
+  }
+
+  /** How far this site may apply. That is short of the gate while it waits for closed tables. */
+  private Lsn siteGate(Status status) {
+    List<DatabaseUri> ours = survivors.servers().stream().map(Server::uri).toList();
+    return config.copies().stream()
+        .filter(copy -> ours.contains(copy.uri()))
+        .findAny()
+        .flatMap(copy -> status.site(copy.site()))
+        .map(site -> Lsn.parse(site.gateLsn()))
+        .orElse(gate(status));
   }
 
   /** A status is not taken at one instant: it may name a capture and still lack its marks. */

@@ -88,7 +88,7 @@ final class Planning {
         chosen.copies().stream()
             .map(each -> new Copy("", each.shard(), 0, each.uri(), true))
             .toList();
-    Site site = new Site("", List.of(chosen.front().uri()), copies);
+    Site site = new Site("", List.of(chosen.front().uri()), copies, false);
     return new HeadLayout(site, setup.plan(), setup.id(), setup.queues(), Duration.ZERO);
   }
 

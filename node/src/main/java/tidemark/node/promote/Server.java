@@ -42,9 +42,16 @@ final class Server {
    * @param fence the turn of the last head that was active
    * @param proved whether it has shown, since it last started, that it has all that was published
    * @param work changes while its slowest channels get further
+   * @param waits whether its site waits for closed tables
    */
   record Standing(
-      String replicator, Lsn collected, Moment reach, long fence, boolean proved, long work) {}
+      String replicator,
+      Lsn collected,
+      Moment reach,
+      long fence,
+      boolean proved,
+      long work,
+      boolean waits) {}
 
   /** What a head has published, and in which turn. */
   record Published(Lsn lsn, long epoch) {}
@@ -140,7 +147,8 @@ final class Server {
                     new Moment(new Lsn(row.getLong(3)), row.getLong(7)),
                     row.getLong(4),
                     row.getBoolean(5),
-                    row.getLong(6)))
+                    row.getLong(6),
+                    row.getBoolean(8)))
         .filter(standing -> standing.reach().lsn().covers(standing.collected()));
   }
 
@@ -148,6 +156,11 @@ final class Server {
   List<String> closed(Lsn lsn) throws SQLException {
     Catalog catalog = new Revisions(session).at(lsn).catalog();
     return catalog.closed().keySet().stream().map(catalog::nameOf).sorted().toList();
+  }
+
+  /** The last moment up to this one at which no table was closed; zero if there was none. */
+  Moment lastWhole(Moment reach) throws SQLException {
+    return new Revisions(session).at(reach.lsn()).catalog().lastWhole(reach);
   }
 
   Published published() throws SQLException {

@@ -19,6 +19,7 @@ import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.promote.Server.Standing;
 import tidemark.node.promote.convert.Role;
+import tidemark.node.replica.Installation;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Task;
 
@@ -110,19 +111,48 @@ final class Survivors {
 
   /** Fails if that state lies below what readers have seen, or below {@code floor}. */
   void check(Best best, Lsn floor) throws SQLException {
-    Lsn needed = floor;
-    for (Server.Published head : published().values()) {
-      needed = needed.max(head.lsn());
-    }
-    for (Server copy : best.shards()) {
-      needed = needed.max(copy.standing().orElseThrow().collected());
-    }
+    Lsn needed = floor.max(lowestState(best));
     if (!best.reach().lsn().covers(needed)) {
       throw lacking(
           "the copies that answer reach only %s, and the site has been at %s"
               .formatted(best.reach().lsn(), needed),
           "Bring back a copy that is up to date, or the queues, from which these can catch up.");
     }
+  }
+
+  /** The site cannot go back below this: readers have seen it, or older versions are gone. */
+  private Lsn lowestState(Best best) throws SQLException {
+    Lsn lowest = Lsn.ZERO;
+    for (Server.Published head : published().values()) {
+      lowest = lowest.max(head.lsn());
+    }
+    for (Server copy : best.shards()) {
+      lowest = lowest.max(copy.standing().orElseThrow().collected());
+      if (!copy.isBehindHead()) {
+        lowest = lowest.max(new Installation(copy.session()).consistent().orElse(Lsn.ZERO));
+      }
+    }
+    return lowest;
+  }
+
+  /** A site that waits for closed tables ends where they were last whole, if it has that state. */
+  private Moment finalMoment(Best best, List<String> notes) throws SQLException {
+    Moment whole = best.reach();
+    for (Server copy : best.shards()) {
+      if (copy.standing().orElseThrow().waits()) {
+        whole = whole.min(copy.lastWhole(best.reach()));
+      }
+    }
+    if (whole.covers(best.reach())) {
+      return best.reach();
+    } else if (!whole.lsn().covers(lowestState(best))) {
+      notes.add("The site waits for closed tables, but holds no state in which all were whole.");
+      return best.reach();
+    }
+    notes.add(
+        "The site waits for closed tables, so it ends where every table was whole. What it had applied up to %s is left out."
+            .formatted(best.reach().lsn()));
+    return whole;
   }
 
   /** For servers that are fenced. */
@@ -139,7 +169,8 @@ final class Survivors {
     // Reaching the gate proves that nothing published is missing.
     List<String> notes = new ArrayList<>(basis.gate().equals(Lsn.ZERO) ? best.doubts() : List.of());
     absent.forEach(problem -> notes.add("Not fenced: " + problem.message() + "."));
-    return new Decision(best.reach().lsn(), best.reach().micros(), roles, notes);
+    Moment end = finalMoment(best, notes);
+    return new Decision(end.lsn(), end.micros(), roles, notes);
   }
 
   private Map<Server, Standing> standings() throws SQLException {

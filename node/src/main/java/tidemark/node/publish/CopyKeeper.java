@@ -33,7 +33,8 @@ public final class CopyKeeper {
   private final SiteState site;
   private final CopyState state;
   private final Replica replica;
-  private Moment announced = Moment.ZERO;
+  private Optional<Moment> announced = Optional.empty();
+  private Optional<Moment> revealed = Optional.empty();
 
   public CopyKeeper(Term term, SiteState site, CopyState state) {
     this.term = term;
@@ -68,7 +69,8 @@ public final class CopyKeeper {
     int builds = state.awaitNotBuilding();
     PublishSession session;
     try {
-      session = new PublishSession(scope, replica, state.channels(), site.catalogs()::add);
+      session =
+          new PublishSession(scope, replica, site.site(), state.channels(), site.catalogs()::add);
     } catch (UnbuiltException e) {
       state.foundEmpty(builds);
       throw e;
@@ -81,8 +83,9 @@ public final class CopyKeeper {
     }
     state.connected(builds, session.checkpoint(Proposal.NONE), session.floor());
     hub.placer().reconsider();
-    announced = Moment.ZERO;
-    announce();
+    announced = Optional.empty();
+    revealed = Optional.empty();
+    announce(session);
     // After the head's probes, of which there is one for each copy.
     int chore = site.copies().size() + 2 * site.copies().indexOf(state);
     Duration later = Scope.SOON.plus(term.inTurn(chore));
@@ -126,8 +129,8 @@ public final class CopyKeeper {
         spokeNanos = now;
       }
       state.headway().answered();
-      announce();
-      if (awaited.filter(state::mayServe).isPresent()) {
+      announce(session);
+      if (awaited.filter(this::mayServe).isPresent()) {
         session.serve();
         site.opened();
         awaited = Optional.empty();
@@ -136,15 +139,27 @@ public final class CopyKeeper {
     }
   }
 
-  private void announce() {
-    if (!announced.equals(state.consistent())) {
-      announced = state.consistent();
+  private boolean mayServe(Proof proof) {
+    return state.hasReached(proof.gateOf(site.site())) && site.canShow(site.consistent());
+  }
+
+  private void announce(PublishSession session) throws SQLException {
+    Moment applied = state.consistent();
+    if (!announced.equals(Optional.of(applied))) {
+      announced = Optional.of(applied);
       hub.copyAdvanced(site);
     }
     if (state.copy().behindHead()) {
       site.due().raise();
+    } else if (session.withholds()) {
+      Moment whole = site.publishable(applied);
+      if (!revealed.equals(Optional.of(whole))) {
+        hub.published(site, session.reveal(whole));
+        revealed = Optional.of(whole);
+      }
+      site.closingIn(applied);
     } else {
-      hub.published(site, state.consistent());
+      hub.published(site, applied);
     }
   }
 

@@ -109,7 +109,10 @@ public final class HeadKeeper {
       Proof proof = new Proof(scope, term.hub().intake(), term.leadership());
       while (!publisher.mayServe()) {
         publish(session, publisher, choosers);
-        proof.gate().ifPresent(publisher::mustReach);
+        proof
+            .gateOf(site.site())
+            .map(gate -> mostPublished(gate, publisher.lowestHint()))
+            .ifPresent(publisher::mustReach);
       }
     }
     LOG.info("site {} is consistent and open for reading at {}", site.site().name(), head);
@@ -120,6 +123,15 @@ public final class HeadKeeper {
         publish(session, publisher, choosers);
       }
     }
+  }
+
+  /**
+   * A bound on all that the site has ever published. If it waits for closed tables, and its copies
+   * have come as far as the gate, that is the last LSN at which they were whole.
+   */
+  private Moment mostPublished(Moment gate, Moment applied) {
+    Moment whole = site.publishable(applied);
+    return applied.covers(gate) && site.canShow(whole) ? gate.min(whole) : gate;
   }
 
   private List<CopyChooser> choosers(
@@ -171,15 +183,18 @@ public final class HeadKeeper {
       publisher.hint(shard, choosers.get(shard).choose(publisher.consistent()));
     }
     Moment reached = spares.limit(publisher.lowestHint());
-    Revisions.Entry revision = site.catalogs().at(reached.lsn());
+    Moment next = site.publishable(reached);
+    Revisions.Entry revision = site.catalogs().at(next.lsn());
     boolean hasTables =
-        session.follow(revision) && spares.have(revision, reached, publisher.consistent());
-    if (!site.canShow(reached)) {
+        session.follow(revision) && spares.have(revision, next, publisher.consistent());
+    if (!site.canShow(next) || !next.covers(reached)) {
       site.closingIn(reached);
-      term.hub().placer().wakeAll();
-    } else if (hasTables && publisher.isDue()) {
-      publisher.published(session.publish(reached));
+      term.hub().copyAdvanced(site);
     }
+    if (site.canShow(next) && hasTables && publisher.wouldAdvance(next)) {
+      publisher.published(session.publish(next));
+    }
+
     term.hub().published(site, publisher.consistent());
   }
 }

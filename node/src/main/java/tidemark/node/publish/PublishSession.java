@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.publish.Proposal;
+import tidemark.node.config.Site;
 import tidemark.node.gate.Checkpoint;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
@@ -27,18 +28,27 @@ public final class PublishSession {
   private static final String CHECKPOINT =
       statement(CURSOR.formatted("frames") + CURSOR.formatted("bytes"));
 
+  private static final String REVEAL = Sql.load(PublishSession.class, "reveal.sql");
+
   private final Session session;
 
   private final Consumer<Revisions.Entry> catalogs;
   private final long queues;
   private final int[] channels;
+  private final Site site;
   private long catalogNumber = -1;
+  private Lsn lastWhole = Lsn.ZERO;
 
   /** {@code catalogs} hears of the catalog at a consistent LSN before that LSN is returned. */
   public PublishSession(
-      Scope scope, Replica replica, List<Integer> channels, Consumer<Revisions.Entry> catalogs)
+      Scope scope,
+      Replica replica,
+      Site site,
+      List<Integer> channels,
+      Consumer<Revisions.Entry> catalogs)
       throws SQLException, UnbuiltException {
     this.catalogs = catalogs;
+    this.site = site;
     this.channels = channels.stream().mapToInt(Integer::intValue).toArray();
     queues = replica.queues();
     session = replica.openForKeys(scope, "publish");
@@ -47,6 +57,21 @@ public final class PublishSession {
         "UPDATE tidemark.consistent SET writer = pg_current_xact_id() WHERE writer > pg_snapshot_xmax(pg_current_snapshot())");
   }
 
+  /**
+   * Whether readers see an LSN only after {@link #reveal}. Behind a head, the head decides that.
+   */
+  public boolean withholds() {
+    return site.waitsForClosedTables() && site.heads().isEmpty();
+  }
+
+  /** Returns the LSN that readers now see. */
+  public Moment reveal(Moment whole) throws SQLException {
+    return session
+        .first(REVEAL, Session::moment, whole.lsn().bits(), whole.micros())
+        .orElseThrow(() -> new SQLException("the replica is being built anew", "40001"));
+  }
+
+  /** Returns how far all channels are durably applied. */
   public Moment publish(Proposal proposal) throws SQLException {
     return session.first(PUBLISH, this::published, parameters(proposal)).orElseThrow();
   }
@@ -100,6 +125,8 @@ public final class PublishSession {
                 proposal.to().lsn().bits(),
                 proposal.to().micros(),
                 proposal.from().bits(),
+                site.waitsForClosedTables(),
+                withholds(),
                 queues,
                 demands.stream().mapToInt(Proposal.Demand::channel).toArray(),
                 demands.stream().mapToLong(demand -> demand.applied().bits()).toArray()),
@@ -111,7 +138,15 @@ public final class PublishSession {
     Moment consistent = Session.moment(row);
     if (row.getLong(3) != catalogNumber) {
       catalogNumber = row.getLong(3);
-      catalogs.accept(new Revisions(session).at(consistent.lsn()));
+      Revisions.Entry entry = new Revisions(session).at(consistent.lsn());
+      Lsn whole = entry.catalog().lastWhole(consistent).lsn();
+      if (site.waitsForClosedTables()
+          && !whole.equals(consistent.lsn())
+          && !whole.equals(lastWhole)) {
+        lastWhole = whole; // The site stops there, though this copy may have passed over it.
+        catalogs.accept(new Revisions(session).at(whole));
+      }
+      catalogs.accept(entry);
     }
     return consistent;
   }

@@ -16,7 +16,7 @@ public record Extent(Moment lastCommit, Lsn furthest) {
   private static final String QUERY =
       """
       SELECT coalesce(last.applied_lsn, 0), coalesce(last.applied_micros, 0),
-             greatest(collected, (SELECT lsn FROM tidemark.consistent),
+             greatest(collected, (SELECT greatest(lsn, durable_lsn) FROM tidemark.consistent),
                       (SELECT max(greatest(applied_lsn, reach_lsn)) FROM tidemark_data.channel))
       FROM tidemark_data.setup CROSS JOIN tidemark_data.shard LEFT JOIN (
         SELECT * FROM tidemark_data.channel WHERE applied_micros > 0 ORDER BY applied_lsn DESC LIMIT 1) last ON true

@@ -234,6 +234,11 @@ public final class Installation {
         : session.first("SELECT lsn FROM tidemark.consistent", row -> new Lsn(row.getLong(1)));
   }
 
+  /** How far all channels are durably applied: the published LSN, unless the site is waiting. */
+  public Lsn applied() throws SQLException {
+    return new Lsn(session.number("SELECT greatest(lsn, durable_lsn) FROM tidemark.consistent"));
+  }
+
   /**
    * The lowest LSN that the copy's rows can show. After a build from the source, that lies ahead.
    */

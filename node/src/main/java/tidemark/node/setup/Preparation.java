@@ -235,7 +235,7 @@ public final class Preparation {
                           "",
                           "List a copy that is whole as the first of its shard."));
       targets.add(new Target(copy.shard(), each, whole));
-      consistent = consistent.min(each.consistent().orElseThrow());
+      consistent = consistent.min(each.applied());
     }
     checkNothingLost(consistent, released);
     LOG.info("found a replica at {} but no queues; rebuilding them from the source", consistent);

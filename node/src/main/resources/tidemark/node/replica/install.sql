@@ -12,7 +12,9 @@ CREATE TABLE tidemark_data.full_resync AS SELECT false AS requested, 0::int8 AS 
 CREATE TABLE tidemark_data.shard AS SELECT 0::int8 AS collected, 0::int8 AS fence;
 
 -- One row, from the first whole state on. Updating it reveals whole transactions on all channels at once.
-CREATE TABLE tidemark.consistent (lsn int8 NOT NULL, micros int8 NOT NULL, writer xid8 NOT NULL DEFAULT pg_current_xact_id())
+-- If the site "waits" for closed tables, all channels may be durably applied beyond it: up to "durable_lsn".
+CREATE TABLE tidemark.consistent (lsn int8 NOT NULL, micros int8 NOT NULL, writer xid8 NOT NULL DEFAULT pg_current_xact_id(),
+  durable_lsn int8 NOT NULL DEFAULT 0, durable_micros int8 NOT NULL DEFAULT 0, waits bool NOT NULL DEFAULT false)
   WITH (vacuum_truncate = off);
 CREATE INDEX ON tidemark.consistent (writer);
 
@@ -105,10 +107,10 @@ CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PAR
 -- One that was filled from a snapshot has reached that, although its stored reach has to stay under the gate.
 CREATE VIEW tidemark.progress AS
 SELECT channel,
-       '0/0'::pg_lsn + greatest(applied_lsn, lsn) AS applied_lsn,
-       'epoch'::timestamptz + greatest(applied_micros, micros) * interval '1 microsecond' AS applied_at,
+       '0/0'::pg_lsn + greatest(applied_lsn, lsn, durable_lsn) AS applied_lsn,
+       'epoch'::timestamptz + greatest(applied_micros, micros, durable_micros) * interval '1 microsecond' AS applied_at,
        ordinal,
-       '0/0'::pg_lsn + greatest(reach_lsn, applied_lsn, lsn) AS reach_lsn
+       '0/0'::pg_lsn + greatest(reach_lsn, applied_lsn, lsn, durable_lsn) AS reach_lsn
 FROM tidemark_data.channel, tidemark.consistent;
 
 CREATE FUNCTION tidemark_data.advance(progress text[], applied_before int8[], patience text) RETURNS void LANGUAGE plpgsql AS $$

@@ -46,7 +46,9 @@ class MessageFuzzTest {
             Moment.ZERO,
             List.of(new Message.End(999, ENDS.get(0))),
             TROUBLES,
-            "the queues are full"),
+            "the queues are full",
+            1L << 40,
+            MOMENT),
         new Message.Durable(MOMENT.lsn(), List.of(0L, 1L << 33), 1L << 41),
         new Message.Clearances(
             List.of(

@@ -31,7 +31,8 @@ class ChronicleTest {
   private void fallBehindAndRecover(Status.Wait wait) {
     for (long millis = 0; millis < 100_000; millis += 200) {
       long lag = millis % 80_000;
-      chronicle.note("main", lag, () -> new Status.Site("main", "0/1", null, true, lag, wait));
+      chronicle.note(
+          "main", lag, () -> new Status.Site("main", "0/1", "0/1", null, true, lag, wait, null));
     }
   }
 }

@@ -41,7 +41,7 @@ class IntakeTest {
   private void report(long attempt, long vouched, Message.End... ends) throws IOException {
     intake.take(
         new Message.CaptureHello("node", 1, attempt),
-        new Message.Marks(at(vouched), at(vouched), List.of(ends), List.of(), ""));
+        new Message.Marks(at(vouched), at(vouched), List.of(ends), List.of(), "", 0, Moment.ZERO));
   }
 
   private static Message.End end(int channel, long mark) {

@@ -14,7 +14,9 @@ class StatusTextTest {
     Status.Wait wait =
         new Status.Wait(17, tables, "no room\nHINT: Make some.", Status.Cause.APPLY, false);
 
-    assertThat(StatusText.of(Status.withoutGate("16/B374D848", 31_400L, wait, UNKNOWN), false, 10))
+    assertThat(
+            StatusText.of(
+                Status.withoutGate("16/B374D848", 31_400L, wait, null, UNKNOWN), false, 10))
         .isEqualTo(
             """
             Consistent at 16/B374D848, 31 s behind.
@@ -28,7 +30,7 @@ class StatusTextTest {
     List<String> tables = List.of("a\033[2J\r\nConsistent\u009b");
     Status.Wait wait = new Status.Wait(0, tables, "blocked", Status.Cause.APPLY, false);
 
-    assertThat(StatusText.of(Status.withoutGate("0/1", 0L, wait, UNKNOWN), false, 10))
+    assertThat(StatusText.of(Status.withoutGate("0/1", 0L, wait, null, UNKNOWN), false, 10))
         .endsWith("\nWaiting for channel 0 (a?[2J??Consistent?): blocked.\n");
   }
 }

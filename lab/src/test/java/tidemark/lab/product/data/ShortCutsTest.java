@@ -83,6 +83,7 @@ class ShortCutsTest {
           new PublishSession(
               scope,
               new Replica(config, config.copies().get(0), queues),
+              config.sites().get(0),
               List.of(0, 1),
               catalog -> {});
       Lsn consistent = session.publish(Proposal.NONE).lsn();

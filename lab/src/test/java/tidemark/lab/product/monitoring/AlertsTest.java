@@ -69,6 +69,7 @@ class AlertsTest {
     prometheus.expectAlerts(with(stalled, lag, 99), "Waiting", "Lagging", "ChannelTroubled");
     prometheus.expectAlerts(with(paused, lag, 99), "PausedLong");
     prometheus.expectAlerts(with(well, "tidemark_readable", 0), "Unreadable");
+    prometheus.expectAlerts(with(well, "tidemark_closed_tables", 1), "TableClosed");
     prometheus.expectAlerts(with(well, "tidemark_source_retained_bytes", 3e10), "RetainsMuchLog");
     prometheus.expectAlerts(
         with(well, "tidemark_source_retained_bytes", 6e10), "RetainsMuchLog", "SlotAtRisk");

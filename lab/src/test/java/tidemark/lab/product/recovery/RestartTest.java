@@ -196,7 +196,9 @@ class RestartTest {
       replication.run().kill();
       Path folder = replication.cluster().dataFolder("run");
       Files.createSymbolicLink(scratch.folder().resolve("tidemark-data"), folder);
-      List<String> arguments = List.of("run", "--config=" + replication.cluster().configFile());
+      List<String> arguments =
+          List.of(
+              "run", "--config=" + replication.cluster().configFile(), "--data-dir=tidemark-data");
       Child run = Commands.start(scratch, "run", arguments);
       replication.source().execute("INSERT INTO t VALUES (1)");
       eventually(() -> assertThat(replication.replica().rows("TABLE t")).hasSize(1));

@@ -50,7 +50,9 @@ public final class Backends {
   /** How far the server has durably applied all its channels. */
   public Moment consistent() throws SQLException {
     return session
-        .first("SELECT lsn, micros FROM tidemark.consistent", Session::moment)
+        .first(
+            "SELECT greatest(lsn, durable_lsn), greatest(micros, durable_micros) FROM tidemark.consistent",
+            Session::moment)
         .orElse(Moment.ZERO);
   }
 

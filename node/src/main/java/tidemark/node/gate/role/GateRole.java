@@ -18,6 +18,7 @@ import tidemark.node.cluster.Switchboard;
 import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
 import tidemark.node.config.Member;
+import tidemark.node.config.Site;
 import tidemark.node.diagnosis.Diagnosis;
 import tidemark.node.diagnosis.Lookout;
 import tidemark.node.diagnosis.StatusPoster;
@@ -35,6 +36,7 @@ import tidemark.node.queue.Ledgers;
 import tidemark.node.rebuild.CopyBuilder;
 import tidemark.node.replica.Replica;
 import tidemark.node.replica.UnbuiltException;
+import tidemark.node.setup.Archive;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -107,6 +109,12 @@ public final class GateRole {
       diagnosis
           .textColumnWatches()
           .forEach(watch -> scope.keepQuietly("watching types", unused -> watch.keepWatching()));
+      if (config.sites().stream().anyMatch(Site::waitsForClosedTables)) {
+        Archive archive = new Archive(coordinator, hub.setup());
+        scope.keep(
+            new Retry("reading capture's catalog"),
+            unused -> lookout.keepReadingCatalog(archive, hub.intake()));
+      }
       scope.join();
     } finally {
       leading = Optional.empty();
@@ -147,7 +155,12 @@ public final class GateRole {
       Copy copy = copies.get(i % copies.size());
       try (Scope trial = scope.own(new Scope())) {
         Replica replica = new Replica(config, copy, setup.queues());
-        new PublishSession(trial, replica, copy.shard().channels(setup.channels()), unused -> {})
+        new PublishSession(
+                trial,
+                replica,
+                config.site(copy.site()),
+                copy.shard().channels(setup.channels()),
+                unused -> {})
             .checkpoint(Proposal.NONE);
       } catch (SQLException | UnbuiltException | ProblemException e) {
         // That is for the gate that leads to report.

@@ -92,7 +92,13 @@ function showStages(status) {
   );
 }
 
-function showTables({ channels, nodes, sites, copies }) {
+function showTables({ closed, channels, nodes, sites, copies }) {
+  showTable('closed', closed?.tables ?? [], () => true, [
+    ['table', 'names', table => table.name],
+    ['since', '', table => table.since ?? table.since_lsn],
+    ['reason', 'prose', table => table.reason],
+    ['fix', 'prose', table => table.fix],
+  ]);
   const troubled = each => each.trouble !== null;
   const lag = each => each.lag_ms == null ? '?' : millis(each.lag_ms);
   const trouble = each => firstLine(each.trouble);
@@ -113,7 +119,7 @@ function showTables({ channels, nodes, sites, copies }) {
     ['channels', 'number', node => (node.roles.includes('apply') ? node.channels : '')],
     ['trouble', 'prose', trouble],
   ]);
-  showTable('sites', copies.length > 1 ? sites : [], site => site.state === 'waiting', [
+  showTable('sites', copies.length > 1 ? sites : [], site => site.state === 'waiting' || site.closed !== null, [
     ['site', '', site => site.name],
     ['state', '', site => site.state],
     ['lag', 'number', lag],

@@ -5,9 +5,9 @@ BEGIN
   IF tidemark.lsn() OPERATOR(pg_catalog.>=) since THEN
     RETURN true;
   ELSIF since OPERATOR(pg_catalog.=) 9223372036854775807 THEN
-    RAISE 'table % is being copied again', name USING ERRCODE = '40001',
-      DETAIL = 'Its rows changed on the source in a way that the log does not show, or "tidemark resync" asked for it.',
-      HINT = 'Try again later. "tidemark status" shows how far it is.';
+    RAISE 'table % is closed until it has been copied again', name USING ERRCODE = '40001',
+      DETAIL = 'Tidemark could not follow a change to it or to one of its partitions, or "tidemark resync" asked for a new copy.',
+      HINT = 'Try again later. "tidemark status" and the view tidemark.closed_tables give the reason and the fix.';
   END IF;
   RAISE 'table % has been changed or truncated since this snapshot', name USING ERRCODE = '40001',
     HINT = 'Try again, in a new transaction.';

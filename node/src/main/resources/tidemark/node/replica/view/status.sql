@@ -33,12 +33,21 @@ SELECT CASE WHEN f.brief IS NULL THEN 'down' WHEN closed THEN 'waiting' ELSE f.b
        (f.brief #>> '{source,retained_bytes}')::int8 AS retained_bytes,
        (f.brief #>> '{source,limit_bytes}')::int8 AS retained_limit_bytes,
        (SELECT array_agg(warning) FROM json_array_elements_text(f.brief -> 'warnings') warning) AS warnings,
+       coalesce((n.brief::json #>> '{closed,count}')::int, CASE WHEN f.brief IS NOT NULL THEN 0 END) AS closed_tables,
+       CASE WHEN n.brief::json ->> 'closed' IS NOT NULL THEN n.brief::json #>> '{closed,whole_lsn}'
+            ELSE n.brief::json ->> 'consistent_lsn' END::pg_lsn AS whole_lsn,
        n.posted_at AS reported_at
 FROM (SELECT EXISTS (SELECT FROM tidemark.serving s WHERE since = pg_postmaster_start_time(){leased})) here(readable)
 LEFT JOIN tidemark.consistent c ON true
 LEFT JOIN tidemark_data.notice n ON true
 LEFT JOIN (SELECT * FROM tidemark_data.fresh_notice OFFSET 0) f ON true,
-LATERAL (SELECT NOT readable AND f.brief ->> 'state' IN ('following', 'behind')) verdict(closed);
+LATERAL (SELECT NOT readable AND f.brief ->> 'state' IN ('following', 'degraded', 'behind')) verdict(closed);
+
+-- A table stays closed while Tidemark is down, so the last notice counts however old it is.
+CREATE VIEW tidemark.closed_tables AS
+SELECT name, cause, reason, fix, since_lsn, since, posted_at AS reported_at
+FROM tidemark_data.notice, json_to_recordset(brief::json #> '{closed,tables}')
+  AS each_one(name text, cause text, reason text, fix text, since_lsn pg_lsn, since timestamptz);
 
 -- The others have no rows without a fresh notice.
 CREATE VIEW tidemark.channels AS
@@ -66,4 +75,4 @@ FROM tidemark_data.fresh_notice, json_to_recordset(brief -> 'copies')
 ORDER BY state = 'following', trouble IS NULL, name;
 
 -- They name tables, hosts and sessions, so they are for those who may see pg_stat_activity.
-GRANT SELECT ON tidemark.status, tidemark.channels, tidemark.nodes, tidemark.sites, tidemark.copies TO pg_monitor;
+GRANT SELECT ON tidemark.status, tidemark.closed_tables, tidemark.channels, tidemark.nodes, tidemark.sites, tidemark.copies TO pg_monitor;

@@ -1,0 +1,32 @@
+# A site that waits for closed tables
+
+## The problem
+When a table is closed, the consistent LSN goes on without it. If the source is lost then, the site has no usable copy of that table. A disaster-recovery
+site may prefer to stay at the last LSN at which every table was whole. But the table's new rows come through the same queues as everything else,
+and with one copy of the queues the table opens only after every site has taken them.
+
+## Options
+These were reasoned through; nothing was measured.
+
+| Option | Why not |
+|---|---|
+| Stop applying before the closing commit, until the table is open | Deadlocks: a table larger than `queue.cap` never fits, and with one copy of the queues the opening waits for the site. It also misses a failure on the replica, which no one can foresee |
+| Apply everything, and only withhold the LSN | Correct, but applying the closing sets the table's storage aside, so it refuses readers for the whole wait. For a table that is unfit, that can be days |
+| The same, with the old views left on the old storage | Every view, also of a shard, would need two versions. Not built |
+| **Withhold the LSN, and put off applying for as long as that costs nothing** | Chosen |
+
+## The choice
+Correctness rests on one rule: a waiting site publishes `Catalog.lastWhole` of the LSN that it has applied. A head already publishes less than its copies hold.
+A lone server now can too: `publish.sql` records how far it is durably applied, and `reveal.sql` moves the LSN that readers see, at the price of a
+second commit. Trimming, releasing WAL and in-step mode go by what is durably applied, so the wait blocks none of them.
+Old row versions and retired storage are kept until their LSN is published, so a promotion can always go back to the whole state.
+
+Putting off the apply is only for the readers' sake, and so needs no durable state. Capture names the closing commit in its reports, and the gate clears the site up to
+just before it. Capture lifts that when it sends the first rows of a copy, or when the queues are half full. Waiting until they are full would throttle the other sites.
+
+A restarted server must prove that it has all that was published, normally by reaching the gate. A waiting site never does. But it has published nothing beyond the last whole LSN, so reaching
+that is the proof. This assumes that the setting was not turned on during the present wait.
+
+## What `/readyz` and `wait` do
+`/readyz` fails while a table is closed, since a load balancer cannot know which tables a reader wants; `closed=allow` opts out. `wait` still returns at its LSN,
+and names the closed tables: one unfit table would otherwise hang every script that waits for another. `--whole` waits for them too.
