@@ -14,6 +14,7 @@ import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Fragment;
 import tidemark.core.log.LargeValue;
 import tidemark.core.log.Tuple;
+import tidemark.core.schema.Table;
 import tidemark.node.postgres.CopyText;
 import tidemark.node.source.Source;
 
@@ -29,13 +30,15 @@ final class RowParser implements Source.Rows {
   /** Where a large value lies in the row's bytes, once its escapes have been taken out. */
   private record Large(LargeValue value, int from) {}
 
+  private final int columns;
   private final int pieceBytes;
   private final Taker taker;
 
   private List<Tuple> rows = new ArrayList<>();
   private long heldBytes;
 
-  RowParser(int pieceBytes, Taker taker) {
+  RowParser(Table table, int pieceBytes, Taker taker) {
+    columns = table.columns().size();
     this.pieceBytes = pieceBytes;
     this.taker = taker;
   }
@@ -77,14 +80,10 @@ final class RowParser implements Source.Rows {
   }
 
   /** Leaves the large values where they are, null in the tuple, and notes them by column. */
-  private static Tuple parse(byte[] bytes, int from, int to, Map<Integer, Large> large) {
-    int columns = 1;
-    for (int i = from; i < to; i++) {
-      columns += bytes[i] == '\t' ? 1 : 0;
-    }
+  private Tuple parse(byte[] bytes, int from, int to, Map<Integer, Large> large) {
     ByteWriter out =
         new ByteWriter(Math.min(to - from, Fragment.MAX_BYTES) + 5 * columns + 2).int16(columns);
-    for (int column = 0, start = from, end = from; end <= to; end++) {
+    for (int column = 0, start = from, end = from; column < columns; end++) {
       if (end < to && bytes[end] != '\t') {
         continue;
       }

@@ -70,7 +70,7 @@ final class TableTransfer {
 
   /** Returns an LSN that the last piece lies at or below. Capture may not have read it yet. */
   Lsn run(TableSnapshot snapshot) throws IOException, SQLException {
-    RowParser parser = new RowParser(PIECE_BYTES, piece -> send(piece, snapshot));
+    RowParser parser = new RowParser(table, PIECE_BYTES, piece -> send(piece, snapshot));
     for (int next = 0; next < snapshot.pieces(); next++) {
       percent = 100 * next / snapshot.pieces();
       snapshot.read(next, parser);

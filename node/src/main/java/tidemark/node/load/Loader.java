@@ -45,7 +45,7 @@ public final class Loader {
   private static final int INDEX_WORKERS = 7;
 
   private static final String RETIRED_SCHEMAS =
-      "SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace WHERE nspname ~ '^tidemark_retired_'";
+      "SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace WHERE nspname ~ '^tidemark_retired_[0-9]'";
 
   /** A {@code COPY} in progress. */
   public final class Load {

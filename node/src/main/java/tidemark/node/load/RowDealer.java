@@ -65,7 +65,7 @@ final class RowDealer implements Source.Rows {
     return rows;
   }
 
-  /** Puts a tab, the negative tag and a newline at the buffer's end, and returns their start. */
+  /** Puts the negative tag, as a last column, at the buffer's end, and returns where it starts. */
   private int writeEnding(long tag) {
     int at = ending.length;
     ending[--at] = '\n';
@@ -73,7 +73,9 @@ final class RowDealer implements Source.Rows {
       ending[--at] = (byte) ('0' + rest % 10);
     }
     ending[--at] = '-';
-    ending[--at] = '\t';
+    if (!values.isEmpty()) {
+      ending[--at] = '\t';
+    }
     return at;
   }
 

@@ -6,15 +6,20 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidemark.core.schema.Parent;
 import tidemark.core.schema.Table;
 
 /** SQL text: quoting, and templates kept as resources beside the class that uses them. */
 public final class Sql {
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{([a-z_]+)}");
+
+  /** At most the jar's own SQL files. A schema change fills a dozen of them for each table. */
+  private static final Map<String, String> RESOURCES = new ConcurrentHashMap<>();
 
   /** Starts a transaction all of whose statements see one snapshot. */
   public static final String BEGIN_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
@@ -37,6 +42,11 @@ public final class Sql {
     return table.columns().stream().map(c -> name(c.name())).collect(Collectors.joining(", "));
   }
 
+  /** Joins lists with commas. Any of them may be empty, as the columns of a table can be. */
+  public static String list(String... lists) {
+    return Stream.of(lists).filter(list -> !list.isEmpty()).collect(Collectors.joining(", "));
+  }
+
   public static String literal(String text) {
     return "'" + text.replace("'", "''") + "'";
   }
@@ -48,6 +58,11 @@ public final class Sql {
 
   /** The text of a resource that has no placeholders. */
   public static String load(Class<?> owner, String resource) {
+    return RESOURCES.computeIfAbsent(
+        owner.getPackageName() + "/" + resource, key -> read(owner, resource));
+  }
+
+  private static String read(Class<?> owner, String resource) {
     try (InputStream in = owner.getResourceAsStream(resource)) {
       return new String(in.readAllBytes(), UTF_8);
     } catch (IOException e) {

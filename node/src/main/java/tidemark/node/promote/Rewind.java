@@ -181,10 +181,11 @@ public final class Rewind {
         session.number(
             """
             WITH back AS (DELETE FROM %1$s WHERE _tm_from <= ? AND _tm_to > ? RETURNING *),
-                 put AS (INSERT INTO %2$s (%3$s, _tm_from) SELECT %3$s, _tm_from FROM back RETURNING 1)
+                 put AS (INSERT INTO %2$s (%3$s) SELECT %3$s FROM back RETURNING 1)
             SELECT count(*) FROM put
             """
-                .formatted(layout.undo(), layout.current(), Sql.columns(table)),
+                .formatted(
+                    layout.undo(), layout.current(), Sql.list(Sql.columns(table), "_tm_from")),
             lsn.bits(),
             lsn.bits());
     count(table, 0, restored);

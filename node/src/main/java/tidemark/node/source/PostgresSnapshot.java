@@ -238,9 +238,12 @@ final class PostgresSnapshot implements Source.Snapshot {
       throws IOException, SQLException {
     Pages pages = pages(table);
     String query =
-        "SELECT %s, ctid FROM ONLY %s WHERE %s AND %s"
+        "SELECT %s FROM ONLY %s WHERE %s AND %s"
             .formatted(
-                Sql.columns(table), Sql.name(table), pages.condition(piece), writtenSince(since));
+                Sql.list(Sql.columns(table), "ctid"),
+                Sql.name(table),
+                pages.condition(piece),
+                writtenSince(since));
     List<String> columns =
         new ArrayList<>(table.columns().stream().map(Table.Column::name).toList());
     columns.add("ctid");
@@ -260,7 +263,7 @@ final class PostgresSnapshot implements Source.Snapshot {
         });
   }
 
-  /** A row ends in a tab, "(page,item)" and a newline. */
+  /** A row ends in "(page,item)" and a newline, after a tab if it has any columns. */
   private static void passOn(byte[] row, Pages pages, Source.Rows rows) throws IOException {
     int at = row.length - 3;
     int item = 0;
@@ -271,7 +274,7 @@ final class PostgresSnapshot implements Source.Snapshot {
     for (long unit = 1; row[--at] != '('; unit *= 10) {
       page += (row[at] - '0') * unit;
     }
-    rows.take(pages.place(page, item), row, 0, at - 1);
+    rows.take(pages.place(page, item), row, 0, Math.max(0, at - 1));
   }
 
   /**

@@ -59,7 +59,7 @@ DECLARE
   old regclass := to_regclass(called);
 BEGIN
   IF (SELECT relkind = 'v' FROM pg_class WHERE oid = old) THEN
-    EXECUTE format('ALTER VIEW %s RENAME TO %I', old, former);
+    EXECUTE format('ALTER VIEW %1$s OWNER TO CURRENT_USER; ALTER VIEW %1$s RENAME TO %2$I', old, former);
     EXECUTE format('ALTER VIEW %s SET SCHEMA tidemark', old);
   END IF;
 END $$;

@@ -212,6 +212,24 @@ BEGIN
   RETURN format('@%s %s', octet_length(whole), name);
 END $$;
 
+-- SELECT ... FOR SHARE would skip each row that a worker changes meanwhile, and hold the workers up. PostgreSQL refuses
+-- it if the view's owner may not update the table. Any role can give up that privilege (table.sql) but a superuser,
+-- whose views therefore go to a role that can only read, and that no one logs in as.
+DO $$ BEGIN
+  IF current_setting('is_superuser')::bool AND to_regrole('tidemark_views') IS NULL THEN
+    CREATE ROLE tidemark_views NOLOGIN IN ROLE pg_read_all_data;
+  END IF;
+EXCEPTION WHEN duplicate_object OR unique_violation THEN
+  NULL; -- Another database of this server is being installed too.
+END $$;
+
+CREATE FUNCTION tidemark_data.forbid_row_locks(view regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('is_superuser')::bool AND to_regrole('tidemark_views') IS NOT NULL THEN
+    EXECUTE format('ALTER VIEW %s OWNER TO tidemark_views', view);
+  END IF;
+END $$;
+
 -- What a view selects from while its storage is changing under it.
 CREATE FUNCTION tidemark_data.refusal() RETURNS SETOF record LANGUAGE plpgsql STABLE AS $$
 BEGIN

@@ -35,16 +35,9 @@ class ObstaclesTest {
               "INSERT INTO witness VALUES (1)",
               "INSERT INTO witness VALUES (2); ALTER TABLE t DROP c",
               "INSERT INTO witness VALUES (3)");
-      replication.assertStoppedBecause("cannot follow ALTER TABLE", "Drop your own views");
-      for (int look = 0; look < 5; look++) {
-        assertThat(replication.cluster().status().path("summary").asText())
-            .contains("cannot follow ALTER TABLE")
-            .doesNotContain("still applying");
-      }
-      assertThat(replica.rows("TABLE witness")).containsExactly("1");
-      assertThat(replica.rows("SELECT c FROM t")).hasSize(2);
-      replica.execute("DROP VIEW mine");
       replication.assertSame();
+      assertThat(replica.rows("TABLE mine")).hasSize(2);
+      assertThat(refusal(replica, "SELECT c FROM t")).isEqualTo("42703");
       assertThat(replica.value("SELECT has_table_privilege('public', 't', 'SELECT')"))
           .isEqualTo("t");
 

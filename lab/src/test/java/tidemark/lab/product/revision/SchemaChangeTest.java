@@ -51,7 +51,8 @@ class SchemaChangeTest {
 
   private static final String RETIRED =
       """
-      SELECT nspname FROM pg_namespace WHERE nspname ~ '^tidemark_retired'
+      SELECT nspname FROM pg_namespace WHERE nspname ~ '^tidemark_retired_[0-9]'
+      UNION ALL SELECT relname FROM pg_class WHERE relnamespace = 'tidemark_retired_views'::regnamespace
       UNION ALL SELECT attname FROM pg_attribute WHERE attname ~ '^_tm_dropped'
       UNION ALL SELECT description FROM pg_description WHERE description ~ '^retired at'
       UNION ALL SELECT 'a staged chunk' FROM tidemark_data.stage

@@ -85,6 +85,7 @@ public record HeadLayout(
     Views views = new Views(difference);
     views.vacate(session);
     session.execute(steps(difference, views, since).forward());
+    views.reattachDependents(session);
     Retirement.sweep(session, Catalog.EMPTY, Lsn.MAX);
   }
 
@@ -104,7 +105,7 @@ public record HeadLayout(
       if (changed.contains(table.id())) {
         Layout layout = new Layout(table);
         steps.add(table(layout), "");
-        String guards = views.readable(table.id(), since, guard()) + guard();
+        String guards = views.portionReadable(table.id(), since, guard()) + guard();
         remotes(table)
             .forEach(remote -> steps.add(new TableView(table).portion(remote, guards), ""));
       }
@@ -137,7 +138,7 @@ public record HeadLayout(
   private String table(Layout layout) {
     Table table = layout.table();
     List<Integer> slices = plan.slicesOf(table);
-    String columns = "(" + layout.definitions() + ", " + ShardView.GUARD_COLUMNS + ")";
+    String columns = "(" + new ShardView(table).columnDefinitions() + ")";
     List<String> script = new ArrayList<>();
     if (!isSliced(table)) {
       script.add(

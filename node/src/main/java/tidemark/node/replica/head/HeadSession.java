@@ -43,7 +43,7 @@ public final class HeadSession {
   /** Connects, and installs the head if its database is empty. */
   public HeadSession(Scope scope, DatabaseUri uri, HeadLayout layout) throws SQLException {
     this.layout = layout;
-    eviction = new Eviction(layout.evictAfter());
+    eviction = new Eviction(new Database("head", uri), layout.evictAfter());
     silence = layout.site().heads().size() > 1 ? SILENCE_WITH_A_SPARE : SILENCE;
     Map<String, String> timeouts =
         Map.of(
@@ -120,7 +120,8 @@ public final class HeadSession {
     }
     session.impatient(SILENCE).execute("BEGIN; " + Eviction.SHORT_SPELL);
     Difference difference = new Difference(revision.catalog(), revision.catalog(), Set.of());
-    try {
+    Scope evicting = eviction.clearWayFor(session);
+    try (evicting) {
       Optional<String> older =
           session.first(
               "SELECT catalog FROM tidemark_data.head WHERE since <= ? AND (since, catalog) <> (?, ?) FOR UPDATE",

@@ -1,6 +1,8 @@
 package tidemark.node.replica.layout;
 
-import java.util.List;
+import com.google.common.collect.Sets;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -8,52 +10,86 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Parent;
 import tidemark.core.schema.Table;
 
-/**
- * What a server has to do again to get from one catalog to another.
- *
- * @param renewed the relations that are to be made anew, even if they look the same
- */
-public record Difference(Catalog before, Catalog after, Set<Integer> renewed) {
+/** What a server has to do again to get from one catalog to another. It is worked out once. */
+public final class Difference {
+  private final Catalog before;
+  private final Catalog after;
+  private final Set<Integer> renewed;
+  private final Set<Integer> brokenTypes;
+  private final Set<Integer> tables;
+  private final Set<Integer> views;
+
+  /** {@code renewed} names the relations that are to be made anew, even if they look the same. */
+  public Difference(Catalog before, Catalog after, Set<Integer> renewed) {
+    this.before = before;
+    this.after = after;
+    this.renewed = renewed;
+    brokenTypes = before.typesBrokenIn(after);
+    tables = changedTables();
+    views = changedViews();
+  }
+
+  public Catalog before() {
+    return before;
+  }
+
+  public Catalog after() {
+    return after;
+  }
+
+  public Set<Integer> renewed() {
+    return renewed;
+  }
+
+  public Set<Integer> brokenTypes() {
+    return brokenTypes;
+  }
 
   /** The tables that are new or gone, or whose readers have to be told something else. */
   public Set<Integer> tables() {
-    Map<Integer, Table> old = before.tablesById();
-    Set<Integer> broken = brokenTypes();
-    Set<Integer> changed = new TreeSet<>(old.keySet());
-    for (Table table : after.tables()) {
-      Table earlier = old.get(table.id());
-      if (earlier != null
-          && new Layout(earlier).shape().equals(new Layout(table).shape())
-          && before.closed().containsKey(table.id()) == after.closed().containsKey(table.id())
-          && !renewed.contains(table.id())
-          && !earlier.uses(broken)) {
-        changed.remove(table.id());
-      } else {
-        changed.add(table.id());
-      }
-    }
-    return changed;
+    return tables;
   }
 
   /** Those tables, and the parents that have changed or have one of them as a member. */
   public Set<Integer> views() {
-    Set<Integer> tables = tables();
-    Set<Integer> changed = new TreeSet<>(tables);
-    for (Catalog either : List.of(before, after)) {
-      for (Parent parent : either.parents()) {
-        if (renewed.contains(parent.id())
-            || !before.parents().contains(parent)
-            || !after.parents().contains(parent)
-            || before.isClosed(parent.id()) != after.isClosed(parent.id())
-            || parent.members().stream().anyMatch(tables::contains)) {
-          changed.add(parent.id());
-        }
-      }
-    }
-    return changed;
+    return views;
   }
 
-  public Set<Integer> brokenTypes() {
-    return before.typesBrokenIn(after);
+  private Set<Integer> changedTables() {
+    Map<Integer, Table> gone = new HashMap<>(before.tablesById());
+    Set<Integer> changed = new TreeSet<>();
+    for (Table table : after.tables()) {
+      Table earlier = gone.remove(table.id());
+      if (earlier == null
+          || !(earlier.equals(table)
+              || new Layout(earlier).shape().equals(new Layout(table).shape()))
+          || before.closed().containsKey(table.id()) != after.closed().containsKey(table.id())
+          || renewed.contains(table.id())
+          || (!brokenTypes.isEmpty() && earlier.uses(brokenTypes))) {
+        changed.add(table.id());
+      }
+    }
+    changed.addAll(gone.keySet());
+    return Collections.unmodifiableSet(changed);
+  }
+
+  private Set<Integer> changedViews() {
+    Set<Integer> changed = new TreeSet<>(tables);
+    Set<Parent> old = Set.copyOf(before.parents());
+    Sets.symmetricDifference(old, Set.copyOf(after.parents()))
+        .forEach(parent -> changed.add(parent.id()));
+    for (Parent parent : old) {
+      if (renewed.contains(parent.id())
+          || before.closed().containsKey(parent.id()) != after.closed().containsKey(parent.id())
+          || parent.members().stream().anyMatch(this::changesItsParents)) {
+        changed.add(parent.id());
+      }
+    }
+    return Collections.unmodifiableSet(changed);
+  }
+
+  private boolean changesItsParents(int member) {
+    return tables.contains(member)
+        || before.closed().containsKey(member) != after.closed().containsKey(member);
   }
 }

@@ -20,8 +20,9 @@ public record GeneratedColumnCheck(Table table) {
 
   public String of(Table.Computed computed) {
     String create =
-        "CREATE TABLE pg_temp.trial (%s, %s)"
-            .formatted(new Layout(table).carriedDefinitions(), Layout.generated(computed));
+        "CREATE TABLE pg_temp.trial (%s)"
+            .formatted(
+                Sql.list(new Layout(table).carriedDefinitions(), Layout.generated(computed)));
     String textColumns =
         IntStream.range(0, table.columns().size())
             .filter(position -> table.columns().get(position).isKeptAsText())

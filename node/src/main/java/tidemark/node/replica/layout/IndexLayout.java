@@ -3,7 +3,6 @@ package tidemark.node.replica.layout;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Table;
-import tidemark.node.postgres.Sql;
 
 /** The SQL for a table's indexes: those of its key, and the source's others. */
 public record IndexLayout(Layout layout) {
@@ -15,8 +14,8 @@ public record IndexLayout(Layout layout) {
   public String key() {
     Table table = layout.table();
     if (table.isKeyless()) {
-      return "CREATE INDEX %s ON %s (tidemark_data.digest(ROW(%s)))"
-          .formatted(layout.name("digest"), layout.current(), Sql.columns(table));
+      return "CREATE INDEX %s ON %s (%s)"
+          .formatted(layout.name("digest"), layout.current(), layout.keyMatch().digest(""));
     }
     String key =
         table.key().stream()

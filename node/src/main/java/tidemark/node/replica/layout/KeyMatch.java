@@ -2,21 +2,42 @@ package tidemark.node.replica.layout;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Sql;
 
 /** Conditions that lead from a write {@code n} to the stored row {@code s}, by the key's index. */
 public record KeyMatch(Table table) {
+  /** An index's expression must fit into one page of {@code pg_index}. 600 columns do not. */
+  private static final int MOST_DIGESTED_COLUMNS = 100;
+
   /** Whether the two have the same identity: their key or, without one, all their values. */
   public String same() {
     if (!table.isKeyless()) {
       return String.join(" AND ", equalities());
     }
-    Layout layout = new Layout(table);
-    return ("tidemark_data.digest(ROW(%1$s)) = tidemark_data.digest(ROW(%2$s))"
-            + " AND ROW(%1$s)::text COLLATE \"C\" = ROW(%2$s)::text")
-        .formatted(
-            layout.each(i -> "s." + layout.column(i)), layout.each(i -> "n." + layout.column(i)));
+    return digest("s.") + " = " + digest("n.") + " AND " + text("s.") + " = " + text("n.");
+  }
+
+  /** The columns by which a table without a key is indexed. */
+  public List<Table.Column> digestedColumns() {
+    return table.columns().subList(0, Math.min(MOST_DIGESTED_COLUMNS, table.columns().size()));
+  }
+
+  /** The indexed expression of a table without a key. It only narrows the search. */
+  String digest(String alias) {
+    return "tidemark_data.digest(" + row(alias, digestedColumns()) + ")";
+  }
+
+  /** What tells the rows of a table without a key apart. */
+  String text(String alias) {
+    return row(alias, table.columns()) + "::text COLLATE \"C\"";
+  }
+
+  private static String row(String alias, List<Table.Column> columns) {
+    return columns.stream()
+        .map(column -> alias + Sql.name(column.name()))
+        .collect(Collectors.joining(", ", "ROW(", ")"));
   }
 
   /**

@@ -58,7 +58,7 @@ public record Layout(Table table) {
 
   public String create() {
     Map<String, String> values = objects();
-    values.put("storage", stored(Layout::generated));
+    values.put("storage", Sql.list(stored(Layout::generated), "CHECK (_tm_to < 0) NO INHERIT"));
     return new GeneratedColumnCheck(table).ofAll()
         + Sql.template(Layout.class, "table.sql", values)
         + routines().create(List.of());
@@ -110,7 +110,7 @@ public record Layout(Table table) {
   }
 
   public String copyInWithLsn() {
-    return "COPY %s (%s, _tm_from) FROM STDIN".formatted(current(), Sql.columns(table));
+    return "COPY %s (%s) FROM STDIN".formatted(current(), Sql.list(Sql.columns(table), "_tm_from"));
   }
 
   String column(int position) {

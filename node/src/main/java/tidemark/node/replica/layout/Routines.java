@@ -32,8 +32,11 @@ public record Routines(Layout layout) {
   }
 
   public String create(List<String> parked) {
-    return "CREATE TYPE %s AS (%s, _tm_from int8, _tm_to int8, _tm_kept int2[]);\n%s"
-        .formatted(writeType(), layout.carriedDefinitions(), functions(parked));
+    return "CREATE TYPE %s AS (%s);\n%s"
+        .formatted(
+            writeType(),
+            Sql.list(layout.carriedDefinitions(), "_tm_from int8, _tm_to int8, _tm_kept int2[]"),
+            functions(parked));
   }
 
   public String drop() {
@@ -52,14 +55,14 @@ public record Routines(Layout layout) {
 
   /** Ends every row at this LSN. */
   public String deleteAll(Lsn commit, List<String> parked) {
-    return ("WITH gone AS (DELETE FROM %1$s RETURNING %3$s, _tm_from)"
-            + " INSERT INTO %2$s (%3$s, _tm_from, _tm_to) SELECT *, %4$d FROM gone")
+    return ("WITH gone AS (DELETE FROM %1$s RETURNING %3$s)"
+            + " INSERT INTO %2$s (%3$s, _tm_to) SELECT *, %4$d FROM gone")
         .formatted(layout.current(), layout.undo(), columns("", parked), commit.bits());
   }
 
   /** Takes the handover's name, its commit LSN, and the old key as a write. */
   public String handOver() {
-    return ("INSERT INTO tidemark_data.handover SELECT h.name, h.until, ARRAY[%s]"
+    return ("INSERT INTO tidemark_data.handover SELECT h.name, h.until, ARRAY[%s]::text[]"
             + " FROM (SELECT ?::int8, ?::int8) h(name, until), unnest(?::text[]::%s[]) n JOIN %s s ON %s")
         .formatted(
             layout.each(this::setAside), writeType(), layout.current(), layout.keyMatch().same());
@@ -76,15 +79,18 @@ public record Routines(Layout layout) {
     Table table = layout.table();
     Map<String, String> values = layout.objects();
     values.put("name", Sql.literal(table.qualifiedName()));
-    values.put("columns", Sql.columns(table));
+    values.put("columns", columns("", List.of()));
     values.put("undo_columns", columns("", parked));
     values.put("t_columns", columns("t.", parked));
     values.put("b_columns", columns("b.", parked));
     values.put("g_columns", columns("g.", parked));
     values.put("n_columns", columns("n.", List.of()));
-    values.put("s_columns", columns("s.", List.of()));
+    values.put("n_digest", layout.keyMatch().digest("n."));
+    values.put("s_digest", layout.keyMatch().digest("s."));
+    values.put("n_text", layout.keyMatch().text("n."));
+    values.put("s_text", layout.keyMatch().text("s."));
     values.put("newest_of_key", layout.keyMatch().newestFirst());
-    values.put("passing_values", layout.each(i -> newOrKept(i, lookUp(i))));
+    values.put("passing_values", Sql.list(layout.each(i -> newOrKept(i, lookUp(i))), "n._tm_from"));
     values.put("assignments", assignments());
     values.put("stored_size", storedSize(parked));
     values.put("copy", Sql.literal(copyToUndo(parked)));
@@ -94,9 +100,12 @@ public record Routines(Layout layout) {
     return Sql.literal(Sql.template(Routines.class, "apply.sql", values));
   }
 
+  /** A version's values, followed by the LSN that wrote it. */
   private String columns(String alias, List<String> parked) {
-    return layout.each(i -> alias + layout.column(i))
-        + parked.stream().map(name -> ", " + alias + name).collect(Collectors.joining());
+    return Sql.list(
+        layout.each(i -> alias + layout.column(i)),
+        parked.stream().map(name -> alias + name).collect(Collectors.joining(", ")),
+        alias + "_tm_from");
   }
 
   private String lookUp(int position) {
@@ -122,12 +131,12 @@ public record Routines(Layout layout) {
   private String storedSize(List<String> parked) {
     return Stream.concat(
             layout.table().columns().stream().map(c -> Sql.name(c.name())), parked.stream())
-        .map("coalesce(pg_column_size(g.%s), 0)::int8"::formatted)
-        .collect(Collectors.joining(" + "));
+        .map("coalesce(pg_column_size(g.%s), 0)::int8 + "::formatted)
+        .collect(Collectors.joining("", "", "0"));
   }
 
   private String copyToUndo(List<String> parked) {
-    return "COPY %s (%s, _tm_from, _tm_to) FROM STDIN (FORMAT csv)"
+    return "COPY %s (%s, _tm_to) FROM STDIN (FORMAT csv)"
         .formatted(layout.undo(), columns("", parked));
   }
 }

@@ -25,6 +25,7 @@ import tidemark.node.replica.layout.Difference;
 import tidemark.node.replica.layout.Fragments;
 import tidemark.node.replica.layout.Layout;
 import tidemark.node.replica.view.Views;
+import tidemark.node.task.Scope;
 
 /**
  * One node's dealings with a copy's barriers. All channels of the copy are between the same two
@@ -67,7 +68,7 @@ public final class Barriers {
 
   public Barriers(Config config, Copy copy) {
     behindHead = copy.behindHead();
-    eviction = new Eviction(config.apply().evictAfter());
+    eviction = new Eviction(Database.replica(copy.uri()), config.apply().evictAfter());
   }
 
   public Current current() {
@@ -120,7 +121,8 @@ public final class Barriers {
     making = Optional.of(named);
     int silence = session.connection().getNetworkTimeout();
     session.impatient(Duration.ZERO); // Rewriting a table takes as long as it takes.
-    try {
+    Scope evicting = eviction.clearWayFor(session);
+    try (evicting) {
       migrate(session, revision, step.commit());
       if (revision instanceof Revision.End) {
         show(session, revision, step.commit());
@@ -135,7 +137,9 @@ public final class Barriers {
       session.execute(Fragments.DELETE_UNSPENT);
     }
     session.call(ARRIVE, EVERYONE, step.barrier());
-    eviction.succeeded();
+    if (revision instanceof Revision.End) {
+      eviction.succeeded();
+    }
     LOG.debug("followed {} at {}", revision.command(), step.commit());
   }
 

@@ -98,6 +98,7 @@ final class Migration {
       Views views = new Views(difference);
       views.vacate(session);
       session.execute(String.join(";\n", views.create(retirement.since(), "")));
+      views.reattachDependents(session);
     }
   }
 
@@ -150,8 +151,7 @@ final class Migration {
             rename.formatted(layout.object(kind), old.name(kind)));
       }
     }
-    // A keyless table is indexed by all its columns.
-    boolean reindex = after.isKeyless() && !types(before).equals(types(after));
+    boolean reindex = after.isKeyless() && !digestedTypes(old).equals(digestedTypes(layout));
     String dropDigest = "DROP INDEX " + layout.object("digest");
     if (reindex) {
       Table renamed = after.with(before.columns(), List.of(), 0);
@@ -204,8 +204,10 @@ final class Migration {
     }
   }
 
-  private static List<String> types(Table table) {
-    return table.columns().stream().map(column -> column.number() + column.type()).toList();
+  private static List<String> digestedTypes(Layout layout) {
+    return layout.keyMatch().digestedColumns().stream()
+        .map(column -> column.number() + column.type())
+        .toList();
   }
 
   private boolean isSmall(Layout layout) throws SQLException {

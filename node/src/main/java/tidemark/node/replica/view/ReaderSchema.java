@@ -7,9 +7,13 @@ import tidemark.node.postgres.Sql;
 public final class ReaderSchema {
   private ReaderSchema() {}
 
-  /** The functions by which a view refuses to answer, and {@code fan-out.sql}. */
+  /**
+   * The functions by which a view refuses to answer, those of former views, and {@code
+   * fan-out.sql}.
+   */
   public static String functions(boolean onHead) {
     return Sql.load(ReaderSchema.class, "readable.sql")
+        + Sql.load(ReaderSchema.class, "former-install.sql")
         + Sql.template(
             ReaderSchema.class, "fan-out.sql", Map.of("operator_cost", onHead ? "1" : "0.0025"));
   }

@@ -14,7 +14,7 @@ import tidemark.node.replica.layout.Layout;
 /** The view of a table on a shard, which a head's foreign table reads. */
 public record ShardView(Table table) {
   /** What it has beside the table's own columns. A head passes its LSN by conditions on them. */
-  public static final String GUARD_COLUMNS =
+  private static final String GUARD_COLUMNS =
       "_tm_from int8, _tm_to int8, _tm_lowest int8, _tm_highest int8, _tm_fence int8, _tm_refuse bool";
 
   /**
@@ -31,7 +31,10 @@ public record ShardView(Table table) {
             table.oid());
   }
 
-  /** It refuses heads that read below {@code since}, and all while the table is closed. */
+  /**
+   * It refuses heads that read below {@code since}, and all while the table itself is closed. A
+   * closed child is not its concern: the head's view of the parent refuses for that.
+   */
   public String create(Catalog catalog, Lsn since) {
     return Sql.template(
         ShardView.class,
@@ -44,25 +47,28 @@ public record ShardView(Table table) {
             "columns",
             storedNames(),
             "since",
-            Long.toString((catalog.isClosed(table.id()) ? Lsn.MAX : since).bits())));
+            Long.toString((catalog.closed().containsKey(table.id()) ? Lsn.MAX : since).bits())));
   }
 
   /** Takes the shard view's place, so that a head that still asks for it is told to try again. */
   public String refusing(Lsn since) {
-    return ("DROP VIEW IF EXISTS %1$s; CREATE VIEW %1$s AS SELECT * FROM tidemark_data.refusal() AS (%2$s, %3$s);"
-            + " COMMENT ON VIEW %1$s IS 'retired at %4$d'")
-        .formatted(
-            "tidemark_data." + name(),
-            new Layout(table).definitions(),
-            GUARD_COLUMNS,
-            since.bits());
+    return ("DROP VIEW IF EXISTS %1$s; CREATE VIEW %1$s AS SELECT * FROM tidemark_data.refusal() AS (%2$s);"
+            + " COMMENT ON VIEW %1$s IS 'retired at %3$d'")
+        .formatted("tidemark_data." + name(), columnDefinitions(), since.bits());
+  }
+
+  /** Its columns, as a head's foreign table declares them. */
+  public String columnDefinitions() {
+    return Sql.list(new Layout(table).definitions(), GUARD_COLUMNS);
   }
 
   private String storedNames() {
-    return Sql.columns(table)
-        + table.computed().stream()
+    return Sql.list(
+        Sql.columns(table),
+        table.computed().stream()
             .filter(Table.Computed::stored)
-            .map(computed -> ", " + Sql.name(computed.name()))
-            .collect(Collectors.joining());
+            .map(computed -> Sql.name(computed.name()))
+            .collect(Collectors.joining(", ")),
+        "_tm_from, _tm_to");
   }
 }

@@ -2,12 +2,14 @@ package tidemark.node.replica.view;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
@@ -20,15 +22,16 @@ import tidemark.node.replica.layout.Difference;
 
 /**
  * The views that readers use, on a lone server or a head, across one change of catalog. Those that
- * only gain or rename columns are changed in place, so that views built on them survive. The others
- * are made anew, with the privileges that they had.
+ * only gain or rename columns are changed in place. The others are made anew, with the privileges
+ * that they had, and {@link FormerViews} keeps alive what users have built on them.
  */
 public final class Views {
-  private static final String TEMPORARY_DEPENDENTS =
-      Sql.load(Views.class, "temporary-dependents.sql");
-
-  /** {@code identity} stays the same when the column is renamed, and differs if it is retyped. */
-  private record Shown(String identity, int typeOid, String name) {}
+  /** A column. Its number stays the same when it is renamed or retyped. */
+  private record Shown(int number, String type, int typeOid, String name) {
+    boolean isSameAs(Shown other) {
+      return number == other.number && type.equals(other.type);
+    }
+  }
 
   private record View(
       String schema, String name, List<Shown> columns, BinaryOperator<String> create) {
@@ -64,19 +67,11 @@ public final class Views {
             (Object) added.stream().filter(Type::own).map(Type::name).toArray(String[]::new));
   }
 
-  /**
-   * Has the old views refuse all readers, under their names and with their columns. It fails
-   * instead, and they go on answering, if someone's own views would keep them from being replaced.
-   */
+  /** Has the old views refuse all readers, under their names and with their columns. */
   public void suspend(Session session) throws SQLException {
-    if (before.isEmpty()) {
-      return;
-    }
-    session.execute("SAVEPOINT trial");
-    vacate(session);
-    session.execute("ROLLBACK TO trial; RELEASE trial");
-    for (View old : before.values()) {
-      session.execute(suspension(session, old.qualified()));
+    if (!before.isEmpty()) {
+      List<String> names = before.values().stream().map(View::qualified).toList();
+      session.execute(String.join(";\n", suspensions(session, names)));
     }
   }
 
@@ -91,7 +86,8 @@ public final class Views {
             Sql.load(Views.class, "old-views.sql"),
             row -> Map.entry(row.getString(1), row.getBoolean(2)),
             (Object) after.values().stream().map(View::qualified).toArray(String[]::new))) {
-      script.add(old.getValue() ? suspension(session, old.getKey()) : drop(old.getKey()));
+      script.add(
+          old.getValue() ? suspensions(session, List.of(old.getKey())).get(0) : drop(old.getKey()));
     }
     return script;
   }
@@ -107,8 +103,9 @@ public final class Views {
     return "DROP VIEW IF EXISTS " + view + " CASCADE";
   }
 
-  private static String suspension(Session session, String view) throws SQLException {
-    return session.text(Sql.load(Views.class, "suspend.sql"), view);
+  private static List<String> suspensions(Session session, List<String> views) throws SQLException {
+    return session.texts(
+        Sql.load(Views.class, "suspend.sql"), (Object) views.toArray(String[]::new));
   }
 
   /** Frees the old names, and the columns that are about to change. */
@@ -131,12 +128,27 @@ public final class Views {
                 next.get().columns().stream().map(Shown::name).toArray(String[]::new),
                 old.qualified()));
       }
-      // Any reader can make a temporary view, which must not be a way to stop the replica.
-      boolean cascade = session.holds(TEMPORARY_DEPENDENTS, old.qualified());
-      aside.add(cascade ? drop(old.qualified()) : "DROP VIEW IF EXISTS " + old.qualified());
+      List<Integer> numbers = old.columns().stream().map(Shown::number).toList();
+      aside.add(FormerViews.setAside(each.getKey(), old.schema(), old.name(), numbers));
     }
     aside.addAll(inPlace);
     session.execute(String.join(";\n", aside));
+  }
+
+  /** Follows {@link #create}: leads users' own views from the views set aside to the new ones. */
+  public void reattachDependents(Session session) throws SQLException {
+    Map<Integer, FormerViews.Successor> successors = new HashMap<>();
+    after.forEach(
+        (id, view) ->
+            successors.put(
+                id,
+                new FormerViews.Successor(
+                    view.qualified(),
+                    view.columns().stream()
+                        .collect(Collectors.toMap(Shown::number, Shown::name)))));
+    if (!changed.isEmpty()) {
+      new FormerViews(session).reattach(changed, successors);
+    }
   }
 
   /**
@@ -152,13 +164,27 @@ public final class Views {
   }
 
   private String create(int id, Lsn since, String shardGuard) {
-    return after.get(id).create().apply(readable(id, since, shardGuard), shardGuard);
+    View view = after.get(id);
+    String create = view.create().apply(readable(id, since, shardGuard), shardGuard);
+    // A head sends row locks on to its shards, which refuse them.
+    return shardGuard.isEmpty()
+        ? create + "SELECT tidemark_data.forbid_row_locks(" + Sql.literal(view.qualified()) + ")"
+        : create;
   }
 
   /** The conditions by which a view refuses a snapshot from before its table's change. */
-  public String readable(int id, Lsn since, String shardGuard) {
+  private String readable(int id, Lsn since, String shardGuard) {
+    return readableFrom(id, difference.after().isClosed(id) ? Lsn.MAX : since, shardGuard);
+  }
+
+  /** The same for a table's own rows on a head, whatever becomes of the tables that inherit it. */
+  public String portionReadable(int id, Lsn since, String shardGuard) {
+    return readableFrom(
+        id, difference.after().closed().containsKey(id) ? Lsn.MAX : since, shardGuard);
+  }
+
+  private String readableFrom(int id, Lsn floor, String shardGuard) {
     View view = after.get(id);
-    Lsn floor = difference.after().isClosed(id) ? Lsn.MAX : since;
     String arguments =
         "(%s, %d)".formatted(Sql.literal(view.schema() + "." + view.name()), floor.bits());
     String readable = "";
@@ -174,7 +200,7 @@ public final class Views {
         && IntStream.range(0, old.columns().size())
             .allMatch(
                 i ->
-                    old.columns().get(i).identity().equals(next.columns().get(i).identity())
+                    old.columns().get(i).isSameAs(next.columns().get(i))
                         && !brokenTypes.contains(old.columns().get(i).typeOid()));
   }
 
@@ -212,7 +238,7 @@ public final class Views {
           columns.add(
               each.place(),
               new Shown(
-                  each.number() + each.type() + each.collationOid(), each.typeOid(), each.name()));
+                  each.number(), each.type() + each.collationOid(), each.typeOid(), each.name()));
         }
         views.put(
             table.id(),
@@ -239,7 +265,7 @@ public final class Views {
         .map(
             each ->
                 new Shown(
-                    each.number() + each.type() + each.collationOid(), each.typeOid(), each.name()))
+                    each.number(), each.type() + each.collationOid(), each.typeOid(), each.name()))
         .toList();
   }
 }

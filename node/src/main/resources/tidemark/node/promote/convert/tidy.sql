@@ -2,9 +2,13 @@ DO $$
 DECLARE
   retired regnamespace;
 BEGIN
-  FOR retired IN SELECT oid FROM pg_namespace WHERE nspname ~ '^tidemark_(data$|portions$|retired_)' LOOP
+  FOR retired IN SELECT oid FROM pg_namespace WHERE nspname ~ '^tidemark_(data$|portions$|retired_\d)' LOOP
     EXECUTE format('DROP SCHEMA %s CASCADE', retired);
   END LOOP;
+  -- The former views stay if users have built on one of them.
+  IF NOT EXISTS (SELECT FROM pg_class WHERE relnamespace = to_regnamespace('tidemark_retired_views')) THEN
+    DROP SCHEMA IF EXISTS tidemark_retired_views CASCADE;
+  END IF;
 END $$;
 DROP TABLE IF EXISTS tidemark.definitions, tidemark.serving, tidemark.consistent CASCADE;
 DROP FOREIGN TABLE IF EXISTS tidemark.fence CASCADE;

@@ -3,4 +3,4 @@ WITH gone AS (
   DELETE FROM {current} t
   USING unnest($2::{write}[]) n, LATERAL (SELECT s.ctid AS _tm_tid FROM {current} s WHERE {newest_of_key} LIMIT 1) b
   WHERE t.ctid = b._tm_tid
-  RETURNING {t_columns}, t._tm_from, n._tm_to)
+  RETURNING {t_columns}, n._tm_to)

@@ -2,7 +2,9 @@
 -- empty; analyzing it gives the planner statistics that a UNION ALL would not have. Its check
 -- contradicts every view, so that no plan visits it.
 -- The bounds come first, so that a scan need not pass over the other columns to test them.
-CREATE TABLE {versions} (_tm_from int8 NOT NULL DEFAULT 0, _tm_to int8 NOT NULL DEFAULT 9223372036854775807, {storage},
-  CHECK (_tm_to < 0) NO INHERIT);
+CREATE TABLE {versions} (_tm_from int8 NOT NULL DEFAULT 0, _tm_to int8 NOT NULL DEFAULT 9223372036854775807,
+  {storage});
+-- Row locks through a view need this privilege. See forbid_row_locks() in install.sql.
+REVOKE UPDATE ON {versions} FROM CURRENT_USER;
 CREATE TABLE {current} () INHERITS ({versions}) WITH (fillfactor = 85, vacuum_truncate = off);
 CREATE TABLE {undo} () INHERITS ({versions}) WITH (vacuum_truncate = off);

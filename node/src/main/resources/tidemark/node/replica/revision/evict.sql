@@ -1,10 +1,9 @@
--- Ends whoever has a lock on the storage of the tables with these ids, or on these views, if we may.
+-- Ends the sessions that the given one is waiting for, if we may. A wait for one of our own rows is left alone.
 SELECT pid::text FROM (
-  SELECT DISTINCT l.pid
-  FROM pg_locks l JOIN pg_class c ON c.oid = l.relation JOIN pg_stat_activity a USING (pid) JOIN pg_roles r ON r.oid = a.usesysid
-  WHERE l.granted AND a.datname = current_database() AND l.database = a.datid AND l.pid <> pg_backend_pid()
-    AND (c.relnamespace = 'tidemark_data'::regnamespace AND substring(c.relname FROM '_(\d+)$') = ANY (?)
-         OR c.oid IN (SELECT to_regclass(unnest(?::text[]))))
+  SELECT DISTINCT blocker.pid
+  FROM pg_stat_get_activity(?) waiter, unnest(pg_blocking_pids(waiter.pid)) blocking(pid)
+  JOIN pg_stat_activity blocker USING (pid) JOIN pg_roles r ON r.oid = blocker.usesysid
+  WHERE waiter.wait_event_type = 'Lock' AND (waiter.wait_event IN ('relation', 'object') OR r.rolname <> current_user)
     AND (current_setting('is_superuser')::bool
          OR NOT r.rolsuper AND (pg_has_role(r.oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE')))
   OFFSET 0) blockers

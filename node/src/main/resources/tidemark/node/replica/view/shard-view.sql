@@ -2,7 +2,8 @@
 -- head sends along (shard-guard.sql) is tested once, before the scan, and even if no row matches.
 DROP VIEW IF EXISTS {shard};
 CREATE VIEW {shard} AS
-SELECT {columns}, _tm_from, _tm_to,
+SELECT {columns},
        (SELECT greatest(collected, {since}) FROM tidemark_data.shard) AS _tm_lowest, (SELECT tidemark.lsn()) AS _tm_highest,
        (SELECT fence FROM tidemark_data.shard) AS _tm_fence, (SELECT tidemark_data.refuse()) AS _tm_refuse
 FROM {versions};
+SELECT tidemark_data.forbid_row_locks('{shard}');

@@ -1,4 +1,6 @@
--- The statement that makes a view refuse every reader, and rest on no table.
-SELECT format('CREATE OR REPLACE VIEW %s AS SELECT * FROM tidemark_data.refusal() AS (%s)', attrelid::regclass,
-  string_agg(format('%I %s%s', attname, format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation), ', ' ORDER BY attnum))
-FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0 GROUP BY attrelid
+-- For each of these views, the statement that makes it refuse every reader, and rest on no table. It may have no columns.
+SELECT format('CREATE OR REPLACE VIEW %s AS SELECT %s FROM tidemark_data.refusal() AS (%s_tm_refuse bool)', view,
+  string_agg(quote_ident(attname), ', ' ORDER BY attnum),
+  string_agg(quote_ident(attname) || ' ' || format_type(atttypid, atttypmod)
+    || coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, '') || ', ', '' ORDER BY attnum))
+FROM unnest(?::text[]::regclass[]) given(view) LEFT JOIN pg_attribute ON attrelid = view AND attnum > 0 GROUP BY view
