@@ -31,7 +31,8 @@ class OldSnapshotsTest {
             source, Servers.newDatabase(), cluster -> cluster.set("apply.evict-after", "\"1s\""))) {
       replication.catchUp();
       try (Connection reading = snapshot(replication);
-          Connection idle = snapshot(replication)) {
+          Connection idle = snapshot(replication);
+          Connection joining = snapshot(replication)) {
         assertThat(count(reading, "t")).isEqualTo(2);
         replication.assertSameAfter("TRUNCATE t; INSERT INTO t VALUES (3, 3)");
         assertThat(count(reading, "t"))
@@ -43,6 +44,13 @@ class OldSnapshotsTest {
             .as("it was in the way")
             .isInstanceOf(SQLException.class);
         assertThat(replication.run().log()).contains("held up a schema change");
+        assertThatThrownBy(
+                () ->
+                    count(
+                        joining, "(SELECT v FROM generate_series(7, 8) n LEFT JOIN t ON v = n) j"))
+            .as("an outer join in which no row matches")
+            .isInstanceOfSatisfying(
+                SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("40001"));
         assertThat(count(idle, "witness")).isZero();
         assertThatThrownBy(() -> count(idle, "t"))
             .isInstanceOfSatisfying(
