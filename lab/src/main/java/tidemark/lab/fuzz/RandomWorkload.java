@@ -21,6 +21,8 @@ import tidemark.lab.rig.Site;
  */
 final class RandomWorkload {
   private static final List<Integer> SESSIONS = List.of(1, 2, 3, 4);
+  private static final List<Postgres.Version> VERSIONS =
+      List.of(Postgres.Version.V15, Postgres.Version.V18);
   private static final int USUAL_TABLES = 16;
 
   /**
@@ -46,8 +48,8 @@ final class RandomWorkload {
   }
 
   void run(int shards, int steps, BooleanSupplier timeLeft) throws SQLException {
-    Postgres.Version version = random.percent(50) ? Postgres.Version.V15 : Postgres.Version.NEWEST;
-    control(Action.SERVERS, version + " " + shards);
+    control(
+        Action.SERVERS, "%s %s %d".formatted(random.pick(VERSIONS), random.pick(VERSIONS), shards));
     replicaServers = Site.Layout.of(shards, 1).servers();
     prepareSource();
     control(Action.START_TIDEMARK, "");

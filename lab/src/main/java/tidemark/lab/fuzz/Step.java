@@ -32,7 +32,7 @@ sealed interface Step {
   }
 
   enum Action {
-    /** The first line of a log: the source's version and the number of shards. */
+    /** The first line of a log: the versions of source and replica, and the number of shards. */
     SERVERS,
     START_TIDEMARK,
     /** Waits for the consistent LSN to reach the source's, while transactions stay open. */

@@ -93,18 +93,19 @@ final class StepRunner implements AutoCloseable {
     }
   }
 
-  private void startServers(String[] versionAndShards) {
+  private void startServers(String[] versionsAndShards) {
     Map<String, String> settings = new HashMap<>(SMALL_SERVER);
     settings.putAll(InterferenceCheck.SERVER_SETTINGS);
     settings.put("wal_writer_delay", "10ms");
     settings.put("max_prepared_transactions", "10");
     // The least there is, so that a transaction of a thousand rows is streamed.
     settings.put("logical_decoding_work_mem", "64kB");
-    sourceServer = Postgres.start(Postgres.Version.valueOf(versionAndShards[0]), settings);
+    sourceServer = Postgres.start(Postgres.Version.valueOf(versionsAndShards[0]), settings);
     source = sourceServer.createDatabase("source");
     driver = new SourceDriver(source, history, interference, log, counts, timeout);
-    Site.Layout layout = Site.Layout.of(Integer.parseInt(versionAndShards[1]), 1);
-    replica = Site.start(layout, () -> Postgres.start(SMALL_SERVER));
+    Postgres.Version version = Postgres.Version.valueOf(versionsAndShards[1]);
+    Site.Layout layout = Site.Layout.of(Integer.parseInt(versionsAndShards[2]), 1);
+    replica = Site.start(layout, () -> Postgres.start(version, SMALL_SERVER));
   }
 
   private void startTidemark() {
