@@ -1,11 +1,15 @@
 package tidemark.node;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.UncheckedIOException;
+import java.util.List;
 import tidemark.core.ProblemException;
+import tidemark.core.revision.RelationState;
+import tidemark.core.schema.SourceSchemaState;
 
 /** Records to JSON and back, with {@code snake_case} names. */
 public final class Json {
@@ -13,6 +17,17 @@ public final class Json {
       new ObjectMapper()
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+  static {
+    // There is one of these for each column in each notice, and their names would double the WAL.
+    for (Class<?> compact :
+        List.of(
+            RelationState.ColumnState.class,
+            RelationState.KeyColumnState.class,
+            SourceSchemaState.Storage.class)) {
+      MAPPER.configOverride(compact).setFormat(JsonFormat.Value.forShape(JsonFormat.Shape.ARRAY));
+    }
+  }
 
   private Json() {}
 

@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.Set;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Change;
-import tidemark.core.log.Key;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
+import tidemark.core.schema.Key;
 import tidemark.core.schema.Table;
 
 /** The batch of a table with a key: at most one row has it at a time. */

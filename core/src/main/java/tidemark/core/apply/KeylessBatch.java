@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import tidemark.core.Invariant;
 import tidemark.core.log.Change;
-import tidemark.core.log.Key;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.Key;
 import tidemark.core.schema.Table;
 
 /**

@@ -2,8 +2,8 @@ package tidemark.core.apply;
 
 import java.util.Set;
 import tidemark.core.log.Change;
-import tidemark.core.log.Key;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.Key;
 import tidemark.core.schema.Table;
 
 /** Folds a table's changes, in order, into writes that set-based SQL can make all at once. */

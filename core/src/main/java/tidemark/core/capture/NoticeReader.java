@@ -3,13 +3,13 @@ package tidemark.core.capture;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import tidemark.core.Problem;
 import tidemark.core.log.Change;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tuple;
 import tidemark.core.revision.Notice;
 import tidemark.core.revision.Revision;
 import tidemark.core.routing.Router;
-import tidemark.core.schema.Closure;
 import tidemark.core.source.Event;
 
 /** Turns notices and truncations into barriers on every channel. */
@@ -30,6 +30,14 @@ final class NoticeReader {
    */
   void complete(Transaction committed, Moment commit) {
     committed.prepare();
+    if (!committed.dropped().isEmpty()) {
+      // A commit record is longer than there are causes, so no other commit has these names.
+      long name = -commit.lsn().bits();
+      for (Revision.Close close :
+          committed.dropped().closing(schema.routerOf(committed).catalog())) {
+        raise(close, 0, ++name, committed);
+      }
+    }
     if (!committed.draft().isEmpty()) {
       raise(new Revision.End(commit), 0, -commit.lsn().bits(), committed);
     }
@@ -43,23 +51,16 @@ final class NoticeReader {
         into);
   }
 
-  /** Closes the table, unless its changes are being dropped anyway. */
-  void undecodable(Event.Undecodable event, Transaction into) {
-    Router router = schema.routerOf(into);
-    if (router.route(event.table()).isPresent() && !router.catalog().isStale(event.table())) {
-      raise(
-          new Revision.Close(List.of(event.table()), Closure.Cause.UNDECODABLE_VALUE, ""),
-          event.context().savepoint(),
-          event.at().bits(),
-          into);
-    }
-  }
-
   void notice(Event.Notice event, Transaction into) {
     int savepoint = event.savepoint();
     Notice notice = subject.notices().read(event.body());
     if (notice instanceof Notice.Obstacle obstacle) {
-      into.obstruct(savepoint, SchemaWatch.cannotFollow(obstacle.detail()));
+      into.obstruct(
+          savepoint,
+          new Problem(
+              "cannot follow the source past a change to Tidemark's own publications",
+              obstacle.detail(),
+              "The replica stays readable at the last LSN before it. To go on, run \"tidemark resync --all\"."));
     } else if (notice instanceof Notice.Piece piece) {
       into.atCommit(() -> load(piece, into));
     } else if (notice instanceof Revision.Open open) {

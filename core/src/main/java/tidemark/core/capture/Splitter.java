@@ -1,16 +1,19 @@
 package tidemark.core.capture;
 
 import java.util.Optional;
-import tidemark.core.Problem;
 import tidemark.core.log.Change;
-import tidemark.core.log.Key;
 import tidemark.core.log.Tuple;
 import tidemark.core.routing.MisfitKeyException;
 import tidemark.core.routing.Router;
+import tidemark.core.schema.Closure;
+import tidemark.core.schema.Key;
 import tidemark.core.schema.Table;
 import tidemark.core.source.Event;
 
-/** Turns an event into changes on channels, or into the reason why it cannot be replicated. */
+/**
+ * Turns an event into changes on channels. A row that does not fit the catalog shows DDL that the
+ * event trigger has not reported, or not yet; it is dropped, and its table closed.
+ */
 final class Splitter {
   private final Schema schema;
   private final NoticeReader notices;
@@ -20,53 +23,81 @@ final class Splitter {
     this.notices = notices;
   }
 
-  /**
-   * A key that does not fit its type need be no damage: the source may have told of its savepoint's
-   * rollback early, which has taken back the DDL that it was written under.
-   */
   void split(Event.Content event, Transaction into) {
-    try {
-      dispatch(event, into);
-    } catch (MisfitKeyException e) {
-      into.obstruct(
-          event.context().savepoint(),
-          SchemaWatch.cannotFollow("A row's key does not fit its type."));
-    }
-  }
-
-  private void dispatch(Event.Content event, Transaction into) {
     if (event instanceof Event.Row row) {
-      if (admits(row, into)) {
-        change(row, into);
-      }
+      splitRow(row, row, into);
     } else if (event instanceof Event.Ahead ahead) {
-      if (admits(ahead.of(), into)) {
-        sendAhead(ahead, into);
-      }
+      splitRow(ahead.of(), ahead, into);
     } else if (event instanceof Event.Undecodable undecodable) {
-      notices.undecodable(undecodable, into);
+      drop(undecodable.table(), event, Closure.Cause.UNDECODABLE_VALUE, into);
     } else if (event instanceof Event.Truncate truncate) {
       notices.truncate(truncate, into);
     } else if (event instanceof Event.Notice notice) {
       notices.notice(notice, into);
     } else if (event instanceof Event.Relation relation) {
-      Router router = schema.routerOf(into);
-      if (!router.catalog().isStale(relation.table())) {
-        SchemaWatch.misfit(relation, router)
-            .ifPresent(problem -> into.obstruct(event.context().savepoint(), problem));
+      if (!fits(relation, schema.routerOf(into))) {
+        dropMisfit(relation.table(), event, into);
       }
     }
   }
 
-  /** A stale table's changes are dropped: it will be copied from a snapshot that has them. */
+  /** {@code event} is the row itself, or a fragment that goes ahead of it. */
+  private void splitRow(Event.Row row, Event.Content event, Transaction into) {
+    try {
+      if (!admits(row, into)) {
+        return;
+      } else if (event instanceof Event.Ahead ahead) {
+        sendAhead(ahead, into);
+      } else {
+        change(row, into);
+      }
+    } catch (MisfitKeyException e) {
+      dropMisfit(row.table(), row, into);
+    }
+  }
+
+  /** The table's name is not compared: its schema can be renamed under an open transaction. */
+  private static boolean fits(Event.Relation relation, Router router) {
+    return router
+        .route(relation.table())
+        .map(route -> route.table().columns().stream().map(Splitter::attribute).toList())
+        .equals(Optional.of(relation.attributes()));
+  }
+
+  private static Event.Attribute attribute(Table.Column column) {
+    return new Event.Attribute(column.name(), column.typeOid(), column.typeModifier());
+  }
+
+  /**
+   * Rows of a closed table are passed on too if they fit. Whether it is closed where they commit is
+   * not known yet, and the workers drop them if it is.
+   */
   private boolean admits(Event.Row event, Transaction into) {
-    Router router = schema.routerOf(into);
-    if (router.catalog().isStale(event.table())) {
+    Optional<Router.Route> route = schema.routerOf(into).route(event.table());
+    if (route.isEmpty() || into.dropped().contains(event.table())) {
       return false;
     }
-    Optional<Problem> misfit = SchemaWatch.misfit(event, router);
-    misfit.ifPresent(problem -> into.obstruct(event.context().savepoint(), problem));
-    return misfit.isEmpty();
+    int columns = route.get().table().columns().size();
+    boolean fits =
+        event.row().columns() == columns
+            && (!(event instanceof Event.Update update)
+                || update.before().orElse(update.row()).columns() == columns);
+    if (!fits) {
+      dropMisfit(event.table(), event, into);
+    }
+    return fits;
+  }
+
+  private void dropMisfit(int table, Event.Content event, Transaction into) {
+    drop(table, event, Closure.Cause.UNSEEN_DDL, into);
+  }
+
+  /** A table that awaits a copy needs no closing: that copy will wait for this transaction. */
+  private void drop(int table, Event.Content event, Closure.Cause cause, Transaction into) {
+    Router router = schema.routerOf(into);
+    if (router.route(table).isPresent() && !router.catalog().isStale(table)) {
+      into.dropped().add(table, event.context().savepoint(), cause);
+    }
   }
 
   private void change(Event.Row event, Transaction into) {
@@ -75,7 +106,7 @@ final class Splitter {
     } else if (event instanceof Event.Insert) {
       add(Change.Kind.INSERT, event, 0, event.row(), into);
     } else {
-      add(Change.Kind.DELETE, event, 0, event.row().keyOnly(route(event, into).table()), into);
+      add(Change.Kind.DELETE, event, 0, route(event, into).table().keyOf(event.row()), into);
     }
   }
 
@@ -111,7 +142,7 @@ final class Splitter {
     Tuple before = update.before().orElse(update.row());
     Tuple after = update.row().filledFrom(before);
     if (table.isKeyless() && (update.before().isEmpty() || before.hasKept())) {
-      into.obstruct(update.context().savepoint(), SchemaWatch.keyMissing(table));
+      dropMisfit(table.id(), update, into);
       return;
     }
     if (update.before().isEmpty() || new Key(table, before).equals(new Key(table, after))) {
@@ -120,7 +151,7 @@ final class Splitter {
       }
       return;
     }
-    Tuple oldKey = before.keyOnly(table);
+    Tuple oldKey = table.keyOf(before);
     long handover = after.hasKept() ? update.at().bits() : 0;
     if (after.hasKept()) {
       add(Change.Kind.HAND_OVER, update, handover, oldKey, into);
@@ -137,7 +168,7 @@ final class Splitter {
   private void add(Change.Kind kind, Event.Row event, long handover, Tuple row, Transaction into) {
     Router.Route route = route(event, into);
     if (!hasKey(route.table(), row)) {
-      into.obstruct(event.context().savepoint(), SchemaWatch.keyMissing(route.table()));
+      dropMisfit(event.table(), event, into);
       return;
     }
     Change change = new Change(kind, event.table(), event.context().savepoint(), handover, row);

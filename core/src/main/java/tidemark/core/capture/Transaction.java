@@ -25,6 +25,7 @@ final class Transaction {
   private final BitSet streamedOn = new BitSet(0);
   private List<Routed> held = new ArrayList<>();
   private final Draft draft = new Draft();
+  private final DroppedRows dropped = new DroppedRows();
   private long heldBytes;
   private Runnable lastStep = () -> {};
   private Optional<Obstacle> obstacle = Optional.empty();
@@ -48,6 +49,10 @@ final class Transaction {
 
   Optional<Problem> obstacle() {
     return obstacle.map(Obstacle::problem);
+  }
+
+  DroppedRows dropped() {
+    return dropped;
   }
 
   Draft draft() {
@@ -79,6 +84,7 @@ final class Transaction {
   void rollBack(int savepoint) {
     held.removeIf(routed -> routed.change().savepoint() >= savepoint);
     draft.rollBack(savepoint);
+    dropped.rollBack(savepoint);
     obstacle = obstacle.filter(found -> found.savepoint() < savepoint);
     streamedOn.stream().forEach(c -> senders.add(c, new Item.Rollback(stream, savepoint)));
   }

@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import tidemark.core.schema.Table;
 
 /**
  * A row's values, as a view of bytes in the {@code TupleData} format of {@code pgoutput}. They pass
@@ -168,14 +168,11 @@ public final class Tuple {
     return parse(out);
   }
 
-  /** This row with null in every column outside the key; all of it if there is no key. */
-  public Tuple keyOnly(Table table) {
-    if (table.isKeyless()) {
-      return this;
-    }
+  /** This row with null in every other column. */
+  public Tuple only(IntPredicate kept) {
     ByteWriter out = new ByteWriter(32).int16(columns());
     for (int column = 0; column < columns(); column++) {
-      if (table.isKey(column)) {
+      if (kept.test(column)) {
         writeColumn(column, out);
       } else {
         out.int8(NULL);
@@ -201,7 +198,7 @@ public final class Tuple {
     return read(new ByteReader("a row", out.toArray()));
   }
 
-  void writeColumn(int column, ByteWriter out) {
+  public void writeColumn(int column, ByteWriter out) {
     out.bytes(bytes, starts[column], to(column) - starts[column]);
   }
 }

@@ -1,14 +1,17 @@
 package tidemark.core.revision;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidemark.core.log.Moment;
 import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Closure;
-import tidemark.core.schema.Parent;
 import tidemark.core.schema.Type;
 
 /** A change to the catalog, or to a table as a whole. */
@@ -21,38 +24,131 @@ public sealed interface Revision extends Notice {
    */
   record Outcome(Catalog catalog, Set<Integer> emptied) {}
 
+  /** Who has read the source's catalogs. */
+  enum Origin {
+    /** The event trigger, inside the transaction that changed them. */
+    TRIGGER,
+    /** Tidemark's own connection, at some time afterwards. */
+    COMPARISON,
+    /** The snapshot of a first copy, which has the rows of every published table too. */
+    FIRST_SNAPSHOT
+  }
+
   /**
-   * What one DDL command left behind. It speaks only of relations that the command had locked, so
-   * that it cannot take back what a concurrent transaction did to others.
+   * The state of some of the source's relations, types and schemas. It does not say what was done
+   * to them: {@link CatalogUpdater} compares it with what is known. An empty list may be left out.
    *
-   * @param examined those relations; one that is not described is no longer replicated
-   * @param parents those among them, and those above them, which may be out of date
-   * @param types all that these are made of, which may be out of date too
-   * @param alteredTypes those that the command itself changed
-   * @param stale relations that could not be described, or cannot be replicated as they are
-   * @param tokens the tables that are to be copied again from here on, each with its token
+   * @param command only for messages, and to tell that indexes may have been built side by side
+   * @param types the altered ones and those of the relations, with all that they are made of
+   * @param alteredTypes the types that may differ from what is known of them
+   * @param schemas by OID, the names of the schemas that may be new or renamed
+   * @param tokens the relations that are to be copied again from here on, each with its token
    */
   record Ddl(
+      Origin origin,
       String command,
-      List<Integer> examined,
-      List<Description> tables,
-      List<Parent> parents,
+      TransactionSnapshot snapshot,
+      List<RelationState> relations,
       List<Type> types,
-      List<Type> alteredTypes,
+      List<Integer> alteredTypes,
+      Map<Integer, String> schemas,
+      List<Integer> dropped,
       List<Integer> droppedTypes,
-      List<Integer> stale,
-      Map<Integer, Long> tokens,
-      Sight sight)
+      List<Integer> droppedSchemas,
+      Map<Integer, Long> tokens)
       implements Revision {
+
+    public Ddl {
+      relations = requireNonNullElse(relations, List.of());
+      types = requireNonNullElse(types, List.of());
+      alteredTypes = requireNonNullElse(alteredTypes, List.of());
+      schemas = requireNonNullElse(schemas, Map.of());
+      dropped = requireNonNullElse(dropped, List.of());
+      droppedTypes = requireNonNullElse(droppedTypes, List.of());
+      droppedSchemas = requireNonNullElse(droppedSchemas, List.of());
+      tokens = requireNonNullElse(tokens, Map.of());
+    }
+
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      return new CatalogUpdater(catalog, this).apply();
+    }
 
     @Override
     public Map<Integer, Map<Integer, String>> fills() {
-      return tables.stream()
-          .collect(Collectors.toMap(each -> each.table().id(), Description::fills));
+      Map<Integer, Map<Integer, String>> fills = new HashMap<>();
+      relations.forEach(each -> fills.put(each.id(), each.missingValues()));
+      return fills;
+    }
+
+    /** The ids of the relations that it describes or drops. */
+    public List<Integer> examined() {
+      return Stream.concat(relations.stream().map(RelationState::id), dropped.stream()).toList();
+    }
+
+    /** The same, to begin copying a relation again. */
+    public Ddl beginningCopy(int relation, long token) {
+      return with("the copying of a table", relations, Map.of(relation, token));
+    }
+
+    /** The same, with some more relations that could not be read. */
+    public Ddl withInvisible(List<Integer> more) {
+      return with(
+          command,
+          Stream.concat(relations.stream(), more.stream().map(RelationState::invisible)).toList(),
+          tokens);
+    }
+
+    /** Only the relations that would change the catalog. Empty if nothing at all would. */
+    public Optional<Ddl> newsFor(Catalog catalog) {
+      Catalog after = applyTo(catalog).catalog();
+      if (after.equals(catalog)) {
+        return Optional.empty();
+      }
+      CatalogDraft old = new CatalogDraft(catalog);
+      CatalogDraft now = new CatalogDraft(after);
+      return Optional.of(
+          with(
+              command,
+              relations.stream().filter(each -> !old.agreesOn(each.id(), now)).toList(),
+              tokens));
+    }
+
+    /** False if part of it may be ignored, since it could not be read or the catalog is newer. */
+    public boolean isCurrentFor(Catalog catalog) {
+      return !snapshot.missesAny(catalog.source().typeChangers())
+          && !snapshot.missesAny(catalog.source().droppers())
+          && relations.stream().noneMatch(each -> each.kind() == RelationState.Kind.INVISIBLE);
+    }
+
+    boolean isFromTrigger() {
+      return origin == Origin.TRIGGER;
+    }
+
+    private Ddl with(String command, List<RelationState> relations, Map<Integer, Long> tokens) {
+      return new Ddl(
+          origin,
+          command,
+          snapshot,
+          relations,
+          types,
+          alteredTypes,
+          schemas,
+          dropped,
+          droppedTypes,
+          droppedSchemas,
+          tokens);
     }
   }
 
   record Truncate(List<Integer> tables) implements Revision {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      CatalogDraft draft = new CatalogDraft(catalog);
+      tables.forEach(draft::truncate);
+      return draft.finish();
+    }
+
     @Override
     public String command() {
       return "TRUNCATE";
@@ -60,10 +156,26 @@ public sealed interface Revision extends Notice {
   }
 
   /** These tables have to be copied again. */
-  record Close(List<Integer> tables, Closure.Cause cause, String detail) implements Revision {}
+  record Close(List<Integer> tables, Closure.Cause cause, String detail) implements Revision {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      CatalogDraft draft = new CatalogDraft(catalog);
+      tables.forEach(table -> draft.close(table, cause, detail));
+      return draft.finish();
+    }
+  }
 
   /** All rows of the table, as {@code snapshot} saw them, have gone before in pieces. */
-  record Open(int table, long token, XidSnapshot snapshot) implements Revision {}
+  record Open(int table, long token, XidSnapshot snapshot) implements Revision {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      CatalogDraft draft = new CatalogDraft(catalog);
+      if (catalog.isCopying(table, token)) {
+        draft.closed.remove(table);
+      }
+      return draft.finish();
+    }
+  }
 
   /**
    * Ends every transaction that has made revisions. Only now do readers get the new names and
@@ -71,21 +183,24 @@ public sealed interface Revision extends Notice {
    */
   record End(Moment commit) implements Revision {
     @Override
+    public Outcome applyTo(Catalog catalog) {
+      return new Outcome(catalog.committedAt(commit), Set.of());
+    }
+
+    @Override
     public String command() {
       return "a schema change";
     }
   }
 
-  default Outcome applyTo(Catalog catalog) {
-    return new Reviser(catalog).apply(this);
-  }
+  Outcome applyTo(Catalog catalog);
 
   /** What to call it in a message. */
   default String command() {
     return "the copying of a table";
   }
 
-  /** For each table, its {@link Description#fills}. */
+  /** For each table, by column number, the value that rows from before a new column have there. */
   default Map<Integer, Map<Integer, String>> fills() {
     return Map.of();
   }

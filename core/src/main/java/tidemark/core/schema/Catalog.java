@@ -23,13 +23,13 @@ public record Catalog(
     List<Type> types,
     Map<Integer, Closure> closed,
     Moment incompleteSince,
-    Naming naming) {
+    SourceSchemaState source) {
   public static final long STALE = 0;
 
   public static final Catalog EMPTY = of(List.of());
 
   public static Catalog of(List<Table> tables) {
-    return new Catalog(tables, List.of(), List.of(), Map.of(), Moment.ZERO, Naming.UNKNOWN);
+    return new Catalog(tables, List.of(), List.of(), Map.of(), Moment.ZERO, SourceSchemaState.NONE);
   }
 
   public Optional<Table> table(int id) {
@@ -61,7 +61,7 @@ public record Catalog(
 
   /** The same, with exactly these relations closed. */
   public Catalog withClosed(Map<Integer, Closure> closures) {
-    return new Catalog(tables, parents, types, closures, incompleteSince, naming);
+    return new Catalog(tables, parents, types, closures, incompleteSince, source);
   }
 
   public boolean isCopyingAny() {
@@ -75,7 +75,7 @@ public record Catalog(
         (id, each) -> each.since().equals(Moment.ZERO) ? each.withSince(commit) : each);
     Moment since = incompleteSince.equals(Moment.ZERO) ? commit : incompleteSince;
     return new Catalog(
-        tables, parents, types, dated, closed.isEmpty() ? Moment.ZERO : since, naming);
+        tables, parents, types, dated, closed.isEmpty() ? Moment.ZERO : since, source);
   }
 
   /** For the catalog in force at {@code now}: the last moment at which no relation was closed. */
@@ -108,8 +108,11 @@ public record Catalog(
 
   /** The types that a later catalog has dropped or given another meaning, and all built on them. */
   public Set<Integer> typesBrokenIn(Catalog later) {
-    Map<Integer, Type> successors =
-        later.types.stream().collect(Collectors.toMap(Type::id, type -> type));
+    return typesBrokenIn(later.types.stream().collect(Collectors.toMap(Type::id, type -> type)));
+  }
+
+  /** The same for the later catalog's types, by id. */
+  public Set<Integer> typesBrokenIn(Map<Integer, Type> successors) {
     Set<Integer> broken = new HashSet<>();
     for (Type type : types) {
       if (!successors.containsKey(type.id())

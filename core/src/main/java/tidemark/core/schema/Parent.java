@@ -7,16 +7,19 @@ import java.util.List;
  * others inherit from. The log never mentions it, and on the replica it is only a view.
  *
  * @param columns all that a reader sees; each member has them too, under the same names
- * @param members the ids of the tables below it at any depth, and its own if it holds rows
+ * @param members the ids of the tables below it at any depth, and its own if it holds rows. A
+ *     partitioned table below it is among them while that is closed.
  */
 public record Parent(
     int id, String schema, String name, List<Table.Column> columns, List<Integer> members) {
 
-  public Parent in(String schema) {
-    return new Parent(id, schema, name, columns, members);
+  public static Parent of(Table relation, List<Integer> members) {
+    return new Parent(
+        relation.id(), relation.schema(), relation.name(), relation.allColumns(), members);
   }
 
-  public Parent with(List<Table.Column> columns, List<Integer> members) {
-    return new Parent(id, schema, name, columns, members);
+  /** Its name and columns, as a table without a key. */
+  public Table asTable() {
+    return new Table(id, schema, name, columns, List.of(), List.of(), List.of(), 0);
   }
 }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tidemark.core.log.Tuple;
 
 /**
  * A replicated table that holds rows. A partition is one; a partitioned table is a {@link Parent}.
@@ -113,6 +114,11 @@ public record Table(
     return IntStream.range(0, identityWidth()).mapToObj(this::identity).toList();
   }
 
+  /** The row with null in every column outside the key; all of it if there is no key. */
+  public Tuple keyOf(Tuple row) {
+    return isKeyless() ? row : row.only(this::isKey);
+  }
+
   public boolean isKey(int position) {
     for (KeyColumn column : key) {
       if (column.position() == position) {
@@ -149,9 +155,21 @@ public record Table(
 
   /** The names of all the columns that a reader sees, the generated ones too, in their order. */
   public List<String> visibleColumns() {
-    List<String> names = new ArrayList<>(columns.stream().map(Column::name).toList());
-    computed.forEach(each -> names.add(each.place(), each.name()));
-    return names;
+    return allColumns().stream().map(Column::name).toList();
+  }
+
+  /** Those columns themselves. */
+  public List<Column> allColumns() {
+    List<Column> all = new ArrayList<>(columns);
+    computed.forEach(each -> all.add(each.place(), each.asColumn()));
+    return all;
+  }
+
+  /** Whether the two have the same columns and the same key. */
+  public boolean hasShapeOf(Table other) {
+    return columns.equals(other.columns)
+        && key.equals(other.key)
+        && computed.equals(other.computed);
   }
 
   public Optional<Column> column(int number) {
@@ -164,6 +182,10 @@ public record Table(
   }
 
   public Table in(String schema) {
+    return named(schema, name);
+  }
+
+  public Table named(String schema, String name) {
     return new Table(id, schema, name, columns, key, computed, indexes, writes);
   }
 

@@ -16,6 +16,7 @@ public final class TypeOid {
   public static final int FLOAT4 = 700;
   public static final int FLOAT8 = 701;
   public static final int TEXT_ARRAY = 1009;
+  public static final int BPCHAR = 1042;
   public static final int VARCHAR = 1043;
   public static final int DATE = 1082;
   public static final int TIME = 1083;

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fixtures;
-import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Offset;
 import tidemark.core.routing.Share;
+import tidemark.core.schema.Closure;
 import tidemark.core.source.Event;
 
 class CaptureTest {
@@ -31,18 +31,18 @@ class CaptureTest {
   }
 
   @Test
-  void stopsJustBeforeRowsThatDoNotFitTheCatalog() {
+  void aRowThatDoesNotFitTheCatalogClosesItsTableAtItsCommit() {
     Capture capture = recover(EMPTY, EMPTY);
 
     capture.accept(new Event.Insert(TRANSACTION, 7, row("1", "a", "b")));
     capture.accept(new Event.Insert(TRANSACTION, 7, row("2", "a", "b", "c")));
+    assertThat(capture.catalog().isClosed(7)).isFalse();
     capture.accept(new Event.Commit(TRANSACTION.xid(), at(200)));
     capture.accept(new Event.Keepalive(new Lsn(300)));
 
-    assertThat(capture.obstacle().map(Problem::message))
-        .contains("cannot replicate a schema change");
-    assertThat(capture.read()).isEqualTo(at(100));
-    assertThat(capture.hasItems()).isFalse();
+    assertThat(capture.catalog().closed())
+        .containsExactly(Map.entry(7, Closure.of(Closure.Cause.UNSEEN_DDL, "").withSince(at(200))));
+    assertThat(capture.read()).isEqualTo(at(300));
   }
 
   /**
@@ -56,12 +56,12 @@ class CaptureTest {
     capture.accept(new Event.Insert(savepoint, 7, row("text", "a", "b")));
     capture.accept(new Event.Abort(savepoint));
     capture.accept(new Event.Commit(TRANSACTION.xid(), at(200)));
-    assertThat(capture.obstacle()).isEmpty();
+    assertThat(capture.catalog().isClosed(7)).isFalse();
 
     capture.accept(new Event.Insert(new Event.Context(702, 0), 7, row("text", "a", "b")));
     capture.accept(new Event.Commit(702, at(300)));
-    assertThat(capture.obstacle()).isPresent();
-    assertThat(capture.read()).isEqualTo(at(200));
+    assertThat(capture.catalog().isClosed(7)).isTrue();
+    assertThat(capture.read()).isEqualTo(at(300));
   }
 
   @Test

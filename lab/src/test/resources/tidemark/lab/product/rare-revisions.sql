@@ -1,4 +1,4 @@
--- As revisions.sql, for the rarer kinds of tables and types. An "either" is followed from 18 and copied from 15.
+-- As revisions.sql, for the rarer kinds of tables and types. An "either" is followed from one release and copied from another.
 CREATE TABLE calc (k int PRIMARY KEY, a int, twice int GENERATED ALWAYS AS (a * 2) STORED, b int);
 INSERT INTO calc (k, a, b) SELECT k, k, k FROM generate_series(1, 20) k;
 CREATE TABLE calc2 (LIKE calc INCLUDING ALL); INSERT INTO calc2 (k, a, b) SELECT k, a, b FROM calc;
@@ -29,7 +29,7 @@ ALTER TABLE picky REPLICA IDENTITY USING INDEX by_a; INSERT INTO picky VALUES (1
 CREATE TABLE bag (n numeric(4, 1), large text); INSERT INTO bag VALUES (1, repeat('x"', 1100000)), (1, 'small'), (1, 'small');
 CREATE SCHEMA other; CREATE TABLE other."Fleeting" (k int PRIMARY KEY); CREATE TABLE "Fleeting" (k int); INSERT INTO "Fleeting" VALUES (1)
 -- follow: other columns change beside a generated one
-ALTER TABLE calc ALTER b TYPE int8; ALTER TABLE calc ADD c int DEFAULT 1; ALTER TABLE calc RENAME b TO bb; UPDATE calc SET a = a + 1 WHERE k < 5
+ALTER TABLE calc ADD c int DEFAULT 1; ALTER TABLE calc RENAME b TO bb; UPDATE calc SET a = a + 1 WHERE k < 5
 -- follow: and are dropped
 ALTER TABLE calc DROP bb; UPDATE calc SET a = a + 1 WHERE k < 9; DELETE FROM calc WHERE k = 20
 -- either: what it is worked out from is renamed, and so is it
@@ -38,7 +38,7 @@ ALTER TABLE calc RENAME a TO aa; ALTER TABLE calc RENAME twice TO doubled; UPDAT
 CALL from_18('ALTER TABLE calc2 ALTER twice SET EXPRESSION AS (a * 3)'); ALTER TABLE calc2 ALTER twice DROP EXPRESSION; UPDATE calc2 SET a = 0 WHERE k < 3
 -- either: it goes with what it is worked out from
 ALTER TABLE calc DROP aa CASCADE; UPDATE calc SET c = 2
--- follow: virtual columns come and change
+-- either: virtual columns come and change
 CALL from_18('ALTER TABLE lazy ADD w text GENERATED ALWAYS AS (''#'' || a), ALTER v SET EXPRESSION AS (a + 2); ALTER TABLE lazy RENAME a TO b');
 UPDATE lazy SET k = k + 10
 -- follow: and go, with what they are worked out from
@@ -91,13 +91,13 @@ ALTER TABLE picky REPLICA IDENTITY USING INDEX by_b; UPDATE picky SET b = b + 10
 DROP INDEX by_b; UPDATE picky SET b = 0
 -- follow: a deferrable key comes to a keyless table
 DROP INDEX by_a; ALTER TABLE picky ADD PRIMARY KEY (a) DEFERRABLE; UPDATE picky SET a = 23 - a
--- follow: old keyless rows are found after their spelling has changed
-ALTER TABLE bag ALTER n TYPE numeric(8, 3); ALTER TABLE bag ADD c char(3) DEFAULT 'a'; UPDATE bag SET n = n + 1
+-- follow: old keyless rows are found after a column was widened and another added
+ALTER TABLE bag ALTER n TYPE numeric(8, 1); ALTER TABLE bag ADD c char(3) DEFAULT 'a'; UPDATE bag SET n = n + 1
 -- copy: large values are copied again, and change meanwhile
 ALTER TABLE bag ALTER n TYPE int USING 7; UPDATE bag SET n = 8; INSERT INTO bag SELECT 9, E'\t\\水' || large || large FROM bag
 -- follow: a column of a table's row type comes and goes
 CREATE TABLE audit (k int); ALTER TABLE audit ADD was weeks; INSERT INTO audit VALUES (1, ROW(1)); DROP TABLE audit
--- copy: a table has no columns for a while
+-- follow: a table has no columns for a while
 CREATE TABLE blank (); INSERT INTO blank DEFAULT VALUES; ALTER TABLE blank ADD v int DEFAULT 1; UPDATE blank SET v = 2
 -- follow: a table stops being logged, and its namesake does not
 SET LOCAL search_path = other, public; ALTER TABLE ONLY "Fleeting" SET UNLOGGED; UPDATE public."Fleeting" SET k = 2; DROP TABLE other."Fleeting"

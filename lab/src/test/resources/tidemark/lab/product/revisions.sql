@@ -30,11 +30,11 @@ ALTER TABLE t RENAME v TO was_v; ALTER TABLE t RENAME c TO v; ALTER TABLE t RENA
 DELETE FROM t WHERE id = 33; ALTER TABLE t DROP f, ADD f text DEFAULT 'new'; UPDATE t SET was_v = 0 WHERE id % 3 = 0; DELETE FROM t WHERE id = 34
 -- follow: widening without a rewrite
 ALTER TABLE t ALTER s TYPE varchar(40); UPDATE t SET s = repeat('s', 40) WHERE id < 50
--- follow: widening with one
+-- copy: widening with one, since the catalogs do not show that it had no USING
 ALTER TABLE t ALTER id TYPE int8, ALTER n TYPE numeric(12, 4); INSERT INTO t (id, n) VALUES (5000000000, 12345678.1234); UPDATE t SET v = 1 WHERE id < 90
 -- follow: the same for a table without a key
 ALTER TABLE loose ADD d int DEFAULT 4; DELETE FROM loose WHERE a = 1; ALTER TABLE loose DROP c; UPDATE loose SET d = 5 WHERE a = 2;
-ALTER TABLE loose ALTER a TYPE int8; ALTER TABLE loose RENAME TO slack; DELETE FROM slack WHERE a = 3
+ALTER TABLE loose RENAME TO slack; DELETE FROM slack WHERE a = 3
 -- follow: two tables swap their names
 ALTER TABLE fresh RENAME TO swapping; ALTER TABLE late RENAME TO fresh; ALTER TABLE swapping RENAME TO late; DELETE FROM late WHERE k < 10
 -- follow: a table moves to another schema, which is then renamed
@@ -70,7 +70,9 @@ TRUNCATE ballast; INSERT INTO ballast VALUES (1); TRUNCATE ballast; INSERT INTO 
 CREATE INDEX by_v ON t (v); COMMENT ON TABLE t IS 'hello'; GRANT SELECT ON t TO PUBLIC; CREATE VIEW v AS TABLE t; DROP VIEW v;
 CREATE SEQUENCE numbers; CREATE FUNCTION f() RETURNS int RETURN 1; CREATE TYPE unused AS ENUM ('a'); DROP TYPE unused;
 CREATE TEMP TABLE scratch (k int); TRUNCATE scratch; ALTER TABLE scratch ALTER k TYPE int8; DROP TABLE scratch;
-ALTER TABLE t ALTER v SET DEFAULT 7, ADD CHECK (v < 100), SET (fillfactor = 50); CLUSTER t USING t_pkey;
+ALTER TABLE t ALTER v SET DEFAULT 7, ADD CHECK (v < 100), SET (fillfactor = 50)
+-- follow: a new file in which no column was touched
+CLUSTER t USING t_pkey;
 ALTER TABLE t REPLICA IDENTITY FULL; UPDATE t SET v = 4; ALTER TABLE t REPLICA IDENTITY NOTHING; UPDATE t SET v = 5
 -- copy: a volatile default
 ALTER TABLE t ADD r float8 DEFAULT random(); UPDATE t SET v = 6 WHERE id < 70

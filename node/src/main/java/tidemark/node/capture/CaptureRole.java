@@ -1,6 +1,7 @@
 package tidemark.node.capture;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import tidemark.node.Json;
 import tidemark.node.cluster.Candidate;
 import tidemark.node.cluster.Coordinator;
@@ -10,6 +11,7 @@ import tidemark.node.cluster.Post;
 import tidemark.node.cluster.Switchboard;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
+import tidemark.node.config.Selection;
 import tidemark.node.promote.definitions.DefinitionWatch;
 import tidemark.node.promote.sequence.SequenceWatch;
 import tidemark.node.queue.Ledgers;
@@ -28,6 +30,7 @@ import tidemark.node.task.Scope;
  */
 public final class CaptureRole {
   private final Config config;
+  private final Supplier<Selection> selection;
   private final Member self;
   private final Coordinator coordinator;
   private final Ledgers ledgers;
@@ -37,11 +40,13 @@ public final class CaptureRole {
 
   public CaptureRole(
       Config config,
+      Supplier<Selection> selection,
       Member self,
       Coordinator coordinator,
       Ledgers ledgers,
       Switchboard switchboard) {
     this.config = config;
+    this.selection = selection;
     this.self = self;
     this.coordinator = coordinator;
     this.ledgers = ledgers;
@@ -106,6 +111,9 @@ public final class CaptureRole {
         .start(scope, config.queue().copies() > 1 && config.captures() == 1);
     Resync resync = new Resync(config, source, setup.slot(), attempt.pacer(), notes);
     scope.keep(new Retry("copying tables again", notes::resync), unused -> resync.run());
+    SchemaComparison comparison =
+        new SchemaComparison(source, setup.slot(), attempt.pacer(), selection);
+    scope.keep(new Retry("comparing the schemas"), comparison::run);
     scope.join();
   }
 

@@ -9,6 +9,7 @@ import picocli.CommandLine.Option;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.Member;
+import tidemark.node.config.ReloadedSelection;
 import tidemark.node.member.DataDir;
 import tidemark.node.member.Node;
 
@@ -40,13 +41,17 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Config config = ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
+    Config config = read();
     Member self = config.member(name);
     listen.orAsIn(Optional.of(file));
     listen.secure(config, self);
     try (DataDir folder = new DataDir(self.dataDir())) {
-      Node.run(config, self, listen.address());
+      Node.run(config, self, listen.address(), new ReloadedSelection(config, this::read));
     }
     return 0;
+  }
+
+  private Config read() {
+    return ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
   }
 }

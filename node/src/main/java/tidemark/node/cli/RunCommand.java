@@ -11,6 +11,7 @@ import picocli.CommandLine.Mixin;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.Member;
+import tidemark.node.config.ReloadedSelection;
 import tidemark.node.member.DataDir;
 import tidemark.node.member.Node;
 import tidemark.node.member.Ports;
@@ -72,7 +73,7 @@ final class RunCommand implements Callable<Integer> {
       Member self = DataDir.member(dataDir, Ports.freeRange());
       Config config = given.withMembers(List.of(self));
       folder.remember(config);
-      Node.run(config, self, address);
+      Node.run(config, self, address, new ReloadedSelection(given, () -> databases.read(location)));
     }
   }
 }

@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.node.apply.ApplyRole;
@@ -16,6 +17,7 @@ import tidemark.node.cluster.server.CoordinationServer;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.Member;
+import tidemark.node.config.Selection;
 import tidemark.node.gate.role.GateRole;
 import tidemark.node.monitor.StatusServer;
 import tidemark.node.queue.Ledgers;
@@ -34,7 +36,8 @@ public final class Node {
   private Node() {}
 
   /** Runs until the process is told to stop, or its configuration turns out to be wrong. */
-  public static void run(Config config, Member self, Optional<InetSocketAddress> listen)
+  public static void run(
+      Config config, Member self, Optional<InetSocketAddress> listen, Supplier<Selection> selection)
       throws Exception {
     checkPorts(self);
     Scope servers = new Scope();
@@ -46,7 +49,7 @@ public final class Node {
         String page = StatusServer.start(servers, () -> config, listen.get(), Identity.current());
         LOG.info("the status page is at {}", page);
       }
-      start(config, self, servers, roles);
+      start(config, self, selection, servers, roles);
       roles.join();
     } catch (InterruptedException e) {
       onSignal.join(); // The scope was closed by a signal.
@@ -65,12 +68,13 @@ public final class Node {
     scope.spawn(
         "node",
         () -> {
-          start(config, self, servers, roles);
+          start(config, self, config::selection, servers, roles);
           roles.join();
         });
   }
 
-  private static void start(Config config, Member self, Scope servers, Scope roles)
+  private static void start(
+      Config config, Member self, Supplier<Selection> selection, Scope servers, Scope roles)
       throws Exception {
     if (self.roles().contains(Member.Role.COORDINATION)) {
       CoordinationServer.start(servers, config, self);
@@ -87,7 +91,8 @@ public final class Node {
         case QUEUE -> roles.spawn("queue", new QueueServer(config, self, ledgers)::run);
         case CAPTURE ->
             roles.spawn(
-                "capture", new CaptureRole(config, self, coordinator, ledgers, switchboard)::run);
+                "capture",
+                new CaptureRole(config, selection, self, coordinator, ledgers, switchboard)::run);
         case GATE ->
             roles.spawn("gate", new GateRole(config, self, coordinator, ledgers, switchboard)::run);
         case APPLY -> roles.spawn("apply", new ApplyRole(config, self, coordinator, ledgers)::run);

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -72,8 +73,13 @@ public final class Sql {
 
   /** Fills each {@code {placeholder}} in one pass, so that no value is taken for another. */
   public static String template(Class<?> owner, String resource, Map<String, String> values) {
+    return fill(load(owner, resource), values::get);
+  }
+
+  /** The same for a text that is at hand. */
+  public static String fill(String template, UnaryOperator<String> values) {
     return PLACEHOLDER
-        .matcher(load(owner, resource))
-        .replaceAll(found -> Matcher.quoteReplacement(values.get(found.group(1))));
+        .matcher(template)
+        .replaceAll(found -> Matcher.quoteReplacement(values.apply(found.group(1))));
   }
 }

@@ -19,7 +19,6 @@ import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Leadership;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
-import tidemark.node.config.Selection;
 import tidemark.node.replica.Installation;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
@@ -40,7 +39,6 @@ public record Setup(
     String id,
     Source.Slot slot,
     Catalog catalog,
-    Selection selection,
     int shards,
     int captures,
     List<Plan> plans,
@@ -65,7 +63,6 @@ public record Setup(
         id,
         slot,
         catalog,
-        config.selection(),
         config.shards(),
         config.captures(),
         List.of(plan),
@@ -146,16 +143,7 @@ public record Setup(
 
   Setup withNewQueues(Lsn from, Catalog there) {
     return new Setup(
-        format,
-        id,
-        slot,
-        there,
-        selection,
-        shards,
-        captures,
-        plans,
-        new SecureRandom().nextLong(),
-        from);
+        format, id, slot, there, shards, captures, plans, new SecureRandom().nextLong(), from);
   }
 
   /** The plan decides what each queue holds, so the configuration cannot change it afterwards. */
@@ -169,9 +157,6 @@ public record Setup(
     }
     if (config.captures() != captures) {
       problems.add(conflict("the number of captures", "The replica was set up with " + captures));
-    }
-    if (!config.selection().equals(selection)) {
-      problems.add(conflict("the selection of tables", "The replica was set up with " + selection));
     }
     for (Table table : catalog.tables()) {
       List<Integer> stored = plan().slicesOf(table);

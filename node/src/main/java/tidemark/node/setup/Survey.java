@@ -112,7 +112,11 @@ public record Survey(
     private void source(Scope scope, Session session) throws SQLException {
       warnings.addAll(Source.of(config).advice(scope));
       sourceLocale = Optional.of(DatabaseLocale.of(session));
-      sourceCatalog = new SourceCatalog(config.selection()).read(session);
+      sourceCatalog =
+          new SourceCatalog(config.selection())
+              .describeAllSteadily(session)
+              .applyTo(Catalog.EMPTY)
+              .catalog();
     }
 
     /** An empty database is tried with the source's types. One in use has them, or stand-ins. */

@@ -13,6 +13,7 @@ import org.postgresql.copy.CopyOut;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.PgOutput;
 import tidemark.node.postgres.Session;
+import tidemark.node.source.footprint.Footprint;
 
 /**
  * Has the source decode stretches of its log in SQL, on a temporary copy of the slot, and gives the
@@ -71,7 +72,13 @@ final class Decoder {
     try {
       for (Backlogs.Stretch stretch : stretches) {
         session.call(ADVANCE, stretch.from().toString(), copy, stretch.from().toString());
-        read(session.copy().copyOut(CHANGES.formatted(copy, stretch.to(), slot)), limit);
+        read(
+            session
+                .copy()
+                .copyOut(
+                    CHANGES.formatted(
+                        copy, stretch.to(), String.join(",", Footprint.publications(slot)))),
+            limit);
         yields.put(new End());
       }
       session.connection().close();

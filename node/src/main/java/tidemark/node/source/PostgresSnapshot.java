@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Database;
@@ -43,7 +44,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   private static final String WAITERS = Sql.load(PostgresSnapshot.class, "snapshot-waiters.sql");
   private static final long GIVE_WAY_MILLIS = 500;
 
-  private record Storage(Pages pages, String stamp, boolean published) {}
+  private record Storage(Pages pages, String stamp) {}
 
   /** Its sessions end with this, and so does the snapshot. */
   private final Scope sessions = new Scope();
@@ -61,8 +62,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   private final Map<Integer, Storage> storage = new HashMap<>();
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
-  PostgresSnapshot(
-      Scope scope, Database database, SourceCatalog reader, Source.Slot slot, Export export)
+  PostgresSnapshot(Scope scope, Database database, Source.Slot slot, Export export)
       throws SQLException {
     this.database = database;
     this.slot = slot;
@@ -73,7 +73,13 @@ final class PostgresSnapshot implements Source.Snapshot {
     session.execute(export.begin());
     horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
     nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())");
-    catalog = reader.read(session);
+    catalog =
+        new SourceCatalog(slot.name())
+            .read(session)
+            .committedAt(
+                new Moment(
+                    export.lsn(),
+                    session.number("SELECT (extract(epoch FROM now()) * 1e6)::int8")));
     for (Table table : catalog.tables()) {
       storage.put(table.id(), storage(session, table));
     }
@@ -108,7 +114,7 @@ final class PostgresSnapshot implements Source.Snapshot {
         || !session.holds("SELECT to_regclass(?) = ?::oid", Sql.name(table), table.oid())) {
       throw new AlteredException(table);
     }
-    storage.put(table.id(), new Storage(Pages.of(session, table.oid()), stamp, true));
+    storage.put(table.id(), new Storage(Pages.of(session, table.oid()), stamp));
     end(session);
     attend(scope);
   }
@@ -153,13 +159,7 @@ final class PostgresSnapshot implements Source.Snapshot {
 
   private Storage storage(Session session, Table table) throws SQLException {
     String oid = table.oid();
-    boolean published =
-        session.holds(
-            "SELECT true FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid"
-                + " WHERE pubname = ? AND prrelid = ?::oid",
-            slot.name(),
-            oid);
-    return new Storage(Pages.of(session, oid), session.text(STAMP, oid), published);
+    return new Storage(Pages.of(session, oid), session.text(STAMP, oid));
   }
 
   @Override
@@ -294,9 +294,6 @@ final class PostgresSnapshot implements Source.Snapshot {
 
   /** Locks are held for one piece only, so that the source's own DDL never waits long for us. */
   private void locking(Table table, Reading reading) throws IOException, SQLException {
-    if (!storage.get(table.id()).published()) {
-      throw new SQLException("table " + table.qualifiedName() + " is not published yet", "40001");
-    }
     Session session = reader();
     try {
       Sandbox sandbox = Sandbox.of(session, Sql.name(table));

@@ -8,11 +8,12 @@ import java.util.Map;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
+import tidemark.core.revision.Revision;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.config.Config;
-import tidemark.node.config.ConfigException;
 import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Selection;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Sandbox;
 import tidemark.node.postgres.Session;
@@ -30,13 +31,15 @@ final class PostgresSource implements Source {
       Map.of("replication", "database", "preferQueryMode", "simple");
 
   private final Database database;
+  private final Selection selection;
   private final SourceCatalog catalog;
   private final DatabaseUri replica;
   private final Backlogs backlogs;
 
   PostgresSource(DatabaseUri uri, Config config) {
     database = Database.source(uri);
-    catalog = new SourceCatalog(config.selection());
+    selection = config.selection();
+    catalog = new SourceCatalog(selection);
     replica = config.replica();
     backlogs = new Backlogs(config.decoders());
   }
@@ -50,8 +53,9 @@ final class PostgresSource implements Source {
     if (problems.isEmpty()) {
       database.open(scope, "check", REPLICATION);
     }
-    problems.addAll(catalog.problems(session));
-    Catalog found = catalog.read(session);
+    Revision.Ddl described = catalog.describeAllSteadily(session);
+    problems.addAll(catalog.problems(session, described));
+    Catalog found = described.applyTo(Catalog.EMPTY).catalog();
     for (Table table : problems.isEmpty() ? found.tables() : List.<Table>of()) {
       Sandbox.refusal(session, Sql.name(table)).ifPresent(problems::add);
     }
@@ -66,7 +70,8 @@ final class PostgresSource implements Source {
   @Override
   public Optional<String> script(Scope scope, String replicator) throws SQLException {
     Session session = database.open(scope, "plan");
-    return Optional.of(Footprint.preview(session, Footprint.name(replicator, 1), catalog, replica));
+    return Optional.of(
+        Footprint.preview(session, Footprint.name(replicator, 1), selection, replica));
   }
 
   @Override
@@ -79,20 +84,16 @@ final class PostgresSource implements Source {
     Session session = database.open(scope, "setup");
     Footprint.removeEarlier(session, replicator, attempt);
     String name = Footprint.name(replicator, attempt);
-    Footprint.install(session, name, catalog, replica);
+    Footprint.install(session, name, selection, replica);
     Export export = Export.ofNewSlot(scope, database, name);
-    List<Problem> problems = catalog.problems(export.holder());
-    if (!problems.isEmpty()) {
-      throw new ConfigException(problems);
-    }
     Slot slot = new Slot(system(session), name);
-    return new PostgresSnapshot(scope, database, catalog, slot, export);
+    return new PostgresSnapshot(scope, database, slot, export);
   }
 
   @Override
   public Snapshot snapshot(Scope scope, Slot slot) throws SQLException {
     released(scope, slot);
-    return new PostgresSnapshot(scope, database, catalog, slot, Export.ofPresent(scope, database));
+    return new PostgresSnapshot(scope, database, slot, Export.ofPresent(scope, database));
   }
 
   @Override
@@ -113,8 +114,8 @@ final class PostgresSource implements Source {
                 row -> Lsn.parse(row.getString(1)),
                 slot.name())
             .orElseThrow(() -> SlotProblems.slotLost(slot));
-    if (!Footprint.isWatching(session, slot.name())) {
-      throw SlotProblems.lost("Tidemark's event trigger " + slot.name());
+    if (!Footprint.isIntact(session, slot.name())) {
+      throw SlotProblems.lost("an event trigger or a publication of " + slot.name());
     }
     return released;
   }
@@ -137,6 +138,11 @@ final class PostgresSource implements Source {
   @Override
   public Optional<Recopying> recopying(Scope scope, Slot slot) throws SQLException {
     return Optional.of(new Recopying(scope, database, slot));
+  }
+
+  @Override
+  public Optional<SchemaProbe> schemaProbe(Scope scope, Slot slot) throws SQLException {
+    return Optional.of(new SchemaProbe(scope, database, slot));
   }
 
   @Override

@@ -10,16 +10,21 @@ import java.util.Optional;
 import java.util.Set;
 import tidemark.core.log.Lsn;
 import tidemark.core.revision.Notice;
+import tidemark.core.revision.Revision;
 import tidemark.core.schema.Table;
-import tidemark.node.Json;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.source.footprint.Footprint;
+import tidemark.node.source.footprint.SourceCatalog;
 import tidemark.node.task.Scope;
 
 /** What capture asks of a source whose schema can change. Each request is a commit in its log. */
 public final class Recopying {
   private static final String WRITERS = Sql.load(Recopying.class, "writers.sql");
+
+  private static final String BELOW =
+      "WITH RECURSIVE below(oid) AS (%s UNION SELECT inhrelid FROM below JOIN pg_inherits ON inhparent = oid)";
 
   /** A table's size, and its {@link Source.Snapshot#stamp}. */
   public record Storage(long bytes, String stamp) {}
@@ -28,6 +33,7 @@ public final class Recopying {
   private final Source.Slot slot;
   private final Session session;
   private final String footprint;
+  private final SourceCatalog catalog;
 
   Recopying(Scope scope, Database database, Source.Slot slot) throws SQLException {
     session = database.open(scope, "resync").impatient(PostgresSource.SILENCE);
@@ -35,11 +41,31 @@ public final class Recopying {
     this.slot = slot;
     SlotProblems.checkSystem(slot, PostgresSource.system(session));
     footprint = slot.name();
+    catalog = new SourceCatalog(footprint);
+    session.execute("SET plan_cache_mode = force_generic_plan");
   }
 
-  /** Has the closed relation described afresh, and its changes deferred under the token. */
+  /**
+   * Publishes the closed relation if need be, has it described afresh with all below it, and has
+   * its changes deferred under the token. That last part fails silently if other DDL comes in
+   * between.
+   */
   public Lsn begin(int relation, long token) throws SQLException {
-    return ask("recopy(?::int4::oid, ?)", relation, token);
+    Footprint.prepare(session, footprint, relation, true);
+    session.call("SELECT " + footprint + ".grant_reading(?::int4::oid)", relation);
+    List<Integer> relations =
+        session.list(
+            BELOW.formatted("SELECT ?::int4::oid") + " SELECT oid::int4 FROM below",
+            row -> row.getInt(1),
+            relation);
+    session.execute("SET lock_timeout = '50ms'");
+    try {
+      Revision.Ddl present =
+          catalog.describe(session, Revision.Origin.COMPARISON, relations, List.of());
+      return announce(present.beginningCopy(relation, token));
+    } finally {
+      session.execute("SET lock_timeout = 0");
+    }
   }
 
   /** Empty if the relation is gone. Fails rather than wait long for its lock. */
@@ -75,25 +101,18 @@ public final class Recopying {
   }
 
   public Lsn announce(Notice notice) throws SQLException {
-    return ask("announce(?, ?::json)", notice.getClass().getSimpleName(), Json.write(notice));
+    return Footprint.announce(session, footprint, notice);
   }
 
   /** The table of this name, and all below it. Empty if there is none. */
   public List<Integer> tablesUnder(String name) throws SQLException {
     return session.list(
-        "WITH RECURSIVE below(oid) AS (SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
-            + " WHERE ? IN (nspname || '.' || relname, c.oid::regclass::text, CASE nspname WHEN 'public' THEN relname END)"
-            + " UNION SELECT inhrelid FROM below JOIN pg_inherits ON inhparent = oid)"
-            + " SELECT prrelid::int4 FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid"
-            + " WHERE pubname = ? AND prrelid IN (TABLE below)",
+        BELOW.formatted(
+                "SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
+                    + " WHERE ? IN (nspname || '.' || relname, c.oid::regclass::text, CASE nspname WHEN 'public' THEN relname END)")
+            + " SELECT oid::int4 FROM below JOIN pg_class USING (oid) WHERE relkind = 'r' AND relpersistence = 'p' AND %s.is_selected(oid)"
+                .formatted(footprint),
         row -> row.getInt(1),
-        name,
-        footprint);
-  }
-
-  /** Returns an LSN that the request's commit lies at or below. */
-  private Lsn ask(String call, Object... parameters) throws SQLException {
-    session.call("SELECT " + footprint + "." + call, parameters);
-    return session.lsn("SELECT pg_current_wal_flush_lsn()");
+        name);
   }
 }

@@ -196,6 +196,11 @@ public interface Source {
     return Optional.empty();
   }
 
+  /** Nothing, if the schema of this source never changes. */
+  default Optional<SchemaProbe> schemaProbe(Scope scope, Slot slot) throws SQLException {
+    return Optional.empty();
+  }
+
   /** Explains a failure to reach or read the source. */
   Problem cannotUse(Exception failure);
 

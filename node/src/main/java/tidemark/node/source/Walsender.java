@@ -11,6 +11,7 @@ import tidemark.core.source.Event;
 import tidemark.core.source.PgOutput;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
+import tidemark.node.source.footprint.Footprint;
 import tidemark.node.task.Scope;
 
 /** A replication connection. The driver's own stream class hides keepalives, which we need. */
@@ -51,8 +52,8 @@ final class Walsender implements Source.Stream {
             .copy()
             .copyDual(
                 ("START_REPLICATION SLOT %1$s LOGICAL %2$s (proto_version '2', streaming 'on',"
-                        + " messages 'true', publication_names '%1$s')")
-                    .formatted(slot, from)));
+                        + " messages 'true', publication_names '%3$s')")
+                    .formatted(slot, from, String.join(",", Footprint.publications(slot)))));
   }
 
   @Override

@@ -1,5 +1,10 @@
 -- Warnings about the slot, the most urgent first.
 WITH ours AS (SELECT * FROM pg_replication_slots WHERE slot_name = ?)
+SELECT 'Tidemark''s event trigger is disabled on the source',
+       'Schema changes are noticed only some seconds later, by comparing the catalogs. Until then their tables can read wrongly.',
+       format('Run: ALTER EVENT TRIGGER %I ENABLE ALWAYS;', evtname)
+FROM ours JOIN pg_event_trigger ON evtname ^@ (slot_name || '_') WHERE evtenabled <> 'A'
+UNION ALL
 -- The source sends a failover slot nothing that these standbys have not confirmed.
 SELECT 'the source is holding its log back for a standby',
        format('Slot %s is in synchronized_standby_slots, and %s.', name,

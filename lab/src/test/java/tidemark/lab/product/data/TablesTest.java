@@ -15,7 +15,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
-import tidemark.lab.rig.Child;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 
@@ -58,18 +57,7 @@ class TablesTest {
               "shop.items", "shop.tmpx1", "shop.sales", "parts.recent", "public.a1");
       assertThat(replica.rows("TABLE shop.sales")).containsExactly("1");
       assertThat(source.rows(IDENTITIES)).containsExactly("a1|f", "a12|d");
-
-      assertTheSelectionCannotChange(replication);
     }
-  }
-
-  private static void assertTheSelectionCannotChange(Replication replication) {
-    replication.run().stop();
-    Child other =
-        replication
-            .cluster()
-            .command("run", "--config=" + replication.cluster().configFile(), "--include=shop.*");
-    assertThat(finish(other, 2)).contains("the selection of tables cannot change", "public.a?");
   }
 
   @SideBySide
@@ -118,6 +106,7 @@ class TablesTest {
         reader.execute("TABLE a");
         source.execute("INSERT INTO b VALUES (1); UPDATE b SET v = 2; UPDATE a SET v = 2");
         reader.execute("COMMIT");
+        replication.awaitOpen();
         replication.assertSame();
       }
     }

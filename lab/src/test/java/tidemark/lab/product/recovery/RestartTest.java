@@ -66,7 +66,11 @@ class RestartTest {
                   .rows(
                       "SELECT slot_name FROM pg_replication_slots WHERE database = current_database()"))
           .hasSize(1)
-          .isEqualTo(replication.source().rows("SELECT pubname FROM pg_publication"));
+          .isEqualTo(
+              replication
+                  .source()
+                  .rows(
+                      "SELECT DISTINCT substring(pubname FROM '^tidemark_[0-9a-f]+_[0-9]+') FROM pg_publication"));
     }
   }
 

@@ -31,7 +31,7 @@ class ForgedNoticeTest {
     try (Replication replication = Replication.of(SCHEMA)) {
       replication.catchUp();
       Database source = replication.source();
-      String footprint = source.value("SELECT pubname FROM pg_publication");
+      String footprint = source.value("SELECT min(pubname) FROM pg_publication");
       source.execute("CREATE ROLE developer", "GRANT CREATE ON SCHEMA public TO developer");
       for (String probe :
           List.of(
@@ -70,7 +70,7 @@ class ForgedNoticeTest {
     try (Replication replication = Replication.of(SCHEMA)) {
       replication.catchUp();
       Database source = replication.source();
-      String footprint = source.value("SELECT pubname FROM pg_publication");
+      String footprint = source.value("SELECT min(pubname) FROM pg_publication");
       String secret = source.value("SELECT %s.secret()".formatted(footprint));
       source.execute(
           "CREATE ROLE backup LOGIN BYPASSRLS IN ROLE pg_read_all_data, pg_write_all_data");

@@ -45,10 +45,10 @@ class ObstaclesTest {
           .source()
           .execute(
               "INSERT INTO witness VALUES (4)",
-              "DO $$ BEGIN EXECUTE format('ALTER PUBLICATION %I DROP TABLE t', (SELECT pubname FROM pg_publication)); END $$",
+              "DO $$ BEGIN EXECUTE format('ALTER PUBLICATION %I SET (publish = insert)', (SELECT min(pubname) FROM pg_publication)); END $$",
               "INSERT INTO witness VALUES (5)");
-      replication.assertStoppedBecause("own publication", "HINT:");
-      eventually(() -> assertThat(replica.rows("TABLE witness")).hasSize(4));
+      replication.assertStoppedBecause("publication", "tidemark resync --all");
+      assertThat(replica.rows("TABLE witness")).doesNotContain("5");
     }
   }
 
@@ -68,8 +68,8 @@ class ObstaclesTest {
       assertThat(refusal(replication.replica(), "SELECT FROM t WHERE k = 0")).isEqualTo("40001");
       eventually(
           () ->
-              assertThat(replication.cluster().status().path("warnings").toString())
-                  .contains("public.t stays closed", "Rename the column"));
+              assertThat(replication.cluster().status().path("closed").toString())
+                  .contains("public.t", "Rename the column"));
       replication.source().execute("ALTER TABLE t RENAME _tm_from TO since");
       replication.awaitOpen();
       replication.assertSame();
@@ -87,11 +87,11 @@ class ObstaclesTest {
         reader.execute(
             "CREATE TEMP VIEW mine AS TABLE t; CREATE TEMP TABLE x (a regclass DEFAULT 't')");
         reader.execute("CREATE POLICY p ON x USING (EXISTS (TABLE t))");
-        replication.assertSameAfter("ALTER TABLE t ADD c int", "ALTER TABLE t DROP v");
+        replication.assertSameAfter("ALTER TABLE t ADD c varchar(5)", "ALTER TABLE t DROP v");
 
         reader.execute("CREATE TEMP TABLE own (whole t)");
         replication.assertSameAfter(
-            "ALTER TABLE t ADD d int DEFAULT 1", "ALTER TABLE t ALTER c TYPE int8");
+            "ALTER TABLE t ADD d int DEFAULT 1", "ALTER TABLE t ALTER c TYPE varchar(9)");
       }
     }
   }
@@ -161,7 +161,7 @@ class ObstaclesTest {
       eventually(() -> assertThat(refusal(replication.source(), drop)).isEmpty());
       replication.source().execute("INSERT INTO witness VALUES (1)");
       replication.run().restart();
-      replication.assertStoppedBecause("is gone from the source", "tidemark destroy");
+      replication.assertStoppedBecause("is gone from the source", "tidemark resync --all");
       assertThat(replication.replica().rows("TABLE witness")).isEmpty();
     }
   }

@@ -39,7 +39,7 @@ class OldSnapshotsTest {
             .as("a small table is truncated under its readers")
             .isEqualTo(2);
 
-        replication.assertSameAfter("ALTER TABLE t ALTER v TYPE int8");
+        replication.assertSameAfter("ALTER TABLE t DROP v");
         assertThatThrownBy(() -> count(reading, "t"))
             .as("it was in the way")
             .isInstanceOf(SQLException.class);
@@ -83,12 +83,9 @@ class OldSnapshotsTest {
               .isEqualTo(source.rows("TABLE whole"))
               .containsExactly("2");
 
-          assertThatThrownBy(
-                  () ->
-                      old.execute(
-                          "CREATE TEMP TABLE fine (); ALTER TABLE t ALTER v TYPE int USING -v"))
-              .hasMessageContaining("before Tidemark was installed");
-          old.execute("ROLLBACK");
+          // Its snapshot is older than Tidemark's installation.
+          old.execute("ALTER TABLE t ALTER v TYPE int USING -v; COMMIT");
+          replication.awaitOpen();
           replication.assertSameAfter("ALTER TABLE whole DETACH PARTITION one FINALIZE");
         }
       }

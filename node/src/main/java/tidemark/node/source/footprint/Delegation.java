@@ -28,7 +28,7 @@ public final class Delegation {
   Delegation(String role, SourceCatalog catalog) {
     this.role = role;
     this.catalog = catalog;
-    installation = Footprint.script(NAME, PURPOSE, catalog);
+    installation = Footprint.script(NAME, PURPOSE);
   }
 
   /** What the superuser runs. */

@@ -7,25 +7,49 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
+import tidemark.core.revision.Notice;
 import tidemark.node.Complaint;
+import tidemark.node.Json;
 import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Selection;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 
 /**
- * All that Tidemark puts on a source: a slot, a publication, and a schema with the function of four
- * event triggers; and the replica identity of tables that had none. They share one name, which
- * holds the number of the attempt at copying, so that a deposed attempt can never remove what its
- * successor made.
+ * All that Tidemark puts on a source: a slot, a pool of publications, and a schema with the
+ * functions of three event triggers; and the replica identity of tables that had none. They share
+ * one name, which holds the number of the attempt at copying, so that a deposed attempt can never
+ * remove what its successor made.
  */
 public final class Footprint {
   private static final Pattern NAME = Pattern.compile("tidemark_([0-9a-f]{12})_(\\d+)");
 
   private static final Complaint BUSY = new Complaint(LoggerFactory.getLogger(Footprint.class));
+
+  /** So many open transactions can each create tables that are replicated from their first row. */
+  private static final int POOLED_PUBLICATIONS = 32;
+
+  /** A table that stays locked for so many tries at the first start is closed until it is free. */
+  private static final int PUBLISHING_ROUNDS = 5;
+
+  /** Those of {@code install.sql} whose bodies are files of their own. */
+  private static final List<String> FUNCTIONS =
+      List.of(
+          "before_ddl",
+          "not_yet_reported",
+          "prepare",
+          "unpublish",
+          "set_identity",
+          "restore_identity",
+          "lock_briefly",
+          "run_own_ddl",
+          "select_tables",
+          "withdraw");
 
   private static final String PURPOSE = "Tidemark's watch on schema changes, for ";
 
@@ -48,30 +72,92 @@ public final class Footprint {
     return "tidemark_" + replicator + "_" + attempt;
   }
 
+  /**
+   * The first is for Tidemark's own connection, and the others for users' transactions; see {@code
+   * prepare.sql}.
+   */
+  public static List<String> publications(String name) {
+    return IntStream.rangeClosed(0, POOLED_PUBLICATIONS)
+        .mapToObj(number -> number == 0 ? name : name + "_" + number)
+        .toList();
+  }
+
   /** Installs all but the slot, which must come last so that its snapshot sees the rest. */
-  public static void install(
-      Session session, String name, SourceCatalog catalog, DatabaseUri replica)
+  public static void install(Session session, String name, Selection selection, DatabaseUri replica)
       throws SQLException {
     if (isSuperuser(session)) {
-      session.execute("BEGIN;\n" + script(name, purpose(replica), catalog) + "\nCOMMIT");
+      session.execute("BEGIN;\n" + script(name, purpose(replica)) + "\nCOMMIT");
     } else {
-      delegation(session, catalog).install(session, name, purpose(replica));
+      delegation(session, new SourceCatalog(selection)).install(session, name, purpose(replica));
     }
-    for (long table : catalog.unidentified(session)) {
-      persist(session, "SELECT true FROM %s.admit(%d::oid)".formatted(name, table));
+    select(session, name, selection);
+    publishAll(session, name);
+  }
+
+  /** Each table has a transaction of its own, so that none can deadlock with the application's. */
+  private static void publishAll(Session session, String name) throws SQLException {
+    List<Integer> tables = new SourceCatalog(name).publishable(session);
+    session.execute("SET synchronous_commit = off");
+    for (int round = 0; round < PUBLISHING_ROUNDS && !tables.isEmpty(); round++) {
+      List<Integer> locked = new ArrayList<>();
+      for (int table : tables) {
+        try {
+          prepare(session, name, table, true);
+        } catch (SQLException e) {
+          if (Database.isAway(e)) {
+            throw e;
+          } else if (Database.isLockWait(e)) {
+            BUSY.warn("waiting for a table on the source to be free, to publish it");
+            locked.add(table);
+          }
+          // Any other failure recurs when the closed table is to be copied, and is reported then.
+        }
+      }
+      tables = locked;
+      session.call("SELECT pg_sleep(?)", tables.isEmpty() ? 0 : 1);
     }
+    session.execute("SET synchronous_commit = on");
+  }
+
+  /** Calls {@code prepare.sql} for a table. */
+  public static void prepare(Session session, String name, int table, boolean publish)
+      throws SQLException {
+    session.call("SELECT " + name + ".prepare(?::int4::oid, ?, true)", table, publish);
+  }
+
+  /** Makes the source go by this selection of tables. Returns whether it had another. */
+  public static boolean select(Session session, String name, Selection selection)
+      throws SQLException {
+    return session.holds(selecting(name, selection));
+  }
+
+  private static String selecting(String name, Selection selection) {
+    return "SELECT %s.select_tables(%s, %s)"
+        .formatted(
+            name,
+            SourceCatalog.array(Selection.asLike(selection.include())),
+            SourceCatalog.array(Selection.asLike(selection.exclude())));
+  }
+
+  /** Writes a notice into the WAL, and returns an LSN that its commit lies at or below. */
+  public static Lsn announce(Session session, String name, Notice notice) throws SQLException {
+    session.call(
+        "SELECT " + name + ".announce(?, ?::json)",
+        notice.getClass().getSimpleName(),
+        Json.write(notice));
+    return session.lsn("SELECT pg_current_wal_flush_lsn()");
   }
 
   /** What {@link #install} and the making of the slot come to, for an operator to read. */
   public static String preview(
-      Session session, String name, SourceCatalog catalog, DatabaseUri replica)
-      throws SQLException {
+      Session session, String name, Selection selection, DatabaseUri replica) throws SQLException {
     StringBuilder script = new StringBuilder("BEGIN;\n");
-    script.append(script(name, purpose(replica), catalog)).append("COMMIT;\n\n");
-    for (long table : catalog.unidentified(session)) {
-      String shown = session.text("SELECT ?::oid::regclass", table);
+    script.append(script(name, purpose(replica))).append("COMMIT;\n\n");
+    script.append(selecting(name, selection)).append(";\n");
+    for (int table : new SourceCatalog(selection).publishable(session)) {
+      String shown = session.text("SELECT ?::int4::oid::regclass", table);
       script.append(
-          "SELECT %s.admit(%s::regclass); -- Gives it a replica identity.\n"
+          "SELECT %s.prepare(%s::regclass, true, true); -- Publishes it, with a replica identity.\n"
               .formatted(name, Sql.literal(shown)));
     }
     return script
@@ -112,25 +198,39 @@ public final class Footprint {
     return session.holds("SELECT current_setting('is_superuser')::bool");
   }
 
-  static String script(String name, String purpose, SourceCatalog catalog) {
-    Map<String, String> named = Map.of("name", name);
-    Map<String, String> values = new HashMap<>(named);
+  /** It does not depend on the selection of tables. */
+  static String script(String name, String purpose) {
+    SourceCatalog catalog = new SourceCatalog(name);
+    Map<String, String> values = new HashMap<>();
     values.put("spelling", Database.SPELLING_CLAUSES);
     values.put("purpose", Sql.literal(purpose));
-    values.put("secret", catalog.query("secret.sql", named));
-    values.put("report", Sql.literal(catalog.report(name)));
-    for (String function :
-        List.of("announce", "recopy", "watch", "unpublish", "admit", "withdraw", "publish")) {
-      values.put(function, Sql.literal(catalog.query(function + ".sql", named)));
+    values.put(
+        "settings",
+        "SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on"
+            + " SET quote_all_identifiers = off SET lock_timeout = '200ms' SET jit = off"
+            + " SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off");
+    values.put("after_ddl", Sql.literal(catalog.afterDdl()));
+    String selected =
+        catalog.query(
+            "is-selected.sql",
+            Map.of("relation", "$1", "included", "%1$L::text[]", "excluded", "%2$L::text[]"));
+    Map<String, String> parts =
+        Map.of(
+            "is_selected_format",
+            Sql.literal(selected),
+            "silence",
+            Sql.literal(Sql.load(Footprint.class, "silence-triggers.sql")));
+    for (String function : FUNCTIONS) {
+      values.put(function, Sql.literal(catalog.query(function.replace('_', '-') + ".sql", parts)));
     }
     return catalog.query("install.sql", values);
   }
 
-  public static boolean isWatching(Session session, String name) throws SQLException {
-    return session.holds(
-        "SELECT count(*) = 3 FROM pg_event_trigger"
-            + " WHERE evtenabled = 'A' AND evtfoid = to_regproc(? || '.watch')",
-        name);
+  /**
+   * Whether the event triggers and the publications are all there. The triggers may be disabled.
+   */
+  public static boolean isIntact(Session session, String name) throws SQLException {
+    return session.holds(new SourceCatalog(name).query("is-intact.sql", Map.of()));
   }
 
   /** All footprints in the database, whoever made them, and however little is left of them. */
@@ -198,7 +298,11 @@ public final class Footprint {
     }
     if (isSuperuser(session)) {
       session.execute(
-          "DROP SCHEMA IF EXISTS %1$s CASCADE; DROP PUBLICATION IF EXISTS %1$s".formatted(name));
+          "BEGIN; %s DROP SCHEMA IF EXISTS %s CASCADE; DROP PUBLICATION IF EXISTS %s; COMMIT"
+              .formatted(
+                  Sql.load(Footprint.class, "silence-triggers.sql"),
+                  name,
+                  String.join(", ", publications(name))));
     } else {
       Delegation.remove(session, name);
     }

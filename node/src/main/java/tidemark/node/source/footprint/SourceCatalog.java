@@ -1,64 +1,230 @@
 package tidemark.node.source.footprint;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tidemark.core.Problem;
-import tidemark.core.log.Moment;
+import tidemark.core.revision.RelationState;
+import tidemark.core.revision.Revision;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Naming;
-import tidemark.core.schema.Parent;
-import tidemark.core.schema.Table;
+import tidemark.core.schema.Closure;
 import tidemark.core.schema.Type;
 import tidemark.node.Json;
 import tidemark.node.config.Selection;
+import tidemark.node.postgres.Database;
 import tidemark.node.postgres.DatabaseLocale;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 
-/** Reads from the source's system catalogs what is to be replicated. */
+/**
+ * Reads the source's system catalogs from Tidemark's own connections, by the same SQL as the event
+ * trigger does inside users' transactions.
+ */
 public final class SourceCatalog {
-  private static final String ALL = "ARRAY(SELECT oid FROM pg_class WHERE relkind IN ('r', 'p'))";
+  /** The key under which {@link #versions} gives one version for all types and schemas. */
+  public static final int TYPES_AND_SCHEMAS = 0;
 
-  private static final String NAMING =
-      "SELECT json_build_object('schemas', json_object_agg(oid::int4, nspname ORDER BY oid), 'renamers', '[]'::json)"
-          + " FROM pg_namespace WHERE nspname !~ '^pg_'";
+  /** The first key of the advisory lock that asks for a table to be unpublished: "tm" in ASCII. */
+  private static final int REQUEST_LOCK = 0x746d;
 
-  private final Map<String, String> queries = new HashMap<>();
+  private static final int MOST_READINGS = 10;
 
+  private final Map<String, String> values = new HashMap<>();
+
+  /** For a source on which nothing is installed yet. Every table counts as published. */
   public SourceCatalog(Selection selection) {
-    queries.put("included", array(Selection.asLike(selection.include())));
-    queries.put("excluded", array(Selection.asLike(selection.exclude())));
-    queries.put("locale", DatabaseLocale.QUERY);
-    queries.put("named", array(selection.names()));
-    for (String part : List.of("carried", "column", "selected", "tables", "refusals")) {
-      queries.put(part, query(part + ".sql"));
-    }
+    values.put("included", array(Selection.asLike(selection.include())));
+    values.put("excluded", array(Selection.asLike(selection.exclude())));
+    values.put("named", array(selection.names()));
+    values.put("relation", "c.oid");
+    values.put("published_as", "1");
+    values.put("transaction", "0");
   }
 
-  private static String array(List<String> texts) {
+  /** For a source with this footprint, whose own selection of tables applies. */
+  public SourceCatalog(String footprint) {
+    values.put("name", footprint);
+    values.put("is_selected", footprint + ".is_selected(c.oid)");
+    values.put("transaction", "pg_current_xact_id()::text::int8");
+    values.put("publications", Integer.toString(Footprint.publications(footprint).size()));
+    values.put("publication_names", array(Footprint.publications(footprint)));
+    values.put("request_lock", Integer.toString(REQUEST_LOCK));
+  }
+
+  static String array(List<String> texts) {
     return texts.stream()
         .map(Sql::literal)
         .collect(Collectors.joining(", ", "ARRAY[", "]::text[]"));
   }
 
   /**
-   * A template, in which {@code {tables}}, {@code {selected}} and the like stand for those files.
+   * Fills a template. A placeholder without a value stands for the file of its name, so that {@code
+   * {published_as}} is {@code published-as.sql}, filled likewise and without its opening comment.
    */
   String query(String resource, Map<String, String> more) {
-    Map<String, String> values = new HashMap<>(queries);
-    values.putAll(more);
-    return Sql.template(SourceCatalog.class, resource, values);
+    return fill(Sql.load(SourceCatalog.class, resource), more);
+  }
+
+  private String fill(String template, Map<String, String> more) {
+    return Sql.fill(
+        template,
+        name -> {
+          String value = more.getOrDefault(name, values.get(name));
+          if (value != null) {
+            return value;
+          }
+          String file = Sql.load(SourceCatalog.class, name.replace('_', '-') + ".sql");
+          return fill(file.replaceFirst("^(--.*\\n)+", ""), more).strip();
+        });
   }
 
   private String query(String resource) {
     return query(resource, Map.of());
   }
 
-  public List<Problem> problems(Session session) throws SQLException {
-    return session.problems(query("check-tables.sql"));
+  /** The body of the event trigger that describes what a command has changed. */
+  String afterDdl() {
+    return query(
+        "after-ddl.sql",
+        Map.of(
+            "among", "_examined",
+            "locked_exclusively", "_exclusive",
+            "in_trigger", "true",
+            "if_absent", "'INVISIBLE'",
+            "writes", "0",
+            "locale", DatabaseLocale.QUERY,
+            "roots", "SELECT unnest(_roots || _types)"));
+  }
+
+  /**
+   * The present state of these relations, and of their types and the given ones, all in one
+   * snapshot. Within a transaction, the result holds only once that has committed.
+   */
+  public Revision.Ddl describe(
+      Session session,
+      Revision.Origin origin,
+      Collection<Integer> relations,
+      Collection<Integer> types)
+      throws SQLException {
+    String query =
+        query(
+            "read-catalog.sql",
+            Map.of(
+                "among", "(SELECT relations FROM given)",
+                "locked_exclusively", "'{}'::oid[]",
+                "in_trigger", "false",
+                "if_absent", "'NOT_REPLICATED'",
+                "writes",
+                    "pg_stat_get_tuples_inserted(id) + pg_stat_get_tuples_updated(id) + pg_stat_get_tuples_deleted(id)",
+                "locale", DatabaseLocale.QUERY,
+                "roots",
+                    "SELECT unnest(types) FROM relation_states UNION SELECT unnest(types) FROM given"));
+    return Json.read(
+        session.text(query, origin.name(), ints(relations), ints(types)), Revision.Ddl.class);
+  }
+
+  /**
+   * The same for a comparison, in a session with a lock timeout. If some relation is locked
+   * exclusively, it is reported as invisible, and the others are described all the same.
+   */
+  public Revision.Ddl describeUnlocked(
+      Session session, Collection<Integer> relations, Collection<Integer> types)
+      throws SQLException {
+    try {
+      return describe(session, Revision.Origin.COMPARISON, relations, types);
+    } catch (SQLException e) {
+      if (!Database.isLockWait(e)) {
+        throw e;
+      }
+      List<Integer> locked =
+          session.list(
+              "SELECT relation::int4 FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND relation::int4 = ANY (?)",
+              row -> row.getInt(1),
+              (Object) ints(relations));
+      List<Integer> others = relations.stream().filter(id -> !locked.contains(id)).toList();
+      return describe(session, Revision.Origin.COMPARISON, others, types).withInvisible(locked);
+    }
+  }
+
+  /** Every replicated relation. The session must be in a transaction with one snapshot. */
+  public Revision.Ddl describeAll(Session session) throws SQLException {
+    List<Integer> all =
+        session.list(
+            "SELECT oid::int4 FROM (%s) c ORDER BY nspname, relname"
+                .formatted(query("selected.sql")),
+            row -> row.getInt(1));
+    return describe(session, Revision.Origin.FIRST_SNAPSHOT, all, List.of());
+  }
+
+  /**
+   * The same outside a transaction. Names and definitions are printed as they are now, whatever the
+   * snapshot, so under concurrent DDL it reads until two readings agree on the types.
+   */
+  public Revision.Ddl describeAllSteadily(Session session) throws SQLException {
+    Optional<List<Type>> earlier = Optional.empty();
+    for (int reading = 1; ; reading++) {
+      try {
+        Revision.Ddl now = describeAll(session);
+        if (reading == MOST_READINGS || earlier.orElse(List.of()).equals(now.types())) {
+          return now;
+        }
+        earlier = Optional.of(now.types());
+      } catch (SQLException e) {
+        if (reading == MOST_READINGS || Database.isAway(e)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** As {@link #describeAll}. The tables that are unsupported or not published are closed in it. */
+  public Catalog read(Session session) throws SQLException {
+    return describeAll(session).applyTo(Catalog.EMPTY).catalog();
+  }
+
+  /**
+   * A cheap look at everything: for each relation that is replicated or published, a number that
+   * changes whenever its description may have.
+   */
+  public Map<Integer, Long> versions(Session session, Collection<Integer> types)
+      throws SQLException {
+    Map<Integer, Long> versions = new HashMap<>();
+    session.list(
+        query("versions.sql"),
+        row -> versions.put(row.getInt(1), row.getLong(2)),
+        (Object) ints(types));
+    return versions;
+  }
+
+  /** See {@code release-requested.sql}. */
+  public void unpublishRequested(Session session) throws SQLException {
+    session.call(query("release-requested.sql"));
+  }
+
+  /** Why a first start would refuse the selection, given the result of {@link #describeAll}. */
+  public List<Problem> problems(Session session, Revision.Ddl all) throws SQLException {
+    List<Problem> problems = new ArrayList<>();
+    Map<Integer, Closure> closed = all.applyTo(Catalog.EMPTY).catalog().closed();
+    for (RelationState relation : all.relations()) {
+      Closure closure = closed.get(relation.id());
+      if (closure != null && closure.cause() == Closure.Cause.UNSUPPORTED) {
+        String name = all.schemas().get(relation.schemaId()) + "." + relation.name();
+        problems.add(
+            new Problem(
+                "cannot replicate table " + name,
+                closure.detail(),
+                "Do that, or leave it out with exclude = [\"%s\"] in the configuration."
+                    .formatted(name)));
+      }
+    }
+    problems.addAll(session.problems(query("check-tables.sql")));
+    return problems;
   }
 
   /** What does not stand in the way, but an operator should know. */
@@ -66,53 +232,14 @@ public final class SourceCatalog {
     return session.problems(query("check-advice.sql"));
   }
 
-  /** The OIDs of the tables that cannot be published until they have a replica identity. */
-  List<Long> unidentified(Session session) throws SQLException {
+  /** The OIDs of the tables that can be published. */
+  List<Integer> publishable(Session session) throws SQLException {
     return session.list(
-        "SELECT t.oid FROM (" + queries.get("tables") + ") t WHERE NOT t.identified",
-        row -> row.getLong(1));
+        "SELECT oid::int4 FROM (%s) t WHERE publishable".formatted(query("tables.sql")),
+        row -> row.getInt(1));
   }
 
-  public Catalog read(Session session) throws SQLException {
-    return new Catalog(
-        read(session, among("describe-tables.sql", ALL), Table.class),
-        read(session, among("describe-parents.sql", ALL), Parent.class),
-        read(session, types(among("column-types.sql", ALL)), Type.class),
-        Map.of(),
-        Moment.ZERO,
-        read(session, NAMING, Naming.class).get(0));
-  }
-
-  /** The body of the function that describes what a DDL command has changed. */
-  String report(String footprint) {
-    return query(
-        "report.sql",
-        Map.of(
-            "name",
-            footprint,
-            "tables_examined",
-            among("describe-tables.sql", "_examined"),
-            "parents_among",
-            among("describe-parents.sql", "_among"),
-            "types_among",
-            types(among("column-types.sql", "_among")),
-            "outdated",
-            among("outdated.sql", "_examined"),
-            "types_altered",
-            types("SELECT unnest($3)")));
-  }
-
-  /** {@code relations} is an SQL expression for an array of OIDs. */
-  private String among(String resource, String relations) {
-    return query(resource, Map.of("among", relations));
-  }
-
-  private String types(String roots) {
-    return query("types.sql", Map.of("roots", roots));
-  }
-
-  private static <T> List<T> read(Session session, String query, Class<T> type)
-      throws SQLException {
-    return session.list(query, row -> Json.read(row.getString(1), type));
+  private static int[] ints(Collection<Integer> ids) {
+    return ids.stream().flatMapToInt(IntStream::of).toArray();
   }
 }

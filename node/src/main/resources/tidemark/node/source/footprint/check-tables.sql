@@ -1,7 +1,3 @@
-SELECT format('cannot replicate table %s', c.oid::regclass), detail,
-       format('%s, or leave it out with exclude = ["%s.%s"] in the configuration.', fix, c.nspname, c.relname)
-FROM ({refusals}) c
-UNION ALL
 SELECT format('the table %s does not exist', name), '', 'Write it as schema.table, or remove it from "include" or "exclude".'
 FROM unnest({named}) name
 WHERE NOT EXISTS (SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname || '.' || relname = name)

@@ -1,67 +1,115 @@
--- Waiting longer would queue the source's own DDL behind us. It is tried again.
-SET LOCAL lock_timeout = '5s';
+{silence_triggers}
 
 CREATE SCHEMA {name};
 COMMENT ON SCHEMA {name} IS {purpose};
 GRANT USAGE ON SCHEMA {name} TO PUBLIC;
 
 {secret}
-CREATE FUNCTION {name}.notes() RETURNS text LANGUAGE sql STABLE AS $$ SELECT pg_catalog.concat('tidemark.notes_', {name}.secret()) $$;
 
-CREATE FUNCTION {name}.ancestors(oid) RETURNS oid[] LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  WITH RECURSIVE above(oid) AS (
-    SELECT $1 UNION SELECT inhparent FROM above JOIN pg_inherits ON inhrelid = oid AND NOT inhdetachpending)
-  SELECT ARRAY(SELECT oid FROM above WHERE oid <> $1) $$;
+-- Notices ---------------------------------------------------------------------------------------------------------------
 
-CREATE FUNCTION {name}.announce(text, json) RETURNS pg_lsn LANGUAGE plpgsql SECURITY DEFINER
-  SET search_path = pg_catalog, pg_temp AS {announce};
-
--- Values and names must come out as in Tidemark's own sessions, whatever the caller has set.
-CREATE FUNCTION {name}.report(text, oid[], oid[], text, json) RETURNS pg_lsn LANGUAGE plpgsql SECURITY DEFINER
-  SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on SET quote_all_identifiers = off
-  {spelling} SET plan_cache_mode = force_generic_plan SET client_min_messages = error
-  AS {report};
-
-CREATE FUNCTION {name}.recopy(oid, int8) RETURNS pg_lsn LANGUAGE plpgsql SECURITY DEFINER
-  SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on SET lock_timeout = '200ms'
-  AS {recopy};
-
--- Anyone can turn on debug_print_plan, and the plans have the secret in them. So no message may reach the client.
-CREATE FUNCTION {name}.watch() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
-  SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on SET client_min_messages = error
-  AS {watch};
-
-CREATE FUNCTION {name}.unpublish() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
-  SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on SET client_min_messages = error
-  AS {unpublish};
-
--- The source's own statements queue behind a wait for the second lock, so that wait is short. The first
--- is in nobody's way, and lasts long enough to make autovacuum yield.
-CREATE FUNCTION {name}.lock_briefly(oid) RETURNS void LANGUAGE plpgsql
-  SET search_path = pg_catalog, pg_temp SET lock_timeout = '5s' AS $$
+-- Writes a notice of kind $2 into the WAL. It begins with the number $1 of the present savepoint, because PostgreSQL streams
+-- a message under the id of the whole transaction. Its prefix signs it for this transaction alone, as Seal expects.
+CREATE FUNCTION {name}.write_notice(int8, text, json) RETURNS pg_lsn LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+DECLARE
+  secret bytea := convert_to({name}.secret(), 'UTF8');
+  notice bytea := convert_to(format('%s %s %s', $1, $2, $3), 'UTF8');
+  xid bytea := int8send(pg_current_xact_id()::text::int8 & 4294967295);
 BEGIN
-  EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', $1::regclass);
-  PERFORM set_config('lock_timeout', '200ms', true);
-  EXECUTE format('LOCK ONLY %s IN ACCESS EXCLUSIVE MODE', $1::regclass);
-END $$;
+  RETURN pg_logical_emit_message(true, '{name}_' || encode(sha256(secret || sha256(secret || xid || notice)), 'hex'), notice);
+END $function$;
 
-CREATE FUNCTION {name}.admit(oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
-  SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on
-  AS {admit};
+-- The same for a caller that does not know its savepoint, which is the highest transaction id that it has locked.
+CREATE FUNCTION {name}.announce(text, json) RETURNS pg_lsn LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $function$
+BEGIN
+  PERFORM pg_logical_emit_message(true, '{name}', ''); -- Gives the savepoint a transaction id.
+  RETURN {name}.write_notice(
+    (SELECT max((transactionid::text::int8 - pg_current_xact_id()::text::int8) & 4294967295) FROM pg_locks
+     WHERE pid = pg_backend_pid() AND locktype = 'transactionid' AND mode = 'ExclusiveLock'), $1, $2);
+END $function$;
 
-CREATE FUNCTION {name}.withdraw() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER
-  SET search_path = pg_catalog, pg_temp SET jit = off SET standard_conforming_strings = on
-  AS {withdraw};
+-- The selection of tables -----------------------------------------------------------------------------------------------
+
+CREATE FUNCTION {name}.is_selected(oid) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT false';
+CREATE FUNCTION {name}.selects_everything() RETURNS boolean LANGUAGE sql STABLE AS 'SELECT false';
+CREATE FUNCTION {name}.select_tables(text[], text[]) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS {select_tables};
+
+-- Publishing ------------------------------------------------------------------------------------------------------------
+
+-- While Tidemark's own DDL runs, a setting has this value, and Tidemark's triggers return at once. No user can compute it.
+CREATE FUNCTION {name}.own_ddl_marker() RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+BEGIN
+  RETURN encode(sha256(convert_to(concat(pg_current_xact_id(), ' own DDL ', {name}.secret()), 'UTF8')), 'hex');
+END $function$;
+
+CREATE FUNCTION {name}.is_own_ddl() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+BEGIN
+  IF pg_current_xact_id_if_assigned() IS NULL THEN
+    RETURN false;
+  END IF;
+  RETURN coalesce(current_setting('{name}.own_ddl', true) = {name}.own_ddl_marker(), false);
+END $function$;
+
+CREATE FUNCTION {name}.run_own_ddl(text, boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {run_own_ddl};
+
+-- The replica identity that a table had before Tidemark changed it, or NULL; see set-identity.sql.
+CREATE FUNCTION {name}.identity_note(oid) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $function$
+BEGIN
+  RETURN (SELECT substring(description FROM '^Before Tidemark, the replica identity of this table was (DEFAULT|NOTHING|USING INDEX .+)$') FROM pg_description
+          WHERE classoid = 'pg_type'::regclass AND objoid = (SELECT typarray FROM pg_type WHERE oid = (SELECT reltype FROM pg_class WHERE oid = $1 LIMIT 1) LIMIT 1)
+          LIMIT 1);
+END $function$;
+
+CREATE FUNCTION {name}.lock_briefly(oid, text) RETURNS void LANGUAGE plpgsql
+  SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS {lock_briefly};
+CREATE FUNCTION {name}.set_identity(oid, text, text, boolean) RETURNS void LANGUAGE plpgsql
+  SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS {set_identity};
+CREATE FUNCTION {name}.restore_identity(oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {restore_identity};
+CREATE FUNCTION {name}.unpublish(oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {unpublish};
+CREATE FUNCTION {name}.prepare(oid, boolean, boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {prepare};
+CREATE FUNCTION {name}.withdraw() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER {settings} SET lock_timeout = '200ms' AS {withdraw};
+
+-- Lets the calling role copy the table $1.
+CREATE FUNCTION {name}.grant_reading(oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS $function$
+BEGIN
+  PERFORM {name}.run_own_ddl(format('GRANT USAGE ON SCHEMA %1$s TO %3$I; GRANT SELECT ON %2$s TO %3$I', relnamespace::regnamespace, oid::regclass, session_user), true)
+  FROM pg_class c WHERE oid = $1 AND {kind} = 'TABLE'
+    AND NOT (has_table_privilege(session_user, oid, 'SELECT') AND has_schema_privilege(session_user, relnamespace, 'USAGE'));
+END $function$;
+
+-- The event triggers ----------------------------------------------------------------------------------------------------
+
+CREATE FUNCTION {name}.not_yet_reported(oid[]) RETURNS oid[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {not_yet_reported};
+
+-- Values must be spelled as in Tidemark's own sessions. Anyone can turn on debug_print_plan, and plans can have the secret
+-- in them, so no message may reach the client.
+CREATE FUNCTION {name}.after_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+  {settings} {spelling} SET client_min_messages = error AS {after_ddl};
+CREATE FUNCTION {name}.examine_command(name[], text) RETURNS void LANGUAGE plpgsql
+  {settings} AS {before_ddl};
+-- It runs under the user's search path, so every name in it is qualified.
+CREATE FUNCTION {name}.before_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET client_min_messages = error AS $function$
+BEGIN
+  PERFORM {name}.examine_command(pg_catalog.current_schemas(true), tg_tag);
+END $function$;
 
 REVOKE ALL ON ALL FUNCTIONS IN SCHEMA {name} FROM PUBLIC;
 
-DO {publish};
+-- Tables are added by name, and not FOR ALL TABLES: a table without a replica identity could otherwise not be updated.
+DO $publications$
+DECLARE
+  publication name;
+BEGIN
+  FOREACH publication IN ARRAY {publication_names} LOOP
+    EXECUTE pg_catalog.concat('CREATE PUBLICATION ', publication,
+      CASE WHEN pg_catalog.current_setting('server_version_num')::int >= 180000 THEN ' WITH (publish_generated_columns = stored)' END);
+  END LOOP;
+END $publications$;
 
-CREATE EVENT TRIGGER {name}_end ON ddl_command_end EXECUTE FUNCTION {name}.watch();
-CREATE EVENT TRIGGER {name}_drop ON sql_drop EXECUTE FUNCTION {name}.watch();
-CREATE EVENT TRIGGER {name}_rewrite ON table_rewrite EXECUTE FUNCTION {name}.watch();
-CREATE EVENT TRIGGER {name}_start ON ddl_command_start WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION {name}.unpublish();
+CREATE EVENT TRIGGER {name}_start ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'DROP INDEX') EXECUTE FUNCTION {name}.before_ddl();
+CREATE EVENT TRIGGER {name}_drop ON sql_drop EXECUTE FUNCTION {name}.after_ddl();
+CREATE EVENT TRIGGER {name}_end ON ddl_command_end EXECUTE FUNCTION {name}.after_ddl();
 ALTER EVENT TRIGGER {name}_start ENABLE ALWAYS;
-ALTER EVENT TRIGGER {name}_end ENABLE ALWAYS;
 ALTER EVENT TRIGGER {name}_drop ENABLE ALWAYS;
-ALTER EVENT TRIGGER {name}_rewrite ENABLE ALWAYS;
+ALTER EVENT TRIGGER {name}_end ENABLE ALWAYS;

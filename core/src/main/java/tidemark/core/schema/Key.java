@@ -1,7 +1,8 @@
-package tidemark.core.log;
+package tidemark.core.schema;
 
 import java.util.stream.Collectors;
-import tidemark.core.schema.Table;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Tuple;
 
 /**
  * The identity of a row: its key columns, or all of them in a keyless table, compared as the source

@@ -1,0 +1,201 @@
+package tidemark.core.revision;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import tidemark.core.schema.SourceSchemaState.Storage;
+import tidemark.core.schema.Table;
+
+/**
+ * One relation as the source's system catalogs show it; {@code describe.sql} writes it.
+ *
+ * @param parents the relations directly above it
+ * @param flags what the describing transaction knows beyond the catalogs' contents
+ * @param indexes the indexes other than the key's, as in {@link Table#indexes}
+ */
+public record RelationState(
+    int id,
+    Kind kind,
+    int schemaId,
+    String name,
+    List<Integer> parents,
+    Storage storage,
+    List<Flag> flags,
+    List<ColumnState> columns,
+    List<KeyColumnState> key,
+    List<String> indexes,
+    long writes) {
+  /** The most columns that leave room for the replica's own. */
+  static final int MAX_COLUMNS = 1594;
+
+  static final String RESERVED_PREFIX = "_tm_";
+
+  public RelationState {
+    name = requireNonNullElse(name, "");
+    storage = requireNonNullElse(storage, new Storage(0, 0, 0));
+    flags = requireNonNullElse(flags, List.of());
+    columns = requireNonNullElse(columns, List.of());
+    key = requireNonNullElse(key, List.of());
+    indexes = requireNonNullElse(indexes, List.of());
+  }
+
+  /** For the last two kinds, only the id and the parents are known. */
+  public enum Kind {
+    TABLE,
+    PARTITIONED,
+    /** An unlogged or foreign table below a replicated parent. The WAL does not have its rows. */
+    UNLOGGED_CHILD,
+    /** It is gone, excluded, or of a kind that is not replicated. */
+    NOT_REPLICATED,
+    /** It exists, but is newer than the snapshot or could not be read. */
+    INVISIBLE
+  }
+
+  /** A fact that holds for the relation. */
+  public enum Flag {
+    /** It has no rows, and no other transaction can be adding any. */
+    EMPTY,
+    /**
+     * The transaction wrote its {@code pg_class} row, so that row is the latest in any snapshot.
+     */
+    OWN_CLASS,
+    /** The transaction wrote one of its columns, perhaps more than once under the same version. */
+    OWN_COLUMNS,
+    /** It has or once had partitions or children. */
+    HAS_CHILDREN,
+    /** Its replica identity is {@code FULL}. */
+    IDENTITY_FULL
+  }
+
+  /** Whether the WAL carries a column's values, and otherwise when the replica computes them. */
+  public enum Origin {
+    WAL,
+    STORED,
+    VIRTUAL
+  }
+
+  /**
+   * A column.
+   *
+   * @param expression how it is computed; null if the WAL carries it
+   * @param locale as in {@link Table.Computed}; null likewise
+   * @param missingValue the value of rows that are older than the column; null for SQL's null
+   */
+  public record ColumnState(
+      int number,
+      String name,
+      int typeOid,
+      int typeModifier,
+      String type,
+      int collationOid,
+      Origin origin,
+      String expression,
+      String locale,
+      String missingValue) {
+    Table.Column column() {
+      return new Table.Column(number, name, typeOid, typeModifier, type, collationOid);
+    }
+  }
+
+  /** A column of the key, as in {@link Table.KeyColumn} but by its number. */
+  public record KeyColumnState(int number, String operatorSchema, String baseType) {}
+
+  /** Why a relation cannot be replicated, and what would change that. */
+  public record Unsupported(String detail, String fix) {
+    @Override
+    public String toString() {
+      return detail + " " + fix + ".";
+    }
+  }
+
+  static RelationState invisible(int id) {
+    return new RelationState(
+        id, Kind.INVISIBLE, 0, null, List.of(), null, null, null, null, null, 0);
+  }
+
+  boolean has(Flag flag) {
+    return flags.contains(flag);
+  }
+
+  boolean isDescribed() {
+    return kind != Kind.NOT_REPLICATED && kind != Kind.INVISIBLE;
+  }
+
+  /** A partitioned table is held as one too, though all its columns then count as carried. */
+  Table table(String schema) {
+    List<Table.Column> carried = new ArrayList<>();
+    List<Table.Computed> computed = new ArrayList<>();
+    for (ColumnState each : columns) {
+      if (each.origin() == Origin.WAL || kind == Kind.PARTITIONED) {
+        carried.add(each.column());
+      } else {
+        computed.add(
+            new Table.Computed(
+                each.number(),
+                carried.size() + computed.size(),
+                each.name(),
+                each.typeOid(),
+                each.type(),
+                each.expression(),
+                each.origin() == Origin.STORED,
+                each.collationOid(),
+                each.locale()));
+      }
+    }
+    List<Integer> numbers = carried.stream().map(Table.Column::number).toList();
+    // A key with a column that the WAL leaves out counts as none.
+    List<Table.KeyColumn> positions =
+        key.stream()
+            .filter(unused -> key.stream().allMatch(k -> numbers.contains(k.number())))
+            .map(
+                k ->
+                    new Table.KeyColumn(
+                        numbers.indexOf(k.number()), k.operatorSchema(), k.baseType()))
+            .toList();
+    return new Table(
+        id,
+        schema,
+        name,
+        carried,
+        positions,
+        computed,
+        indexes,
+        kind == Kind.PARTITIONED ? 0 : writes);
+  }
+
+  /** By column number, the value that rows from before the column was added have there. */
+  Map<Integer, String> missingValues() {
+    return columns.stream()
+        .filter(column -> column.missingValue() != null)
+        .collect(Collectors.toMap(ColumnState::number, ColumnState::missingValue));
+  }
+
+  /** What rules the relation out, apart from the schemas that it and its types are in. */
+  Optional<Unsupported> unsupported() {
+    if (kind == Kind.UNLOGGED_CHILD) {
+      return because(
+          "It is unlogged or foreign, so its rows would be missing from its parent on the replica.",
+          "Make it a plain, logged table");
+    } else if (columns.stream().anyMatch(column -> column.name().startsWith(RESERVED_PREFIX))) {
+      return because("Column names that begin with _tm_ are Tidemark's own.", "Rename the column");
+    } else if (columns.size() > MAX_COLUMNS) {
+      return because(
+          "It has more than 1,594 columns, which leaves no room for Tidemark's own.", "Split it");
+    } else if (kind == Kind.TABLE
+        && (key.isEmpty() || has(Flag.IDENTITY_FULL))
+        && columns.stream().anyMatch(column -> column.origin() == Origin.VIRTUAL)) {
+      return because(
+          "It has a virtual column, and either no key or REPLICA IDENTITY FULL. Once published, it could not be updated.",
+          "Give it a primary key and REPLICA IDENTITY DEFAULT");
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<Unsupported> because(String detail, String fix) {
+    return Optional.of(new Unsupported(detail, fix));
+  }
+}

@@ -1,0 +1,42 @@
+package tidemark.core.schema;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a catalog remembers of the source only in order to judge the next schema change. Readers see
+ * none of it.
+ *
+ * @param schemas the name of each schema, by its OID
+ * @param relations by OID, an entry for each table and each parent of the catalog
+ * @param typeChangers the last few transactions that renamed a schema or altered a type. Neither
+ *     takes a lock on the tables concerned, so a concurrent transaction may not know of it.
+ * @param droppers the last few transactions that removed a relation from the catalog
+ */
+public record SourceSchemaState(
+    Map<Integer, String> schemas,
+    Map<Integer, TrackedRelation> relations,
+    List<Long> typeChangers,
+    List<Long> droppers) {
+  /** For a source whose schema never changes. */
+  public static final SourceSchemaState NONE =
+      new SourceSchemaState(Map.of(), Map.of(), List.of(), List.of());
+
+  /**
+   * One relation.
+   *
+   * @param parents the relations directly above it
+   * @param changedBy a description counts only if its snapshot saw all of these transactions
+   */
+  public record TrackedRelation(
+      int schemaId, List<Integer> parents, Storage storage, List<Long> changedBy) {}
+
+  /**
+   * The facts that prove that the WAL has carried every change to a table's rows.
+   *
+   * @param filenode {@code pg_class.relfilenode}, which changes whenever the rows are rewritten
+   * @param columnsVersion changes whenever a column is added or altered, even to the same type
+   * @param publishedAs the OID of its row in {@code pg_publication_rel}; 0 if it is not published
+   */
+  public record Storage(long filenode, long columnsVersion, long publishedAs) {}
+}

@@ -1,0 +1,96 @@
+package tidemark.node.source;
+
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.Map;
+import org.slf4j.LoggerFactory;
+import tidemark.core.log.Lsn;
+import tidemark.core.revision.Notice;
+import tidemark.core.revision.Revision;
+import tidemark.node.Complaint;
+import tidemark.node.config.Selection;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.source.footprint.Footprint;
+import tidemark.node.source.footprint.SourceCatalog;
+import tidemark.node.task.Scope;
+
+/** A connection on which capture looks at the source's schema by itself, and looks after it. */
+public final class SchemaProbe {
+  private static final Complaint FAILURES =
+      new Complaint(LoggerFactory.getLogger(SchemaProbe.class));
+
+  private final Session session;
+  private final String footprint;
+  private final SourceCatalog catalog;
+
+  SchemaProbe(Scope scope, Database database, Source.Slot slot) throws SQLException {
+    session = database.open(scope, "schema").impatient(PostgresSource.SILENCE);
+    SlotProblems.checkSystem(slot, PostgresSource.system(session));
+    // Printing an index's expression locks its table, behind which others would queue.
+    session.execute(
+        "SET lock_timeout = '50ms'; SET plan_cache_mode = force_generic_plan; SET synchronous_commit = local");
+    footprint = slot.name();
+    catalog = new SourceCatalog(footprint);
+  }
+
+  /** Returns whether the source had another selection. */
+  public boolean select(Selection selection) throws SQLException {
+    return Footprint.select(session, footprint, selection);
+  }
+
+  /** See {@link SourceCatalog#versions}. */
+  public Map<Integer, Long> versions(Collection<Integer> types) throws SQLException {
+    return catalog.versions(session, types);
+  }
+
+  /** See {@link SourceCatalog#describeUnlocked}. */
+  public Revision.Ddl describe(Collection<Integer> relations, Collection<Integer> types)
+      throws SQLException {
+    return catalog.describeUnlocked(session, relations, types);
+  }
+
+  /**
+   * Unpublishes those of the tables that are no longer replicated, and gives an identity to those
+   * that lack one. Returns false if some of that has to be tried again.
+   */
+  public boolean tidy(Collection<Integer> tables) throws SQLException {
+    boolean done = true;
+    for (int table : tables) {
+      try {
+        Footprint.prepare(session, footprint, table, false);
+      } catch (SQLException e) {
+        skip(e);
+        done = false;
+      }
+    }
+    return done;
+  }
+
+  /** See {@link SourceCatalog#unpublishRequested}. */
+  public void serveRequests() throws SQLException {
+    try {
+      catalog.unpublishRequested(session);
+    } catch (SQLException e) {
+      skip(e);
+    }
+  }
+
+  private static void skip(SQLException failure) throws SQLException {
+    if (Database.isAway(failure)) {
+      throw failure;
+    } else if (!Database.isLockWait(failure)) {
+      FAILURES.warn("cannot change a table's publication: " + Database.firstLine(failure));
+    }
+  }
+
+  /** Returns an LSN above every commit so far, which the walsender is sure to report. */
+  public Lsn flush() throws SQLException {
+    session.call("SELECT pg_logical_emit_message(true, ?, '')", footprint);
+    return session.lsn("SELECT pg_current_wal_flush_lsn()");
+  }
+
+  public Lsn announce(Notice notice) throws SQLException {
+    return Footprint.announce(session, footprint, notice);
+  }
+}

@@ -1,0 +1,132 @@
+-- The event trigger on sql_drop and ddl_command_end. It writes a Revision.Ddl into the WAL, inside the user's transaction,
+-- with the state of all that the command may have changed. What that means for the replica is decided by CatalogUpdater.
+-- It never makes the command fail: a relation that cannot be described is reported as invisible, and so is closed.
+#variable_conflict use_column
+DECLARE
+  _named oid[];          -- The relations that the command names. NULL if it may have reached others too.
+  _types oid[];          -- The types and collations that it altered.
+  _schemas oid[];        -- The schemas that it created or altered.
+  _dropped oid[];
+  _dropped_types oid[];
+  _dropped_schemas oid[];
+  _publication boolean;  -- It altered or dropped a publication as a whole.
+  _examined oid[];
+  _exclusive oid[];
+  _savepoint int8;
+  _relations json;
+  _described_types json;
+  _roots oid[];
+  _unprepared oid[];
+  _installed boolean;
+BEGIN
+  IF current_setting('{name}.own_ddl', true) <> '' THEN
+    IF {name}.is_own_ddl() THEN
+      RETURN;
+    END IF;
+  END IF;
+
+  BEGIN
+    IF tg_event = 'sql_drop' THEN
+      SELECT CASE WHEN tg_tag <> 'ALTER TABLE' AND bool_or(object_type IN ('index', 'table column') AND (original OR normal)
+                                                           OR object_type = 'publication relation' AND tg_tag = 'ALTER PUBLICATION')
+                  THEN NULL ELSE '{}'::oid[] END,
+             array_agg(objid) FILTER (WHERE object_type IN ('table', 'foreign table')),
+             array_agg(objid) FILTER (WHERE object_type IN ('type', 'collation') AND tg_tag !~ '^DROP (TABLE|VIEW|MATERIALIZED VIEW)$'),
+             array_agg(objid) FILTER (WHERE object_type = 'schema'),
+             array_agg((SELECT reltype FROM pg_class WHERE oid = objid)) FILTER (WHERE object_type = 'composite type column'),
+             bool_or(object_type = 'publication')
+      INTO _named, _dropped, _dropped_types, _dropped_schemas, _types, _publication
+      FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary;
+    ELSE
+      SELECT CASE WHEN bool_or(object_type IN ('extension', 'publication relation', 'composite type', 'composite type column') AND command_tag ^@ 'ALTER'
+                               OR classid = 'pg_class'::regclass AND (relkind IS NULL OR relhassubclass OR relkind = 'p'))
+                  THEN NULL ELSE coalesce(array_agg(oid) FILTER (WHERE relkind IN ('r', 'f')), '{}') END,
+             array_agg(objid) FILTER (WHERE object_type IN ('type', 'collation') AND command_tag ^@ 'ALTER')
+               || array_agg(reltype) FILTER (WHERE relkind IN ('c', 'v', 'm') AND command_tag IN ('ALTER TYPE', 'ALTER TABLE', 'ALTER VIEW', 'CREATE VIEW')
+                                             AND {is_column_type}),
+             array_agg(objid) FILTER (WHERE object_type = 'schema'),
+             bool_or(object_type = 'publication')
+      INTO _named, _types, _schemas, _publication
+      FROM pg_event_trigger_ddl_commands() LEFT JOIN LATERAL (
+        SELECT oid, relkind, relhassubclass, reltype FROM pg_class
+        WHERE classid = 'pg_class'::regclass AND oid = coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = objid LIMIT 1), objid)
+        ORDER BY xmax::text <> '0' LIMIT 1) c ON true
+      WHERE schema_name IS DISTINCT FROM 'pg_temp' AND command_tag NOT IN ('COMMENT', 'SECURITY LABEL');
+      IF tg_tag = 'ALTER EXTENSION' THEN
+        _types := _types || ARRAY(
+          SELECT d.objid FROM pg_event_trigger_ddl_commands() c JOIN pg_depend d ON (refclassid, refobjid) = (c.classid, c.objid)
+          WHERE d.classid IN ('pg_type'::regclass, 'pg_collation'::regclass) AND deptype = 'e');
+      END IF;
+    END IF;
+  EXCEPTION WHEN OTHERS THEN
+    _named := NULL;
+  END;
+  IF _named = '{}' AND num_nonnulls(_types, _schemas, _dropped, _dropped_types, _dropped_schemas) = 0 AND _publication IS NOT TRUE THEN
+    RETURN;
+  END IF;
+
+  -- A database that was restored from a dump has these triggers, but no slot. There they only keep the tables updatable.
+  _installed := EXISTS (SELECT FROM pg_get_replication_slots() WHERE slot_name = '{name}'
+                        AND datoid = (SELECT oid FROM pg_database WHERE datname = current_database()));
+  IF _installed THEN
+    PERFORM pg_logical_emit_message(true, '{name}', ''); -- Gives the savepoint a transaction id.
+  END IF;
+
+  -- A command does not say which partitions, children or typed tables it went through, nor whose index it dropped.
+  -- PostgreSQL alters no table without locking it, so the locks say where to look. They decide nothing.
+  SELECT array_agg(DISTINCT relation) FILTER (WHERE locktype = 'relation' AND relation >= 16384 AND coalesce(relation = ANY (_named), true)),
+         array_agg(relation) FILTER (WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock' AND coalesce(relation = ANY (_named), true)),
+         max((transactionid::text::int8 - pg_current_xact_id()::text::int8) & 4294967295)
+  INTO _examined, _exclusive, _savepoint
+  FROM pg_lock_status() WHERE pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock');
+
+  BEGIN
+    IF _named IS NULL THEN
+      _examined := {name}.not_yet_reported(_examined);
+    ELSIF current_setting('{name}.reported', true) <> '' THEN
+      PERFORM set_config('{name}.reported', (current_setting('{name}.reported')::jsonb - _named::text[])::text, true);
+    END IF;
+    IF tg_tag = 'ALTER SCHEMA' AND NOT {name}.selects_everything() THEN
+      _examined := _examined || ARRAY(SELECT oid FROM pg_class WHERE relnamespace = ANY (_schemas) AND relkind IN ('r', 'p', 'f'));
+    END IF;
+    IF _examined <> '{}' THEN
+      -- If a table has to be prepared, it is described again afterwards.
+      FOR _round IN 1..2 LOOP
+        SELECT json_agg(state), string_to_array(string_agg(nullif(array_to_string(types, ' '), ''), ' '), ' ')::oid[],
+               array_agg(id) FILTER (WHERE unprepared OR current_setting('transaction_isolation') <> 'read committed')
+        INTO _relations, _roots, _unprepared FROM ({describe}) described;
+        EXIT WHEN _round = 2 OR _unprepared IS NULL;
+        PERFORM {name}.prepare(id, _installed AND CASE WHEN id = ANY (_exclusive) THEN pg_relation_size(id) = 0 ELSE false END, false)
+        FROM unnest(_unprepared) id;
+      END LOOP;
+      _types := _types || ARRAY(SELECT reltype FROM pg_class WHERE oid = ANY (_examined) AND {is_column_type});
+    END IF;
+    IF _types <> '{}' THEN
+      -- A multirange is made by its range's statement.
+      _types := _types || ARRAY(SELECT rngtypid FROM pg_range WHERE rngmultitypid = ANY (_types));
+    END IF;
+    IF _roots || _types <> '{}' THEN
+      SELECT json_agg(described) INTO _described_types FROM ({types}) each_type(described);
+    END IF;
+  EXCEPTION WHEN OTHERS THEN
+    _relations := (SELECT json_agg(json_build_object('id', id::int4, 'kind', 'INVISIBLE',
+      'parents', ARRAY(SELECT inhparent::int4 FROM pg_inherits WHERE inhrelid = id))) FROM unnest(_examined) id);
+    _described_types := NULL;
+  END;
+
+  IF NOT _installed THEN
+    RETURN;
+  ELSIF _publication THEN
+    IF (SELECT count(*) FROM pg_publication WHERE {is_sound_publication}) <> {publications}
+        AND EXISTS (SELECT FROM pg_namespace WHERE nspname = '{name}') THEN
+      PERFORM {name}.announce('Obstacle', json_build_object('detail', format('The source ran %s on Tidemark''s own publication.', tg_tag)));
+    END IF;
+  END IF;
+  IF _relations IS NOT NULL OR _types || _schemas || _dropped || _dropped_types || _dropped_schemas <> '{}' THEN
+    PERFORM {name}.write_notice(_savepoint, 'Ddl', json_strip_nulls(json_build_object(
+      'origin', 'TRIGGER', 'command', tg_tag, 'snapshot', {snapshot}, 'relations', _relations, 'types', _described_types,
+      'altered_types', nullif(array_remove(_types, NULL), '{}')::int4[],
+      'schemas', (SELECT json_object_agg(id::int4, (parse_ident(id::regnamespace::text))[1]) FROM unnest(_schemas) id),
+      'dropped', _dropped::int4[], 'dropped_types', _dropped_types::int4[], 'dropped_schemas', _dropped_schemas::int4[])));
+  END IF;
+END

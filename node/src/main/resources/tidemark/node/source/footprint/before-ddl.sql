@@ -1,0 +1,68 @@
+-- Runs at the start of ALTER TABLE and DROP INDEX, for the three commands that cannot wait for their end. $1 is the caller's
+-- search path. A trigger is not told what such a command is about, so this reads its text. That only ever closes a table:
+-- a wrong guess costs a new copy, and never a wrong answer.
+#variable_conflict use_column
+DECLARE
+  _text text;
+  _table oid;
+  _until timestamptz := clock_timestamp() + interval '1 s';
+BEGIN
+  GET DIAGNOSTICS _text = PG_CONTEXT;
+  -- The first lines are this function, the trigger's call of it, and the trigger.
+  _text := coalesce(substring(_text FROM '^(?:[^\n]*\n){3}(.*)'), '');
+  _text := CASE WHEN _text = '' THEN current_query()
+                WHEN _text ^@ 'SQL function "' THEN (SELECT string_agg(prosrc, ';') FROM pg_proc WHERE proname = split_part(_text, '"', 2))
+                ELSE regexp_replace(_text, '^SQL statement "(.*?)"\n(?:PL/|SQL function).*$', '\1') END;
+  IF lower(_text COLLATE "C") NOT LIKE ALL ('{%unlogged%,%expression%,%concurrently%}') OR {name}.is_own_ddl() THEN
+    RETURN;
+  END IF;
+  _text := regexp_replace(_text, '("[^"]*")|--[^\n]*(\n)|/\*(?:[^*]|\*(?!/))*\*/', '\1 ', 'g');
+
+  FOR _table IN
+    WITH RECURSIVE named(oid, action) AS (
+      SELECT c.oid, lower(coalesce(found[2], 'drop index'))
+      FROM (SELECT regexp_matches(_text, '\malter\s+table\s+(?:if\s+exists\s+)?(?:only\s*\(?\s*)?((?:"[^"]*"|\s*\.\s*|[^\s"*;.()])+)[^;]*'
+                                         '\m(unlogged|expression(?=\s+as)|detach(?=[^;]*\mconcurrently))\M', 'gi')
+            UNION ALL SELECT regexp_matches(_text, '\mdrop\s+index\s+concurrently\s+(?:if\s+exists\s+)?((?:"[^"]*"|\s*\.\s*|[^\s";.])+)', 'gi')
+           ) matches(found), parse_ident(found[1], false) parts, LATERAL (
+        -- The first of that name in the search path. Our own path has the wrong "$user", so that schema counts too.
+        SELECT c.oid, relowner, nspname, rank() OVER (ORDER BY array_position($1, nspname)) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE relname = parts[cardinality(parts)]::name AND coalesce(nspname = parts[cardinality(parts) - 1]::name, true)) c
+      -- The command's own check of ownership comes later.
+      WHERE (rank = 1 OR nspname IN (session_user, current_setting('role'))) AND pg_has_role(session_user, relowner, 'MEMBER')
+      UNION
+      SELECT inhrelid, action FROM named JOIN pg_inherits ON inhparent = oid AND action = 'expression')
+    SELECT c.oid FROM named JOIN pg_class c ON c.oid = coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = named.oid AND indisreplident), named.oid)
+    WHERE CASE action WHEN 'detach' THEN relkind = 'p'
+                      WHEN 'drop index' THEN $2 = 'DROP INDEX' AND relkind = 'r' AND {published_as} <> 0
+                      WHEN 'expression' THEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v')
+                      ELSE relkind = 'r' AND relpersistence = 'p' END
+      AND (action = 'drop index') = ($2 = 'DROP INDEX')
+    UNION
+    -- An old snapshot does not see a newer table, but the name still leads to it.
+    SELECT to_regclass(concat(quote_ident(schema) || '.', found[1]))
+    FROM regexp_matches(_text, '\malter\s+table\s+(?:if\s+exists\s+)?(?:only\s+)?((?:"[^"]*"|[^\s"*;()])+)[^;]*\mset\s+unlogged\M', 'gi') found,
+         unnest(CASE WHEN cardinality(parse_ident(found[1], false)) > 1 THEN '{NULL}' ELSE $1 END) schema,
+         to_regclass(concat(quote_ident(schema) || '.', found[1])) newer
+    WHERE current_setting('transaction_isolation') <> 'read committed' AND newer IS NOT NULL AND NOT EXISTS (
+      SELECT FROM pg_class WHERE oid = newer AND relname = (parse_ident(found[1], false))[cardinality(parse_ident(found[1], false))])
+      AND has_table_privilege(session_user, newer, 'TRUNCATE')
+  LOOP
+    IF $2 = 'DROP INDEX' THEN
+      -- DROP INDEX CONCURRENTLY commits the loss of a replica identity long before its end, and refuses to run in a transaction
+      -- that has written anything. So this lock asks Tidemark's own connection to take the table out of the publication.
+      PERFORM pg_try_advisory_xact_lock_shared({request_lock}, _table::int4);
+      WHILE clock_timestamp() < _until AND (SELECT {published_as} <> 0 FROM pg_class c WHERE oid = _table) LOOP
+        PERFORM pg_sleep(0.01);
+      END LOOP;
+    ELSIF (SELECT relkind = 'p' FROM pg_class WHERE oid = _table LIMIT 1) THEN
+      -- The first transaction of DETACH CONCURRENTLY hides the partition, and ends without an event.
+      PERFORM {name}.announce('Close', json_build_object('tables', ARRAY[_table::int4], 'cause', 'DETACHING', 'detail', ''));
+    ELSE
+      -- PostgreSQL refuses SET UNLOGGED for a published table, and SET EXPRESSION for its virtual columns.
+      PERFORM {name}.unpublish(_table);
+    END IF;
+  END LOOP;
+EXCEPTION WHEN OTHERS THEN
+  NULL; -- All of this is undone, and the command fares as it would have without it.
+END

@@ -1,0 +1,13 @@
+-- The version of each relation that is replicated or published. Under the id 0 comes one version for the names of all
+-- schemas, and for the types and collations whose OIDs are the parameter.
+SELECT c.oid::int4, {version} # hashtext(kind)
+FROM pg_class c, LATERAL (SELECT {kind} OFFSET 0) judged(kind)
+WHERE c.relkind IN ('r', 'p', 'f') AND (kind <> 'NOT_REPLICATED' OR {published_as} <> 0)
+UNION ALL
+SELECT 0, hashtextextended(concat(
+  ARRAY(SELECT concat(oid, nspname) FROM pg_namespace WHERE NOT nspname ^@ 'pg_' ORDER BY oid),
+  ARRAY(SELECT concat(id,
+    (SELECT concat(xmin, ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = typrelid ORDER BY attnum)) FROM pg_type WHERE oid = id),
+    ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = id ORDER BY enumsortorder),
+    (SELECT xmin FROM pg_collation WHERE oid = id))
+    FROM unnest(?::int4[]::oid[]) id)), 0)
