@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import tidemark.core.ProblemException;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Change;
 import tidemark.core.log.CorruptException;
@@ -13,6 +14,7 @@ import tidemark.core.log.Fragment;
 import tidemark.core.log.Item;
 import tidemark.core.log.LargeValue;
 import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.TableFailureException;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 
@@ -30,12 +32,15 @@ public final class Batch {
 
   private record Deferral(int channel, int table) {}
 
+  private record TableWork(TableBatch rows, Lsn firstCommit) {}
+
   private final Catalog catalog;
   private final Map<Integer, Table> byId;
+  private final Map<Integer, Lsn> quarantined;
   private final Map<Deferral, ByteWriter> deferred = new LinkedHashMap<>();
 
   /** Sorted, so that all transactions take their table locks in one order. */
-  private final Map<Integer, TableBatch> tables = new TreeMap<>();
+  private final Map<Integer, TableWork> tables = new TreeMap<>();
 
   private final List<Stage.Step> steps = new ArrayList<>();
   private final List<Ahead> fragments = new ArrayList<>();
@@ -45,8 +50,21 @@ public final class Batch {
 
   /** {@code byId} has the catalog's tables. */
   public Batch(Catalog catalog, Map<Integer, Table> byId) {
+    this(catalog, byId, Map.of());
+  }
+
+  /** {@code quarantined} has, for some tables, the commit from which their changes are skipped. */
+  public Batch(Catalog catalog, Map<Integer, Table> byId, Map<Integer, Lsn> quarantined) {
     this.catalog = catalog;
     this.byId = byId;
+    this.quarantined = quarantined;
+  }
+
+  /** Whether the table refuses those who read at this commit, so that it needs none of its rows. */
+  boolean skips(int table, Lsn commit) {
+    return !quarantined.isEmpty()
+        && quarantined.containsKey(table)
+        && commit.covers(quarantined.get(table));
   }
 
   Catalog catalog() {
@@ -58,7 +76,9 @@ public final class Batch {
    * that are yet to come, so they are deferred; if no copy has begun, its snapshot will have them.
    */
   void addToClosed(int channel, Change change, Item.Part part) {
-    if (catalog.isStale(change.table())) {
+    boolean copied =
+        change.kind() == Change.Kind.LOAD || change.kind() == Change.Kind.LOAD_FRAGMENT;
+    if (catalog.isStale(change.table()) || (copied && skips(change.table(), part.commit().lsn()))) {
       return;
     }
     if (change.kind() == Change.Kind.LOAD_FRAGMENT) {
@@ -90,8 +110,16 @@ public final class Batch {
       add(new Stage.HandOver(table, change.row(), change.handover(), commit));
       return 0;
     }
-    return tables.computeIfAbsent(table.id(), id -> TableBatch.of(table)).add(change, commit)
-        + change.row().largeBytes();
+    TableWork work =
+        tables.computeIfAbsent(table.id(), id -> new TableWork(TableBatch.of(table), commit));
+    if (!commit.covers(work.firstCommit())) {
+      tables.put(table.id(), new TableWork(work.rows(), commit));
+    }
+    try {
+      return work.rows().add(change, commit) + change.row().largeBytes();
+    } catch (ProblemException e) {
+      throw new TableFailureException(table.id(), commit, e.problems());
+    }
   }
 
   void add(Stage.Step step) {
@@ -108,14 +136,42 @@ public final class Batch {
   }
 
   public List<Writes> writes() {
-    return tables.values().stream().map(TableBatch::writes).toList();
+    return tables.values().stream().map(work -> work.rows().writes()).toList();
+  }
+
+  /** For each table that it writes or reads, the earliest commit that needs that. */
+  public Map<Integer, Lsn> firstCommits() {
+    Map<Integer, Lsn> first = new TreeMap<>();
+    tables.forEach((id, work) -> first.put(id, work.firstCommit()));
+    for (Stage.Step step : steps) {
+      if (step instanceof Stage.HandOver hand) {
+        first.merge(hand.table().id(), hand.commit(), Lsn::min);
+      }
+    }
+    return first;
+  }
+
+  /** What it does to one table, for finding out why it failed. */
+  public Batch only(int table) {
+    Batch alone = new Batch(catalog, byId);
+    alone.fragments.addAll(fragments);
+    if (tables.containsKey(table)) {
+      alone.tables.put(table, tables.get(table));
+    }
+    steps.stream()
+        .filter(step -> step instanceof Stage.HandOver hand && hand.table().id() == table)
+        .forEach(alone.steps::add);
+    return alone;
   }
 
   /** If not, the two batches' writes have the same outcome in either order, and at once. */
   public boolean sharesRowsWith(Batch other) {
     return tables.keySet().stream()
         .filter(other.tables::containsKey)
-        .anyMatch(id -> !Collections.disjoint(tables.get(id).keys(), other.tables.get(id).keys()));
+        .anyMatch(
+            id ->
+                !Collections.disjoint(
+                    tables.get(id).rows().keys(), other.tables.get(id).rows().keys()));
   }
 
   public List<Stage.Step> steps() {

@@ -62,7 +62,10 @@ public interface Stage {
   /** The stream's first chunk with a number above {@code after}. */
   Optional<Staged> nextChunk(int channel, long stream, long after);
 
-  /** The row that another channel, or this one, has handed over under that name, once it has. */
+  /**
+   * The row that another channel, or this one, has handed over under that name, once it has. It has
+   * no columns if that channel did not have it.
+   */
   Optional<Tuple> handedOver(long handover);
 
   /** A change to the stage. A batch makes them in order, after its writes to rows. */
@@ -82,6 +85,9 @@ public interface Stage {
 
   /** Copies the current row with this key, and keeps it until {@code commit} is published. */
   record HandOver(Table table, Tuple key, long handover, Lsn commit) implements Step {}
+
+  /** Tells the new key's channel not to wait for a row, since its table is in quarantine here. */
+  record LoseHandover(long handover, Lsn commit) implements Step {}
 
   /** Adds a chunk to the end of a deferred stream. */
   record Defer(int channel, long stream, byte[] encoded) implements Step {}

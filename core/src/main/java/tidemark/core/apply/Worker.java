@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import tidemark.core.Invariant;
+import tidemark.core.Problem;
 import tidemark.core.gate.Clearance;
 import tidemark.core.log.Change;
 import tidemark.core.log.CorruptException;
@@ -18,6 +19,7 @@ import tidemark.core.log.Tail;
 import tidemark.core.log.Tuple;
 import tidemark.core.log.XidSnapshot;
 import tidemark.core.publish.Reach;
+import tidemark.core.quarantine.TableFailureException;
 import tidemark.core.schema.Closure;
 
 /** Applies one channel: in order, once, and only what the gate has cleared. */
@@ -261,11 +263,23 @@ public final class Worker {
   /** Returns whether the batch can take further changes. */
   private boolean applyChange(Change change, Lsn commit, Batch batch, Stage stage) {
     Invariant.check(change.kind() != Change.Kind.LOAD, "rows are loaded only into a closed table");
+    if (batch.skips(change.table(), commit)) {
+      if (change.kind() == Change.Kind.HAND_OVER) {
+        batch.add(new Stage.LoseHandover(change.handover(), commit));
+      }
+      ordinal++;
+      return true;
+    }
     Change whole = change;
     if (change.kind() == Change.Kind.TAKE_OVER) {
       Optional<Tuple> old = room > 0 ? stage.handedOver(change.handover()) : Optional.empty();
       if (old.isEmpty()) {
         return false; // The old key's channel is under the same gate, so it will get there.
+      }
+      if (old.get().columns() == 0) {
+        String message = "a row whose key the source changed is missing from its former channel";
+        throw new TableFailureException(
+            change.table(), commit, List.of(new Problem(message, "", "")));
       }
       room -= old.get().sizeBytes();
       whole = change.takenOver(old.get());

@@ -93,6 +93,27 @@ public record Catalog(
     return byName;
   }
 
+  public Catalog with(List<Table> tables, List<Parent> parents, List<Type> types) {
+    return new Catalog(tables, parents, types, closed, incompleteSince, naming);
+  }
+
+  /** The same, with these closures in place of any that those relations have. */
+  public Catalog closing(Map<Integer, Closure> closures) {
+    if (closures.isEmpty()) {
+      return this;
+    }
+    Map<Integer, Closure> all = new TreeMap<>(closed);
+    all.putAll(closures);
+    Moment since = incompleteSince;
+    for (Closure each : closures.values()) {
+      if (since.equals(Moment.ZERO)
+          || (!each.since().equals(Moment.ZERO) && since.covers(each.since()))) {
+        since = each.since();
+      }
+    }
+    return new Catalog(tables, parents, types, all, since, naming);
+  }
+
   /** The name that operators know a table or a parent by. */
   public String nameOf(int relation) {
     return table(relation)

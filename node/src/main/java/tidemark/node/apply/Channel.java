@@ -125,6 +125,11 @@ final class Channel {
     strikes++;
   }
 
+  /** The same after a failure whose cause has been removed, so that it does not count. */
+  void restart() {
+    claim = Optional.empty();
+  }
+
   Worker worker() {
     return claim.orElseThrow().worker();
   }

@@ -13,6 +13,7 @@ import tidemark.core.apply.Batch;
 import tidemark.core.apply.Progress;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Offset;
+import tidemark.core.quarantine.TableFailureException;
 import tidemark.node.Complaint;
 import tidemark.node.apply.write.ApplySession;
 import tidemark.node.apply.write.Backends;
@@ -44,7 +45,7 @@ final class Lane {
       Dispatcher.Turn turn = dispatcher.take();
       Optional<Relay.Leg> leg = Optional.empty();
       try {
-        leg = work(turn);
+        leg = workOrContain(turn);
       } catch (InterruptedException e) {
         throw e;
       } catch (Exception e) {
@@ -57,6 +58,16 @@ final class Lane {
         rest();
         dispatcher.finish(turn);
       }
+    }
+  }
+
+  private Optional<Relay.Leg> workOrContain(Dispatcher.Turn turn) throws Exception {
+    try {
+      return work(turn);
+    } catch (TableFailureException e) {
+      session.contain(e);
+      turn.channels().forEach(Channel::restart);
+      return Optional.empty();
     }
   }
 
@@ -104,7 +115,17 @@ final class Lane {
     } else if (turn.channels().size() == 1 && first.strikes == 0 && first.worker().mayFillAhead()) {
       return Optional.of(relay.add(batch, moved.get(first)));
     } else {
-      session.commit(batch, List.copyOf(moved.values()), turn.patient(), relay.last());
+      List<Position> positions = List.copyOf(moved.values());
+      try {
+        session.commit(batch, positions, turn.patient(), relay.last());
+      } catch (SQLException e) {
+        // With a relay, the channel first has to come back to this batch alone.
+        if (!Database.isRejection(e) || !relay.isEmpty() || !session.contain(batch, positions)) {
+          throw e;
+        }
+        turn.channels().forEach(Channel::restart);
+        return Optional.empty();
+      }
     }
     synchronized (this) {
       activity = Optional.empty();

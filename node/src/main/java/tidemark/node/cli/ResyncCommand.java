@@ -207,7 +207,7 @@ final class ResyncCommand implements Callable<Integer> {
     if (consistent.isEmpty() || !consistent.get().covers(asked)) {
       return consistent.map(early -> 0L);
     }
-    Catalog catalog = new Revisions(copy).at(consistent.get()).catalog();
+    Catalog catalog = new Revisions(copy).readableAt(consistent.get());
     List<Problem> failures = new ArrayList<>();
     for (int table : tables) {
       Closure closure = catalog.closed().get(table);

@@ -14,6 +14,7 @@ import tidemark.core.log.Moment;
 import tidemark.core.log.Tail;
 import tidemark.core.publish.Proposal;
 import tidemark.core.publish.Publisher;
+import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.node.cluster.CopyProgress;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Copy;
@@ -57,6 +58,7 @@ public final class CopyState {
   private volatile Lsn floor = Lsn.ZERO;
   private volatile Moment consistent = Moment.ZERO;
   private volatile long fence;
+  private volatile List<QuarantinedRelation> quarantined = List.of();
 
   CopyState(Copy copy, int allChannels) {
     this.copy = copy;
@@ -253,6 +255,15 @@ public final class CopyState {
   public boolean isAheadOf(CopyState other) {
     int order = consistent.lsn().compareTo(other.consistent.lsn());
     return order > 0 || (order == 0 && finishedBytes() > other.finishedBytes());
+  }
+
+  /** The tables and parents that this copy has closed by itself. */
+  public List<QuarantinedRelation> quarantined() {
+    return quarantined;
+  }
+
+  public void setQuarantined(List<QuarantinedRelation> now) {
+    quarantined = now;
   }
 
   public void fenced(long epoch) {

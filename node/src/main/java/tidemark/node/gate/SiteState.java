@@ -2,6 +2,7 @@ package tidemark.node.gate;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
 import tidemark.core.gate.Skew;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
+import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Closure;
 import tidemark.node.config.Config;
@@ -43,6 +45,7 @@ public final class SiteState {
   private volatile boolean open;
   private volatile Optional<DatabaseUri> head = Optional.empty();
   private volatile String headFailure = "";
+  private volatile List<QuarantinedRelation> quarantinedOnHead = List.of();
 
   SiteState(Site site, Config.Apply settings, int channels, Catalog first) {
     catalogs = new Catalogs(first, site.waitsForClosedTables());
@@ -55,6 +58,18 @@ public final class SiteState {
 
   public Catalogs catalogs() {
     return catalogs;
+  }
+
+  /** The catalog at an LSN, with what the head or a copy that it reads has quarantined closed. */
+  private Catalog readableAt(Lsn lsn) {
+    List<QuarantinedRelation> all = new ArrayList<>(quarantinedOnHead);
+    read.values().forEach(copy -> all.addAll(copy.quarantined()));
+    all.removeIf(each -> !lsn.covers(each.since().lsn()));
+    return QuarantinedRelation.closeIn(catalogs.at(lsn).catalog(), all);
+  }
+
+  public void setQuarantinedOnHead(List<QuarantinedRelation> now) {
+    quarantinedOnHead = now;
   }
 
   public Site site() {
@@ -135,7 +150,7 @@ public final class SiteState {
 
   /** The last moment up to this one at which no table was closed; zero if there was none. */
   public Moment lastWhole(Moment reached) {
-    return catalogs.at(reached.lsn()).catalog().lastWhole(reached);
+    return readableAt(reached.lsn()).lastWhole(reached);
   }
 
   /** What the site may publish once its shards have come this far. */
@@ -153,7 +168,7 @@ public final class SiteState {
 
   /** The tables that are closed at the {@link #frontier}, by name. */
   public Map<String, Closure> closures(Moment frontier) {
-    return catalogs.at(frontier.lsn()).catalog().closuresByName();
+    return readableAt(frontier.lsn()).closuresByName();
   }
 
   /** The number of the active head's turn, which every copy is to take as its fence. */

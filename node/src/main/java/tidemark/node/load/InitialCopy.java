@@ -74,7 +74,7 @@ public final class InitialCopy {
       load(scope, tables, meter, connections);
       snapshot.release();
       Catalog built = closeLeftOut(tables, since);
-      index(scope, built, meter, connections);
+      index(scope, since, meter, connections);
       storeDefinitions();
       LOG.info(
           "copied {} rows in {} ms, and kept {} from an earlier attempt",
@@ -111,18 +111,16 @@ public final class InitialCopy {
     meter.copy(scope, connections, tasks(resumed, TableCopy::loads));
   }
 
-  private void index(Scope scope, Catalog catalog, CopyMeter meter, int connections)
-      throws Exception {
+  private void index(Scope scope, Lsn since, CopyMeter meter, int connections) throws Exception {
     List<Task> indexes = new ArrayList<>();
     for (Loader loader : loaders.values()) {
-      indexes.addAll(loader.indexTasks(catalog));
+      indexes.addAll(loader.indexTasks());
     }
     meter.step(scope, "building the indexes", connections, indexes);
-    meter.step(
-        scope,
-        "analyzing",
-        connections,
-        tasks(loaders.values(), each -> each.analyzeTasks(catalog)));
+    for (Loader loader : loaders.values()) {
+      loader.quarantineRejected(since);
+    }
+    meter.step(scope, "analyzing", connections, tasks(loaders.values(), Loader::analyzeTasks));
   }
 
   private Catalog closeLeftOut(List<TableCopy> tables, Lsn since) throws SQLException {

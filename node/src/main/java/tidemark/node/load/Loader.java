@@ -3,7 +3,6 @@ package tidemark.node.load;
 import java.io.OutputStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -11,14 +10,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.postgresql.copy.PGCopyOutputStream;
 import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
-import tidemark.core.schema.Type;
 import tidemark.node.config.Copy;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
@@ -26,14 +24,10 @@ import tidemark.node.postgres.Sql;
 import tidemark.node.promote.definitions.DefinitionReading;
 import tidemark.node.promote.definitions.StoredDefinitions;
 import tidemark.node.replica.Installation;
-import tidemark.node.replica.layout.Difference;
 import tidemark.node.replica.layout.Indexes;
 import tidemark.node.replica.layout.Layout;
-import tidemark.node.replica.revision.Retirement;
-import tidemark.node.replica.revision.ReversibleScript;
+import tidemark.node.replica.quarantine.QuarantineTable;
 import tidemark.node.replica.revision.Revisions;
-import tidemark.node.replica.view.ShardView;
-import tidemark.node.replica.view.Views;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Task;
 
@@ -43,9 +37,6 @@ public final class Loader {
 
   /** What a server has to spare with its default settings. */
   private static final int INDEX_WORKERS = 7;
-
-  private static final String RETIRED_SCHEMAS =
-      "SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace WHERE nspname ~ '^tidemark_retired_[0-9]'";
 
   /** A {@code COPY} in progress. */
   public final class Load {
@@ -103,66 +94,80 @@ public final class Loader {
 
   private final Map<String, HintBits> hintBitsByTable = new ConcurrentHashMap<>();
 
+  /** By table, the error with which the server rejected some of its rows. */
+  private final Map<Integer, String> rejections = new ConcurrentHashMap<>();
+
+  private volatile ReducedCatalog created = ReducedCatalog.of(Catalog.EMPTY);
+  private volatile Set<Integer> reduced = Set.of();
+  private volatile boolean mayHaveTypes;
+
   public Loader(Scope scope, Copy copy, int attempt) {
     this.scope = scope;
     this.copy = copy;
     this.attempt = attempt;
+    mayHaveTypes = attempt > 1;
   }
 
   /**
    * Removes the tables of an earlier attempt, and creates them empty, except for some that are to
-   * be kept as they are. Their views refuse readers below {@code since}.
+   * be kept as they are. Their views refuse readers below {@code since}. What the server cannot
+   * create is put in quarantine.
    */
   public void create(Catalog catalog, Lsn since, List<Table> kept) throws SQLException {
-    Set<Integer> keptIds = kept.stream().map(Table::id).collect(Collectors.toSet());
-    pieces().forgetAllBut(keptIds);
-    execute("DROP TEXT SEARCH CONFIGURATION IF EXISTS " + Installation.DOOR);
-    execute(
-        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
-            + " AND application_name = 'tidemark reader' AND pg_has_role(usesysid, 'USAGE')");
-    // A shard has no view under the table's name: that would answer with a part of the rows.
-    Catalog shown = copy.behindHead() ? Catalog.EMPTY : catalog;
-    Views views = new Views(new Difference(Catalog.EMPTY, shown, Set.of()));
-    executeEach(fenced(views::clear));
-    String leftovers =
-        Sql.template(
-            Loader.class, "leftovers.sql", Map.of("kept", Arrays.toString(keptIds.toArray())));
-    executeEach(texts(leftovers));
-    executeEach(texts(RETIRED_SCHEMAS));
-    if (kept.stream().noneMatch(Table::mayUseOwnTypes)) {
-      createTypes(catalog);
-    }
-    for (Table table : catalog.tables()) {
-      Layout layout = new Layout(table);
-      execute(
-          (keptIds.contains(table.id()) ? "" : layout.create())
-              + (copy.behindHead() ? new ShardView(table).create(catalog, since) : ""));
-    }
-    executeEach(views.replace(since));
-    executeEach(texts(RETIRED_SCHEMAS));
-    execute(Revisions.begin(catalog, since));
-    execute(Installation.OPEN_DOOR);
+    create(created.following(catalog), since, kept);
   }
 
-  private void createTypes(Catalog catalog) throws SQLException {
-    if (attempt > 1) {
-      // The source's types may have changed since an earlier attempt made them. The views that
-      // refuse readers meanwhile would go with the old ones, so those are only moved aside.
-      List<Map.Entry<String, String>> types =
-          fenced(
-              session ->
-                  session.list(
-                      Sql.load(Loader.class, "own-types.sql"),
-                      row -> Map.entry(row.getString(1), row.getString(2))));
-      for (int i = 0; i < types.size(); i++) {
-        ReversibleScript steps = new ReversibleScript();
-        new Retirement(Lsn.ZERO, 0)
-            .retire(types.get(i).getKey(), i, List.of(types.get(i).getValue()), steps);
-        execute(steps.forward());
-      }
+  /** The same, beginning with what a peer could create. */
+  public void create(ReducedCatalog catalog, Lsn since, List<Table> kept) throws SQLException {
+    created = new StorageBuilder(this, copy.behindHead(), since).build(catalog, kept, mayHaveTypes);
+    mayHaveTypes = true;
+    reduced = created.reductions().keySet();
+    quarantineReduced(since);
+  }
+
+  /**
+   * Records what {@link #create} left out. It has to be done again after taking a peer's records.
+   */
+  public void quarantineReduced(Lsn since) throws SQLException {
+    fenced(
+        session -> {
+          session.execute(Revisions.replaceLatest(created));
+          new QuarantineTable(session).addReductions(created, since);
+          return since;
+        });
+  }
+
+  /** Whether the table's rows are wanted: it has been created in full, and none was rejected. */
+  public boolean accepts(Table table) {
+    return !reduced.contains(table.id()) && !rejections.containsKey(table.id());
+  }
+
+  /** Rethrows the failure, unless the server has rejected the table's rows. */
+  void reject(Table table, SQLException failure) throws SQLException {
+    if (!Database.isRejection(failure)) {
+      throw failure;
     }
-    for (Type type : catalog.types()) {
-      execute(type.statement());
+    rejections.putIfAbsent(table.id(), Database.firstLine(failure));
+  }
+
+  /**
+   * Puts the tables whose rows were rejected in quarantine. They are emptied and given their key,
+   * so that their storage is what later schema changes expect.
+   */
+  public void quarantineRejected(Lsn since) throws SQLException {
+    for (Table table : created.held().tables()) {
+      if (rejections.containsKey(table.id())) {
+        Layout layout = new Layout(table);
+        pieces().forgetRows(table);
+        execute("TRUNCATE " + layout.versions());
+        pieces().once(table, 0, layout.indexes().key());
+        fenced(
+            session -> {
+              new QuarantineTable(session)
+                  .add(created.source(), table.id(), since, rejections.get(table.id()));
+              return table;
+            });
+      }
     }
   }
 
@@ -182,7 +187,7 @@ public final class Loader {
   }
 
   public void forgetCatalog() throws SQLException {
-    execute("DELETE FROM tidemark_data.catalog");
+    execute("DELETE FROM tidemark_data.catalog; DELETE FROM tidemark_data.quarantine");
   }
 
   public Load begin(String table, String copyStatement) throws SQLException {
@@ -193,7 +198,8 @@ public final class Loader {
    * One task for each index, largest table first; they may run side by side. A build gets its
    * parallel workers as it starts or never, so each asks only for its share of them.
    */
-  public List<Task> indexTasks(Catalog catalog) throws SQLException {
+  public List<Task> indexTasks() throws SQLException {
+    Catalog catalog = created.held();
     Map<Table, Double> bytes = new HashMap<>();
     double all = 1;
     for (Table table : catalog.tables()) {
@@ -208,11 +214,19 @@ public final class Loader {
       String share =
           "SET LOCAL max_parallel_maintenance_workers = %d; "
               .formatted(Math.round(INDEX_WORKERS * bytes.get(table) / all));
-      tasks.add(() -> pieces().once(table, 0, share + new Layout(table).indexes().key()));
+      tasks.add(() -> indexKey(table, share));
       IntStream.range(0, table.indexes().size())
           .forEach(i -> tasks.add(() -> index(table, i, share)));
     }
     return tasks;
+  }
+
+  private void indexKey(Table table, String settings) throws SQLException {
+    try {
+      pieces().once(table, 0, settings + new Layout(table).indexes().key());
+    } catch (SQLException e) {
+      reject(table, e);
+    }
   }
 
   private void index(Table table, int nth, String settings) throws SQLException {
@@ -227,20 +241,20 @@ public final class Loader {
   }
 
   /** These come after the indexes, whose expressions have statistics of their own. */
-  public List<Task> analyzeTasks(Catalog catalog) {
-    return catalog.tables().stream()
+  public List<Task> analyzeTasks() {
+    return created.held().tables().stream()
         .map(Layout::new)
         .flatMap(layout -> Stream.of(layout.current(), layout.versions()))
         .<Task>map(table -> () -> execute("ANALYZE " + table))
         .toList();
   }
 
-  private List<String> texts(String query) throws SQLException {
+  List<String> texts(String query) throws SQLException {
     return fenced(session -> session.texts(query));
   }
 
   /** Each in a transaction of its own: one for thousands of tables would run out of locks. */
-  private void executeEach(List<String> scripts) throws SQLException {
+  void executeEach(List<String> scripts) throws SQLException {
     for (String script : scripts) {
       execute(script);
     }

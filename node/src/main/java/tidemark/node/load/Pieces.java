@@ -120,6 +120,11 @@ public final class Pieces {
     loader.call("DELETE FROM tidemark_data.piece WHERE source_table = ?", table.id());
   }
 
+  void forgetRows(Table table) throws SQLException {
+    loader.call(
+        "DELETE FROM tidemark_data.piece WHERE source_table = ? AND piece >= 0", table.id());
+  }
+
   /** One of the pieces that are from the latest snapshot. */
   public Optional<Done> newest() throws SQLException {
     String query = "SELECT * FROM tidemark_data.piece WHERE piece >= 0 ORDER BY lsn DESC LIMIT 1";

@@ -110,7 +110,7 @@ final class TableCopy {
 
   List<Task> removals() {
     return targets.stream()
-        .filter(target -> !target.done().isEmpty())
+        .filter(target -> !target.done().isEmpty() && target.loader().accepts(table()))
         .<Task>map(target -> () -> target.loader().pieces().removeStale(table()))
         .toList();
   }
@@ -186,6 +186,7 @@ final class TableCopy {
   /** The copies that lack something of the piece, by horizon. Each commits by itself. */
   private Map<Long, List<Target>> behind(int piece) {
     return targets.stream()
+        .filter(target -> target.loader().accepts(table()))
         .filter(
             t -> !t.done().containsKey(piece) || !t.done().get(piece).lsn().equals(snapshot.lsn()))
         .collect(Collectors.groupingBy(target -> target.horizon(piece)));
@@ -249,7 +250,12 @@ final class TableCopy {
                 snapshot.lsn(),
                 snapshot.horizon(),
                 kept + dealer.rows());
-        target.loader().pieces().finish(loads.get(target.shard()), name, done, places);
+        try {
+          target.loader().pieces().finish(loads.get(target.shard()), name, done, places);
+        } catch (SQLException e) {
+          loads.get(target.shard()).abandon();
+          target.loader().reject(table(), e);
+        }
       }
       meter.copied(dealer.rows(), whole ? snapshot.size(table(), piece) : 0);
     }

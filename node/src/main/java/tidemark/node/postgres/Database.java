@@ -99,6 +99,17 @@ public final class Database {
     return "22P05".equals(failure.getSQLState()) || "22021".equals(failure.getSQLState());
   }
 
+  /**
+   * Whether the server refused a statement for what it says, or for the rows and objects that it
+   * meets. The others are about the connection, the transaction (classes 25 and 40), resources such
+   * as disk space (53), a cancellation (57), the operating system (58, except a missing library), a
+   * lock, or a worker that has been replaced.
+   */
+  public static boolean isRejection(SQLException failure) {
+    return !Objects.toString(failure.getSQLState(), "08000")
+        .matches("(08|25|28|40|53|57|F0)...|58(?!P01)...|55P03|TM001");
+  }
+
   /** The server's message, without the detail and the hint that the driver puts below it. */
   public static String firstLine(SQLException failure) {
     return String.valueOf(failure.getMessage()).lines().findFirst().orElse("");

@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.config.Config;
@@ -130,7 +132,10 @@ public final class Drain {
     to(target);
     for (long toldNanos = System.nanoTime() - TELL_NANOS; ; Thread.sleep(POLL_MILLIS)) {
       Survivors.Best best = survivors.best();
-      List<String> closed = best.shards().get(0).closed(best.reach().lsn());
+      Set<String> closed = new TreeSet<>();
+      for (Server shard : best.shards()) {
+        closed.addAll(shard.closed(best.reach().lsn()));
+      }
       if (closed.isEmpty()) {
         return;
       } else if (System.nanoTime() - toldNanos >= TELL_NANOS) {

@@ -22,6 +22,7 @@ import tidemark.node.promote.definitions.StoredDefinitions;
 import tidemark.node.promote.sequence.Sequences;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.head.HeadLayout;
+import tidemark.node.replica.quarantine.QuarantineTable;
 import tidemark.node.replica.revision.Revisions;
 import tidemark.node.setup.Setup;
 
@@ -52,7 +53,10 @@ final class Planning {
     Session first = chosen.copies().get(0).session();
     Setup setup = Setup.on(new Installation(first)).orElseThrow();
     Revisions.Entry revision = new Revisions(first).latest();
-    Catalog catalog = revision.catalog();
+    Catalog catalog = revision.source();
+    for (Server copy : chosen.copies()) {
+      catalog = new QuarantineTable(copy.session()).closeIn(catalog, lsn);
+    }
     DefinitionChoice definitions =
         basis.planned()
             ? DefinitionChoice.exact(catalog, basis.definitions())

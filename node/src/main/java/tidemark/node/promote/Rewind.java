@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import tidemark.core.apply.Writes;
 import tidemark.core.log.ByteReader;
@@ -21,6 +22,7 @@ import tidemark.node.postgres.Sql;
 import tidemark.node.replica.layout.Fragments;
 import tidemark.node.replica.layout.Layout;
 import tidemark.node.replica.layout.RowArray;
+import tidemark.node.replica.quarantine.QuarantineTable;
 import tidemark.node.replica.revision.Revisions;
 
 /**
@@ -58,7 +60,12 @@ public final class Rewind {
     Revisions revisions = new Revisions(session);
     List<Revisions.Entry> later = revisions.above(lsn);
     Catalog catalog = revisions.revertTo(lsn, behindHead);
-    for (Table table : catalog.tables()) {
+    // The storage of a table in quarantine may be damaged in any way, and is not promoted.
+    Set<Integer> quarantined =
+        new QuarantineTable(session).closeIn(Catalog.EMPTY, lsn).closed().keySet();
+    List<Table> whole =
+        catalog.tables().stream().filter(table -> !quarantined.contains(table.id())).toList();
+    for (Table table : whole) {
       if (later.stream().allMatch(entry -> keepsKey(table, catalog, entry.catalog()))) {
         tables.put(table.id(), table);
       } else {
@@ -67,7 +74,7 @@ public final class Rewind {
     }
     session.execute("SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off");
     removeInserted();
-    for (Table table : catalog.tables()) {
+    for (Table table : whole) {
       // Rolled back, so that only the tables that change stay locked.
       session.execute("SAVEPOINT looking");
       boolean changed =

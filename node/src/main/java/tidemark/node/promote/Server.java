@@ -154,13 +154,13 @@ final class Server {
 
   /** The tables that it is copying again. */
   List<String> closed(Lsn lsn) throws SQLException {
-    Catalog catalog = new Revisions(session).at(lsn).catalog();
+    Catalog catalog = new Revisions(session).readableAt(lsn);
     return catalog.closed().keySet().stream().map(catalog::nameOf).sorted().toList();
   }
 
   /** The last moment up to this one at which no table was closed; zero if there was none. */
   Moment lastWhole(Moment reach) throws SQLException {
-    return new Revisions(session).at(reach.lsn()).catalog().lastWhole(reach);
+    return new Revisions(session).readableAt(reach.lsn()).lastWhole(reach);
   }
 
   Published published() throws SQLException {

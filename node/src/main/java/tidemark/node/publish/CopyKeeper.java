@@ -81,6 +81,7 @@ public final class CopyKeeper {
       hub.cursorsChanged();
       return;
     }
+    session.watchQuarantine(state::setQuarantined);
     state.connected(builds, session.checkpoint(Proposal.NONE), session.floor());
     hub.placer().reconsider();
     announced = Optional.empty();

@@ -187,6 +187,7 @@ public final class HeadKeeper {
     Revisions.Entry revision = site.catalogs().at(next.lsn());
     boolean hasTables =
         session.follow(revision) && spares.have(revision, next, publisher.consistent());
+    site.setQuarantinedOnHead(session.quarantined());
     if (!site.canShow(next) || !next.covers(reached)) {
       site.closingIn(reached);
       term.hub().copyAdvanced(site);

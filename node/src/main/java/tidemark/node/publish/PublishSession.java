@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.publish.Proposal;
+import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.node.config.Site;
 import tidemark.node.gate.Checkpoint;
 import tidemark.node.postgres.Session;
@@ -17,6 +18,7 @@ import tidemark.node.postgres.Sql;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.Replica;
 import tidemark.node.replica.UnbuiltException;
+import tidemark.node.replica.quarantine.QuarantineTable;
 import tidemark.node.replica.revision.Revisions;
 import tidemark.node.task.Scope;
 
@@ -38,6 +40,8 @@ public final class PublishSession {
   private final Site site;
   private long catalogNumber = -1;
   private Lsn lastWhole = Lsn.ZERO;
+  private long quarantineFingerprint = Long.MIN_VALUE;
+  private Consumer<List<QuarantinedRelation>> quarantineListener = unused -> {};
 
   /** {@code catalogs} hears of the catalog at a consistent LSN before that LSN is returned. */
   public PublishSession(
@@ -81,9 +85,14 @@ public final class PublishSession {
     return session
         .first(
             CHECKPOINT,
-            row -> new Checkpoint(published(row), numbers(row, 4), numbers(row, 5)),
+            row -> new Checkpoint(published(row), numbers(row, 5), numbers(row, 6)),
             parameters(proposal, channels, channels))
         .orElseThrow();
+  }
+
+  /** {@code listener} hears of a change before an LSN that it bears on is returned. */
+  public void watchQuarantine(Consumer<List<QuarantinedRelation>> listener) {
+    quarantineListener = listener;
   }
 
   public Lsn floor() throws SQLException {
@@ -138,21 +147,28 @@ public final class PublishSession {
     Moment consistent = Session.moment(row);
     if (row.getLong(3) != catalogNumber) {
       catalogNumber = row.getLong(3);
-      Revisions.Entry entry = new Revisions(session).at(consistent.lsn());
+      Revisions.Entry entry = new Revisions(session).at(consistent.lsn()).ofSource();
       Lsn whole = entry.catalog().lastWhole(consistent).lsn();
       if (site.waitsForClosedTables()
           && !whole.equals(consistent.lsn())
           && !whole.equals(lastWhole)) {
         lastWhole = whole; // The site stops there, though this copy may have passed over it.
-        catalogs.accept(new Revisions(session).at(whole));
+        catalogs.accept(new Revisions(session).at(whole).ofSource());
       }
       catalogs.accept(entry);
+    }
+    if (row.getLong("quarantine") != quarantineFingerprint) {
+      quarantineFingerprint = row.getLong("quarantine");
+      quarantineListener.accept(new QuarantineTable(session).inForce());
     }
     return consistent;
   }
 
   private static String statement(String cursors) {
-    return Sql.template(PublishSession.class, "publish.sql", Map.of("cursors", cursors));
+    return Sql.template(
+        PublishSession.class,
+        "publish.sql",
+        Map.of("cursors", cursors, "quarantine", QuarantineTable.FINGERPRINT));
   }
 
   private static List<Long> numbers(ResultSet row, int column) throws SQLException {

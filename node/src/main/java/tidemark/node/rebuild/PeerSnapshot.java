@@ -6,6 +6,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
+import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Table;
 import tidemark.node.load.Loader;
 import tidemark.node.postgres.Pages;
@@ -17,6 +20,7 @@ import tidemark.node.replica.Installation;
 import tidemark.node.replica.Replica;
 import tidemark.node.replica.UnbuiltException;
 import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.quarantine.QuarantineTable;
 import tidemark.node.replica.revision.Revisions;
 import tidemark.node.task.Scope;
 
@@ -33,6 +37,7 @@ final class PeerSnapshot {
           "tidemark_data.fragment",
           "tidemark_data.inserted",
           "tidemark_data.arrival",
+          "tidemark_data.quarantine",
           "tidemark_data.catalog",
           "tidemark.definitions");
 
@@ -48,6 +53,7 @@ final class PeerSnapshot {
   private final Session holder;
   private final String exported;
   private final Revisions.Entry revision;
+  private final List<QuarantinedRelation> quarantined;
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
   PeerSnapshot(Scope scope, Replica peer) throws SQLException, UnbuiltException {
@@ -57,6 +63,7 @@ final class PeerSnapshot {
     holder.execute(Sql.BEGIN_SNAPSHOT);
     exported = holder.text("SELECT pg_export_snapshot()");
     revision = new Revisions(holder).latest();
+    quarantined = new QuarantineTable(holder).inForce();
     // A snapshot hides no DDL. With these locks, a barrier has to end us before it changes
     // anything.
     for (Table table : revision.catalog().tables()) {
@@ -76,11 +83,17 @@ final class PeerSnapshot {
     return revision;
   }
 
+  ReducedCatalog catalog() {
+    return ReducedCatalog.of(revision.source(), revision.catalog(), quarantined);
+  }
+
   /** Several threads may copy these at once. */
-  List<Piece> pieces() throws SQLException {
+  List<Piece> pieces(Predicate<Table> wanted) throws SQLException {
     List<String> tables = new ArrayList<>(BOOKKEEPING);
     for (Table table : revision.catalog().tables()) {
-      tables.addAll(List.of(new Layout(table).current(), new Layout(table).undo()));
+      if (wanted.test(table)) {
+        tables.addAll(List.of(new Layout(table).current(), new Layout(table).undo()));
+      }
     }
     List<Piece> pieces = new ArrayList<>();
     for (String table : tables) {

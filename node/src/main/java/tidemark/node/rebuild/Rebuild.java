@@ -103,19 +103,21 @@ final class Rebuild {
     LOG.info("building copy {} from {}", copy.name(), peer.name());
     Target target = begin(scope, copy);
     Loader loader = new Loader(scope, copy, target.attempt().attempt());
-    Catalog catalog = snapshot.revision().catalog();
-    loader.create(catalog, snapshot.revision().since(), List.of());
+    Lsn since = snapshot.revision().since();
+    loader.create(snapshot.catalog(), since, List.of());
     loader.forgetCatalog(); // The peer's come with its rows.
     int connections = InitialCopy.connections(config);
     try (CopyMeter meter = new CopyMeter("copy " + copy.name(), progress)) {
       List<Task> loads = new ArrayList<>();
-      for (PeerSnapshot.Piece piece : snapshot.pieces()) {
+      for (PeerSnapshot.Piece piece : snapshot.pieces(loader::accepts)) {
         meter.expect(piece.bytes());
         loads.add(() -> meter.copied(snapshot.copy(piece, loader), piece.bytes()));
       }
       meter.copy(scope, connections, loads);
-      meter.step(scope, "building the indexes", connections, loader.indexTasks(catalog));
-      meter.step(scope, "analyzing", connections, loader.analyzeTasks(catalog));
+      meter.step(scope, "building the indexes", connections, loader.indexTasks());
+      loader.quarantineReduced(since);
+      loader.quarantineRejected(since);
+      meter.step(scope, "analyzing", connections, loader.analyzeTasks());
     }
     snapshot.attach(target.installation(), target.attempt());
     LOG.info("copy {} is built", copy.name());

@@ -241,7 +241,7 @@ public final class Preparation {
     LOG.info("found a replica at {} but no queues; rebuilding them from the source", consistent);
     // The slot can trail the oldest catalog that is left, whose commit is as good a place to begin.
     Revisions.Entry revision = new Revisions(installation.session()).at(released);
-    Setup setup = earlier.withNewQueues(released.max(revision.since()), revision.catalog());
+    Setup setup = earlier.withNewQueues(released.max(revision.since()), revision.source());
     for (Target target : targets) {
       target.attach(setup);
     }

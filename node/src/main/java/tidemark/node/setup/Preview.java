@@ -46,7 +46,7 @@ public record Preview(boolean inForce, Plan plan, Catalog catalog, List<Script> 
       if (setup.isEmpty()) {
         return Optional.empty();
       }
-      Catalog now = new Revisions(installation.session()).at(Lsn.MAX).catalog();
+      Catalog now = new Revisions(installation.session()).at(Lsn.MAX).source();
       return Optional.of(new Preview(true, setup.get().plan(), now, List.of()));
     } catch (SQLException e) {
       return Optional.empty(); // A plan can be made before there is a replica.

@@ -20,4 +20,5 @@ SET (durable_lsn, durable_micros, lsn, micros) = (
 FROM proposal p
 WHERE c.writer >= (SELECT writer FROM tidemark.consistent ORDER BY writer DESC LIMIT 1)
 RETURNING c.durable_lsn, c.durable_micros,
-          (SELECT number FROM tidemark_data.catalog WHERE lsn <= c.durable_lsn ORDER BY number DESC LIMIT 1){cursors}
+          (SELECT number FROM tidemark_data.catalog WHERE lsn <= c.durable_lsn ORDER BY number DESC LIMIT 1),
+          {quarantine} AS quarantine{cursors}

@@ -78,9 +78,11 @@ CREATE TABLE tidemark_data.sequences (one bool PRIMARY KEY DEFAULT true, lsn int
 -- The catalog as of each commit that changed it. Until that is published, "revert" takes the storage
 -- back to the one before; "renewed" names the tables that got new storage, and "touched" the views that
 -- have to be made again. The views have the names and columns of the last catalog that is "shown".
+-- "source" is empty, unless this copy could not create all of the source's catalog and holds a reduced one.
 CREATE TABLE tidemark_data.catalog (
   number int8 PRIMARY KEY, lsn int8 NOT NULL, catalog text NOT NULL,
-  revert text NOT NULL DEFAULT '', renewed int4[] NOT NULL DEFAULT '{}', touched int4[] NOT NULL DEFAULT '{}', shown bool NOT NULL DEFAULT true);
+  revert text NOT NULL DEFAULT '', renewed int4[] NOT NULL DEFAULT '{}', touched int4[] NOT NULL DEFAULT '{}', shown bool NOT NULL DEFAULT true,
+  source text NOT NULL DEFAULT '');
 
 -- The last barrier that each channel has come to; as channel -1, the last that all may pass.
 CREATE TABLE tidemark_data.arrival (channel int PRIMARY KEY, barrier int8 NOT NULL);
@@ -153,11 +155,18 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION tidemark_data.refuse() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+CREATE FUNCTION tidemark_data.refuse(name text, relation int4) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
+  PERFORM tidemark.complete(name, ARRAY[relation]);
   RAISE 'a shard cannot serve this snapshot' USING ERRCODE = '40001',
     DETAIL = 'The shard is behind, the snapshot is older than the retention, or the head has been replaced.',
     HINT = 'Try again. A transaction of several statements needs REPEATABLE READ.';
+END $$;
+
+-- What a head reads of a table that this shard could not create.
+CREATE FUNCTION tidemark_data.refuse_rows(name text, relation int4) RETURNS SETOF record LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  PERFORM tidemark_data.refuse(name, relation);
 END $$;
 
 -- Indexes the rows of a keyless table by their text, which every type has. The settings make it the

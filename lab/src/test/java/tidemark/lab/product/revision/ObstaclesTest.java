@@ -139,14 +139,20 @@ class ObstaclesTest {
 
   @SideBySide
   @Test
-  void aRowRemovedFromTheReplicaStopsItLoudly() {
+  void aRowRemovedFromTheReplicaIsReportedAndItsTableCopiedAgain() {
     try (Replication replication = Replication.of(SCHEMA)) {
       replication.catchUp();
       String storage = currentTable(replication.replica(), "t");
       replication.replica().execute("DELETE FROM " + storage + " WHERE k = 2");
       replication.source().execute("UPDATE t SET v = 0; INSERT INTO witness VALUES (1)");
-      replication.assertStoppedBecause("missing from table public.t");
-      assertThat(replication.replica().rows("TABLE witness")).isEmpty();
+      replication.catchUp();
+      assertThat(replication.replica().rows("TABLE witness")).hasSize(1);
+      assertThat(refusal(replication.replica(), "SELECT 1 / (count(*) / 2) FROM t WHERE v = 0"))
+          .as("both rows, or none")
+          .isIn("40001", "");
+      assertThat(replication.run().log()).contains("missing from table public.t");
+      replication.awaitOpen();
+      replication.assertSame();
     }
   }
 

@@ -7,9 +7,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import tidemark.core.Problem;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.Stage;
 import tidemark.core.log.Tuple;
+import tidemark.core.quarantine.TableFailureException;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.Position;
@@ -71,7 +73,7 @@ public final class ApplySession implements Stage {
   /** For channels that have been claimed by now. */
   public Batch newBatch() {
     Barriers.Current current = barriers.current();
-    return new Batch(current.catalog(), current.tables());
+    return new Batch(current.catalog(), current.tables(), current.quarantined());
   }
 
   @Override
@@ -103,7 +105,7 @@ public final class ApplySession implements Stage {
         previous.get();
         script.advance(positions, epoch, patience);
       }
-      script.commit(batch.steps());
+      script.steps(batch.steps()).commit();
     } catch (ExecutionException e) {
       session.execute("ROLLBACK");
       throw e;
@@ -113,6 +115,30 @@ public final class ApplySession implements Stage {
       }
       throw e;
     }
+  }
+
+  /**
+   * For a batch that the server has rejected. Returns whether that was the fault of some tables or
+   * indexes, which are now out of the way.
+   */
+  public boolean contain(Batch batch, List<Position> positions) throws SQLException {
+    try {
+      return new FailedBatchAnalysis(session, barriers, epoch).removeCauses(batch, positions);
+    } catch (SQLException e) {
+      if (!Database.isAway(e)) {
+        session.execute("ROLLBACK");
+      }
+      throw e;
+    }
+  }
+
+  public void contain(TableFailureException failure) throws SQLException {
+    Problem problem = failure.problems().get(0);
+    new FailedBatchAnalysis(session, barriers, epoch)
+        .quarantine(
+            failure.table(),
+            failure.commit(),
+            (problem.message() + ". " + problem.detail()).strip());
   }
 
   @Override

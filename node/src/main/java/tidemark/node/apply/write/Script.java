@@ -92,7 +92,12 @@ final class Script {
     return this;
   }
 
-  void commit(List<Stage.Step> steps) throws SQLException {
+  void commit() throws SQLException {
+    add("COMMIT");
+    flush();
+  }
+
+  Script steps(List<Stage.Step> steps) throws SQLException {
     for (Stage.Step step : steps) {
       if (step instanceof Stage.Revise revise) {
         flush();
@@ -101,8 +106,7 @@ final class Script {
         addStep(step);
       }
     }
-    add("COMMIT");
-    flush();
+    return this;
   }
 
   void flush() throws SQLException {
@@ -136,6 +140,11 @@ final class Script {
       add(DEFER, defer.channel(), defer.stream(), defer.encoded(), defer.channel(), defer.stream());
     } else if (step instanceof Stage.Arrive arrive) {
       add(Barriers.ARRIVE, arrive.channel(), arrive.barrier());
+    } else if (step instanceof Stage.LoseHandover lost) {
+      add(
+          "INSERT INTO tidemark_data.handover VALUES (?, ?, '{}')",
+          lost.handover(),
+          lost.commit().bits());
     } else if (step instanceof Stage.HandOver hand) {
       RowArray key = RowArray.of(List.of(new Writes.Version(hand.key(), Lsn.ZERO, Lsn.MAX)));
       add(

@@ -34,6 +34,7 @@ import tidemark.node.publish.HeadKeeper;
 import tidemark.node.publish.PublishSession;
 import tidemark.node.queue.Ledgers;
 import tidemark.node.rebuild.CopyBuilder;
+import tidemark.node.rebuild.QuarantineRecovery;
 import tidemark.node.replica.Replica;
 import tidemark.node.replica.UnbuiltException;
 import tidemark.node.setup.Archive;
@@ -138,6 +139,7 @@ public final class GateRole {
       site.copies().forEach(copy -> new CopyBuilder(term, site, copy).start(scope));
     }
     together.countDown();
+    new QuarantineRecovery(term).start(scope);
   }
 
   /**

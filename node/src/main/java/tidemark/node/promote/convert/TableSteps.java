@@ -58,7 +58,7 @@ record TableSteps(Outline outline, Home home, Steps steps) {
   /** No table is better than one that lacks rows, under a name that its users trust. */
   void setAsideIncomplete() {
     for (String parent : outline.incompleteParents()) {
-      steps.require(Phase.CONVERT, "view " + parent, "DROP VIEW IF EXISTS " + parent + " CASCADE");
+      steps.require(Phase.CONVERT, "view " + parent, ifPresent("DROP VIEW " + parent + " CASCADE"));
       steps.leaveOut("table " + parent, "its partitions are not all there, or not all known");
     }
     for (Table table : outline.incomplete()) {
@@ -67,12 +67,20 @@ record TableSteps(Outline outline, Home home, Steps steps) {
       steps.require(
           Phase.CONVERT,
           "setting aside " + table.qualifiedName(),
-          "DROP VIEW IF EXISTS %s CASCADE; %s"
-              .formatted(Sql.name(table), home instanceof LocalTables ? keep : ""));
+          ifPresent("DROP VIEW " + Sql.name(table) + " CASCADE")
+              + (home instanceof LocalTables ? "; " + ifPresent(keep) : ""));
       steps.leaveOut(
           "table " + table.qualifiedName(),
           "it was being copied again; the rows that are there are in tidemark." + aside);
     }
+  }
+
+  /** A table may be closed because this server could not create it, or its name was taken. */
+  private static String ifPresent(String statement) {
+    return "DO "
+        + Sql.literal(
+            "BEGIN EXECUTE %s; EXCEPTION WHEN undefined_table OR wrong_object_type OR invalid_schema_name THEN NULL; END"
+                .formatted(Sql.literal(statement)));
   }
 
   void open(List<Relation> family, Phase phase) {

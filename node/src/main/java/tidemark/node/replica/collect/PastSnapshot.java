@@ -75,7 +75,7 @@ public final class PastSnapshot {
     String name = holder.text("SELECT pg_export_snapshot()");
     Revisions revisions = new Revisions(holder);
     Revisions.Entry then = revisions.at(lsn);
-    return new Taken(Sql.beginIn(name), then.catalog(), revisions.touchedSince(then));
+    return new Taken(Sql.beginIn(name), revisions.readableAt(lsn), revisions.touchedSince(then));
   }
 
   /** The relations that hold the versions of a table's rows. */

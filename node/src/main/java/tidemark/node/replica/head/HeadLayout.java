@@ -73,9 +73,7 @@ public record HeadLayout(
 
   /** For a promotion: the head may have got further than the LSN, or not yet as far. */
   public void revertTo(Session session, Catalog catalog, Lsn lsn) throws SQLException {
-    Catalog present =
-        Json.read(session.text("SELECT catalog FROM tidemark_data.head"), Catalog.class);
-    follow(session, new Difference(present, catalog, Set.of()), lsn);
+    new HeadMigrator(session, this).revertTo(catalog, lsn);
   }
 
   /**

@@ -5,12 +5,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
-import tidemark.core.schema.Catalog;
-import tidemark.node.Json;
+import tidemark.core.quarantine.ExponentialBackoff;
+import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
@@ -20,7 +19,7 @@ import tidemark.node.replica.Fitness;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.Promoted;
 import tidemark.node.replica.SiteLocaleCheck;
-import tidemark.node.replica.layout.Difference;
+import tidemark.node.replica.quarantine.QuarantineTable;
 import tidemark.node.replica.revision.Barriers;
 import tidemark.node.replica.revision.Eviction;
 import tidemark.node.replica.revision.Revisions;
@@ -36,6 +35,10 @@ public final class HeadSession {
   private final Duration silence;
   private final Eviction eviction;
   private Optional<Lsn> followed = Optional.empty();
+  private List<QuarantinedRelation> quarantined = List.of();
+
+  /** A head holds no rows, so it opens a quarantined table as soon as it can create it. */
+  private ExponentialBackoff retries = newRetries();
 
   /** What the head knows this session's gate by, once it has begun or resumed a turn. */
   private long keeper;
@@ -115,41 +118,42 @@ public final class HeadSession {
    * its LSN is published. Returns false if readers were in the way, and it has to be tried again.
    */
   public boolean follow(Revisions.Entry revision) throws SQLException {
-    if (followed.filter(lsn -> lsn.covers(revision.since())).isPresent()) {
+    boolean retry = !quarantined.isEmpty() && retries.isDue(System.nanoTime());
+    boolean has = followed.filter(lsn -> lsn.covers(revision.since())).isPresent();
+    if (has && !retry) {
       return true;
     }
+    if (retry) {
+      retries.tried(System.nanoTime());
+    }
     session.impatient(SILENCE).execute("BEGIN; " + Eviction.SHORT_SPELL);
-    Difference difference = new Difference(revision.catalog(), revision.catalog(), Set.of());
+    HeadMigrator migrator = new HeadMigrator(session, layout);
     Scope evicting = eviction.clearWayFor(session);
     try (evicting) {
-      Optional<String> older =
-          session.first(
-              "SELECT catalog FROM tidemark_data.head WHERE since <= ? AND (since, catalog) <> (?, ?) FOR UPDATE",
-              row -> row.getString(1),
-              revision.since().bits(),
-              revision.since().bits(),
-              Json.write(revision.catalog()));
-      if (older.isPresent()) {
-        difference =
-            new Difference(Json.read(older.get(), Catalog.class), revision.catalog(), Set.of());
-        layout.follow(session, difference, revision.since());
-        session.call(
-            "UPDATE tidemark_data.head SET since = ?, catalog = ?",
-            revision.since().bits(),
-            Json.write(revision.catalog()));
-      }
+      migrator.follow(revision, retry);
+      quarantined = new QuarantineTable(session).inForce();
       session.impatient(silence).execute("COMMIT");
     } catch (SQLException e) {
       if (!Database.isLockWait(e)) {
         throw Database.isAway(e) ? e : Barriers.cannotFollow("a schema change on its head", e);
       }
       session.impatient(silence).execute("ROLLBACK");
-      eviction.blocked(session, difference);
-      return false;
+      eviction.blocked(session, migrator.attempted());
+      return has;
     }
     eviction.succeeded();
-    followed = Optional.of(revision.since());
+    followed = has ? followed : Optional.of(revision.since());
+    retries = quarantined.isEmpty() ? newRetries() : retries;
     return true;
+  }
+
+  /** The tables and parents that the head could not create, as of the last {@link #follow}. */
+  public List<QuarantinedRelation> quarantined() {
+    return quarantined;
+  }
+
+  private static ExponentialBackoff newRetries() {
+    return new ExponentialBackoff(Duration.ofSeconds(1), Duration.ofSeconds(15), System.nanoTime());
   }
 
   public void ping() throws SQLException {

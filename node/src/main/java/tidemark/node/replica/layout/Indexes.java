@@ -1,14 +1,19 @@
 package tidemark.node.replica.layout;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.schema.Table;
+import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 
 /**
@@ -69,6 +74,54 @@ public final class Indexes {
     return complete;
   }
 
+  /** Writes some rows, and returns the error with which the server rejects them. */
+  @FunctionalInterface
+  public interface TrialWrite {
+    Optional<SQLException> run() throws SQLException;
+  }
+
+  /**
+   * Within a transaction: drops the indexes with which the write fails. Returns false if it fails
+   * without any of them too.
+   */
+  public boolean dropThoseThatFail(TrialWrite write) throws SQLException {
+    List<Built> all = new ArrayList<>(built(layout.current()));
+    all.addAll(built(layout.undo()));
+    if (all.isEmpty()) {
+      return false;
+    }
+    session.execute("LOCK " + layout.versions());
+    // Another worker may have dropped some while this one waited for the lock.
+    if (tryWithout(all, write).isPresent()) {
+      return false;
+    }
+    for (String definition : all.stream().map(Built::definition).distinct().toList()) {
+      Map<Boolean, List<Built>> suspect =
+          all.stream().collect(Collectors.partitioningBy(i -> i.definition().equals(definition)));
+      Optional<SQLException> failure = tryWithout(suspect.get(false), write);
+      if (failure.isPresent()) {
+        drop(suspect.get(true));
+        leaveOut(layout.table(), definition, failure.get());
+      }
+    }
+    return true;
+  }
+
+  private Optional<SQLException> tryWithout(List<Built> indexes, TrialWrite write)
+      throws SQLException {
+    session.execute("SAVEPOINT without");
+    drop(indexes);
+    Optional<SQLException> failure = write.run();
+    session.execute("ROLLBACK TO without; RELEASE without");
+    return failure;
+  }
+
+  private void drop(List<Built> indexes) throws SQLException {
+    for (Built index : indexes) {
+      session.execute("DROP INDEX IF EXISTS tidemark_data." + index.name());
+    }
+  }
+
   /** The ids of the tables that have such an index now. */
   public static Set<Integer> tablesWithAny(Session session) throws SQLException {
     return Set.copyOf(
@@ -108,12 +161,12 @@ public final class Indexes {
   }
 
   /**
-   * Rethrows the failure, unless the index needs a function, operator class or schema that is not
-   * here.
+   * Rethrows the failure, unless it is the index's own: it needs a function, operator class or
+   * schema that is not here, or fails on a row. Readers get the same answers without it.
    */
   public static void leaveOut(Table table, String definition, SQLException failure)
       throws SQLException {
-    if (!Objects.toString(failure.getSQLState(), "").matches("42...|3F000")) {
+    if (!Database.isRejection(failure)) {
       throw failure;
     }
     LOG.warn(

@@ -60,10 +60,13 @@ public record Routines(Layout layout) {
         .formatted(layout.current(), layout.undo(), columns("", parked), commit.bits());
   }
 
-  /** Takes the handover's name, its commit LSN, and the old key as a write. */
+  /**
+   * Takes the handover's name, its commit LSN, and the old key as a write. A row that is missing is
+   * handed over without columns, so that the new key's channel does not wait for ever.
+   */
   public String handOver() {
-    return ("INSERT INTO tidemark_data.handover SELECT h.name, h.until, ARRAY[%s]::text[]"
-            + " FROM (SELECT ?::int8, ?::int8) h(name, until), unnest(?::text[]::%s[]) n JOIN %s s ON %s")
+    return ("INSERT INTO tidemark_data.handover SELECT h.name, h.until, CASE WHEN s._tm_from IS NULL THEN '{}' ELSE ARRAY[%s]::text[] END"
+            + " FROM (SELECT ?::int8, ?::int8) h(name, until), unnest(?::text[]::%s[]) n LEFT JOIN %s s ON %s")
         .formatted(
             layout.each(this::setAside), writeType(), layout.current(), layout.keyMatch().same());
   }

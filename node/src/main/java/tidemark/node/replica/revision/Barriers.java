@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.core.apply.Stage;
 import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.revision.Revision;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
@@ -24,7 +25,7 @@ import tidemark.node.postgres.Sql;
 import tidemark.node.replica.layout.Difference;
 import tidemark.node.replica.layout.Fragments;
 import tidemark.node.replica.layout.Layout;
-import tidemark.node.replica.view.Views;
+import tidemark.node.replica.quarantine.QuarantineTable;
 import tidemark.node.task.Scope;
 
 /**
@@ -44,16 +45,21 @@ public final class Barriers {
   /** Stands in the table of arrivals, like a channel, once a barrier's revision has been made. */
   private static final int EVERYONE = -1;
 
-  /** A catalog, in the forms that each batch needs. */
+  /**
+   * The source's catalog, in the forms that each batch needs.
+   *
+   * @param quarantined for some tables, the commit from which their changes are skipped
+   */
   public record Current(
       long number,
       Catalog catalog,
       Map<Integer, Table> tables,
-      Map<Integer, String> applyFunctions) {}
+      Map<Integer, String> applyFunctions,
+      Map<Integer, Lsn> quarantined) {}
 
   private final boolean behindHead;
   private final Eviction eviction;
-  private volatile Current current = new Current(-1, Catalog.EMPTY, Map.of(), Map.of());
+  private volatile Current current = new Current(-1, Catalog.EMPTY, Map.of(), Map.of(), Map.of());
 
   /** The last barrier that is known to be over. */
   private volatile long passed;
@@ -83,13 +89,22 @@ public final class Barriers {
   /** Called whenever a channel may have come to stand beyond a barrier that we have not seen. */
   public synchronized void refresh(Session session) throws SQLException {
     Optional<Revisions.Entry> newer = new Revisions(session).latestAfter(current.number());
+    Map<Integer, Lsn> quarantined = new HashMap<>();
+    for (QuarantinedRelation each : new QuarantineTable(session).inForce()) {
+      quarantined.put(each.id(), each.since().lsn());
+    }
     if (newer.isPresent()) {
-      Catalog catalog = newer.get().catalog();
+      Catalog catalog = newer.get().source();
       Map<Integer, String> functions = new HashMap<>();
       for (Table table : catalog.tables()) {
         functions.put(table.id(), new Layout(table).routines().apply());
       }
-      current = new Current(newer.get().number(), catalog, catalog.tablesById(), functions);
+      current =
+          new Current(newer.get().number(), catalog, catalog.tablesById(), functions, quarantined);
+    } else {
+      Current old = current;
+      current =
+          new Current(old.number(), old.catalog(), old.tables(), old.applyFunctions(), quarantined);
     }
   }
 
@@ -124,16 +139,13 @@ public final class Barriers {
     Scope evicting = eviction.clearWayFor(session);
     try (evicting) {
       migrate(session, revision, step.commit());
-      if (revision instanceof Revision.End) {
-        show(session, revision, step.commit());
-      }
     } finally {
       if (!session.connection().isClosed()) {
         session.impatient(Duration.ofMillis(silence));
       }
     }
     if (revision instanceof Revision.Open
-        && !new Revisions(session).latest().catalog().isCopyingAny()) {
+        && !new Revisions(session).latest().source().isCopyingAny()) {
       session.execute(Fragments.DELETE_UNSPENT);
     }
     session.call(ARRIVE, EVERYONE, step.barrier());
@@ -159,34 +171,11 @@ public final class Barriers {
   }
 
   private void migrate(Session session, Revision revision, Lsn commit) throws SQLException {
-    Revisions revisions = new Revisions(session);
-    Revisions.Entry before = revisions.latest();
-    long number = before.number() + 1;
-    Migration migration = new Migration(session, behindHead, new Retirement(commit, number));
-    Difference difference = migration.plan(before.catalog(), revision.applyTo(before.catalog()));
-    if (!behindHead && Views.holdsNameOfNewType(session, difference)) {
-      show(session, revision, commit);
-    }
+    CopyMigrator migrator = new CopyMigrator(session, behindHead);
     try {
-      String revert = migration.run(difference, revisions.shown().catalog(), revision.fills());
-      if (!revert.isEmpty() || !difference.after().equals(before.catalog())) {
-        revisions.add(new Revisions.Entry(number, commit, difference.after()), revert, difference);
-      }
+      migrator.follow(revision, commit);
     } catch (SQLException e) {
-      throw explain(session, e, revision, difference);
-    }
-  }
-
-  private void show(Session session, Revision revision, Lsn commit) throws SQLException {
-    Revisions revisions = new Revisions(session);
-    Optional<Difference> difference = revisions.unshown();
-    if (difference.isPresent()) {
-      try {
-        new Migration(session, behindHead, new Retirement(commit, 0)).show(difference.get());
-        revisions.markShown();
-      } catch (SQLException e) {
-        throw explain(session, e, revision, difference.get());
-      }
+      throw explain(session, e, revision, migrator.attempted());
     }
   }
 
@@ -201,19 +190,17 @@ public final class Barriers {
       eviction.blocked(session, difference);
       return failure;
     }
-    return cannotFollow(revision.command(), failure);
+    making = Optional.empty();
+    return cannotFollow(named, failure);
   }
 
+  /** For a failure that closing tables does not get around, such as a full disk. */
   public static SQLException cannotFollow(String command, SQLException failure) {
-    String hint =
-        "2BP01".equals(failure.getSQLState())
-            ? "Drop your own views on the replica that are built on that table. Make them again afterwards."
-            : "Give the replica what it lacks, such as an extension or a collation, or remove what is in the way.";
     Problem problem =
         new Problem(
             "the replica cannot follow " + command,
             Database.firstLine(failure),
-            hint + " Tidemark then goes on by itself.");
+            "Fix this error on the replica. Tidemark then goes on by itself.");
     return new SQLException(problem.toString(), failure.getSQLState(), failure);
   }
 }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import tidemark.core.apply.Stage;
 import tidemark.core.log.Lsn;
 import tidemark.core.revision.Revision;
 import tidemark.core.schema.Catalog;
@@ -132,7 +131,6 @@ final class Migration {
         layout.routines().drop(), layout.routines().create(Retirement.parkedIn(session, layout)));
     retirement.retire(
         "TABLE", id, List.of(layout.versions(), layout.current(), layout.undo()), steps);
-    steps.add("DELETE FROM tidemark_data.stage WHERE stream = " + Stage.deferredStream(id), "");
   }
 
   private void alter(Table before, Table after, Map<Integer, String> fills) throws SQLException {

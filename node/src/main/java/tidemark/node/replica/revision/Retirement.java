@@ -50,7 +50,8 @@ public record Retirement(Lsn since, long number) {
 
   private static String move(String kind, String name, String schema) {
     if (!kind.equals("TYPE")) {
-      return "ALTER %s %s SET SCHEMA %s".formatted(kind, name, schema);
+      return "ALTER %s %s SET SCHEMA %s"
+          .formatted(kind.equals("TABLE") ? "TABLE IF EXISTS" : kind, name, schema);
     }
     Map<String, String> values = Map.of("type", Sql.literal(name), "schema", Sql.literal(schema));
     return "DO " + Sql.literal(Sql.template(Retirement.class, "move-type.sql", values));
@@ -100,7 +101,7 @@ public record Retirement(Lsn since, long number) {
 
   static List<String> parkedIn(Session session, Layout layout) throws SQLException {
     return session.texts(
-        "SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass AND attname ~ '^_tm_dropped_'",
+        "SELECT attname FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname ~ '^_tm_dropped_'",
         layout.versions());
   }
 

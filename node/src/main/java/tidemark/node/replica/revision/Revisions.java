@@ -8,12 +8,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.replica.layout.Difference;
+import tidemark.node.replica.quarantine.QuarantineTable;
 
 /**
  * A copy's catalogs: the one that its storage has now, and those before it, back to one that is
@@ -26,10 +28,30 @@ public final class Revisions {
    */
   static final String EXCLUSIVELY = "SELECT FROM tidemark_data.setup FOR NO KEY UPDATE";
 
-  private static final String SELECT = "SELECT number, lsn, catalog FROM tidemark_data.catalog ";
+  private static final String SELECT =
+      "SELECT number, lsn, catalog, source FROM tidemark_data.catalog ";
 
-  /** A catalog, and the commit that made it. */
-  public record Entry(long number, Lsn since, Catalog catalog) {}
+  /**
+   * A catalog, and the commit that made it.
+   *
+   * @param catalog what this copy's storage and views are made for
+   * @param source as capture has it. It differs only if the copy cannot create all of it.
+   */
+  public record Entry(long number, Lsn since, Catalog catalog, Catalog source) {
+    public Entry(long number, Lsn since, Catalog catalog) {
+      this(number, since, catalog, catalog);
+    }
+
+    /** As it is on every copy that could create all of it. */
+    public Entry ofSource() {
+      return new Entry(number, since, source);
+    }
+
+    /** Empty if it is the same as the catalog. */
+    String sourceJson() {
+      return source.equals(catalog) ? "" : Json.write(source);
+    }
+  }
 
   private final Session session;
 
@@ -57,6 +79,11 @@ public final class Revisions {
         .orElseThrow();
   }
 
+  /** The same as readers find it: with the relations that were in quarantine closed too. */
+  public Catalog readableAt(Lsn lsn) throws SQLException {
+    return new QuarantineTable(session).closeIn(at(lsn).source(), lsn);
+  }
+
   /** The tables of this entry that a later revision has closed, emptied or described otherwise. */
   public Set<Integer> touchedSince(Entry entry) throws SQLException {
     Set<Integer> touched = new HashSet<>();
@@ -80,20 +107,28 @@ public final class Revisions {
   }
 
   /** The statement that makes this the only catalog of a copy that is being built. */
-  public static String begin(Catalog catalog, Lsn since) {
-    return "DELETE FROM tidemark_data.catalog; INSERT INTO tidemark_data.catalog VALUES (1, %d, %s)"
-        .formatted(since.bits(), Sql.literal(Json.write(catalog)));
+  public static String begin(ReducedCatalog catalog, Lsn since) {
+    return "DELETE FROM tidemark_data.catalog; INSERT INTO tidemark_data.catalog VALUES (1, %d, ''); %s"
+        .formatted(since.bits(), replaceLatest(catalog));
+  }
+
+  /** The statement for a copy that is being built, and holds less than its peer. */
+  public static String replaceLatest(ReducedCatalog catalog) {
+    Entry entry = new Entry(0, Lsn.ZERO, catalog.held(), catalog.source());
+    return "UPDATE tidemark_data.catalog SET catalog = %s, source = %s WHERE number = (SELECT max(number) FROM tidemark_data.catalog)"
+        .formatted(Sql.literal(Json.write(entry.catalog())), Sql.literal(entry.sourceJson()));
   }
 
   void add(Entry entry, String revert, Difference difference) throws SQLException {
     session.call(
-        "INSERT INTO tidemark_data.catalog VALUES (?, ?, ?, ?, ?, ?, false)",
+        "INSERT INTO tidemark_data.catalog VALUES (?, ?, ?, ?, ?, ?, false, ?)",
         entry.number(),
         entry.since().bits(),
         Json.write(entry.catalog()),
         revert,
         array(difference.renewed()),
-        array(difference.views()));
+        array(difference.views()),
+        entry.sourceJson());
   }
 
   /**
@@ -142,6 +177,7 @@ public final class Revisions {
       migration.show(difference);
       session.execute("DELETE FROM tidemark_data.catalog WHERE " + above);
     }
+    new QuarantineTable(session).revertTo(lsn);
     return target.catalog();
   }
 
@@ -187,7 +223,12 @@ public final class Revisions {
   }
 
   private static Entry read(ResultSet row) throws SQLException {
+    Catalog catalog = Json.read(row.getString(3), Catalog.class);
+    String source = row.getString(4);
     return new Entry(
-        row.getLong(1), new Lsn(row.getLong(2)), Json.read(row.getString(3), Catalog.class));
+        row.getLong(1),
+        new Lsn(row.getLong(2)),
+        catalog,
+        source.isEmpty() ? catalog : Json.read(source, Catalog.class));
   }
 }

@@ -2,6 +2,7 @@ package tidemark.node.replica.view;
 
 import java.util.Map;
 import tidemark.node.postgres.Sql;
+import tidemark.node.replica.quarantine.QuarantineTable;
 
 /** What readers find in the schema {@code tidemark}, on a copy and on a head alike. */
 public final class ReaderSchema {
@@ -12,7 +13,8 @@ public final class ReaderSchema {
    * fan-out.sql}.
    */
   public static String functions(boolean onHead) {
-    return Sql.load(ReaderSchema.class, "readable.sql")
+    return QuarantineTable.installScript()
+        + Sql.load(ReaderSchema.class, "readable.sql")
         + Sql.load(ReaderSchema.class, "former-install.sql")
         + Sql.template(
             ReaderSchema.class, "fan-out.sql", Map.of("operator_cost", onHead ? "1" : "0.0025"));

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -93,10 +94,11 @@ public final class Views {
   }
 
   /** One statement for each view, which leaves no moment in which its name is unknown. */
-  public List<String> replace(Lsn since) {
-    return after.keySet().stream()
-        .map(id -> drop(after.get(id).qualified()) + "; " + create(id, since, ""))
-        .toList();
+  public Map<Integer, String> replace(Lsn since) {
+    Map<Integer, String> scripts = new LinkedHashMap<>();
+    after.forEach(
+        (id, view) -> scripts.put(id, drop(view.qualified()) + "; " + create(id, since, "")));
+    return scripts;
   }
 
   private static String drop(String view) {
@@ -187,12 +189,24 @@ public final class Views {
     View view = after.get(id);
     String arguments =
         "(%s, %d)".formatted(Sql.literal(view.schema() + "." + view.name()), floor.bits());
-    String readable = "";
+    String readable = shardGuard.isEmpty() ? unquarantined(id, view) : "";
     if (!floor.equals(Lsn.ZERO)) {
       readable += "AND (SELECT tidemark.readable" + arguments + ")\n";
       readable += shardGuard.isEmpty() ? "" : "AND tidemark.readable_planning" + arguments + "\n";
     }
     return readable;
+  }
+
+  /** Behind a head, the shards' views see to this. */
+  private String unquarantined(int id, View view) {
+    Set<Integer> relations = new TreeSet<>(Set.of(id));
+    difference.after().parents().stream()
+        .filter(parent -> parent.id() == id)
+        .forEach(parent -> relations.addAll(parent.members()));
+    return "AND (SELECT tidemark.complete(%s, '{%s}'))\n"
+        .formatted(
+            Sql.literal(view.schema() + "." + view.name()),
+            relations.stream().map(String::valueOf).collect(Collectors.joining(",")));
   }
 
   private static boolean isExtendedBy(View old, View next, Set<Integer> brokenTypes) {

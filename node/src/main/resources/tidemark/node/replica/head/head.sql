@@ -8,8 +8,9 @@ END $$;
 CREATE EXTENSION IF NOT EXISTS postgres_fdw SCHEMA pg_catalog;
 CREATE SCHEMA tidemark;
 CREATE SCHEMA tidemark_data;
+-- "source" is the catalog that it follows, and "catalog" as much of that as it could create.
 CREATE TABLE tidemark_data.head AS SELECT {replicator}::text AS replicator, {queues}::int8 AS queues,
-  {format} AS format, 0::int8 AS since, {catalog}::text AS catalog;
+  {format} AS format, 0::int8 AS since, {catalog}::text AS catalog, {catalog}::text AS source;
 
 -- Planning asks the shards for estimates, which fixes their snapshots. Under READ COMMITTED the head
 -- would then take a newer one to run the statement, with an LSN that the shards' do not reach.

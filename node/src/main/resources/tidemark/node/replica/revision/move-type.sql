@@ -1,9 +1,12 @@
 -- Moves a type to another schema. A range leaves its multirange and their constructors behind unless they are named.
 DECLARE
-  moved regtype := {type};
+  moved regtype := to_regtype({type});
   multirange regtype := (SELECT rngmultitypid FROM pg_range WHERE rngtypid = moved);
   constructor regprocedure;
 BEGIN
+  IF moved IS NULL THEN
+    RETURN;
+  END IF;
   FOR constructor IN SELECT objid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND deptype = 'i'
                      AND refclassid = 'pg_type'::regclass AND refobjid IN (moved, multirange) LOOP
     EXECUTE format('ALTER FUNCTION %s SET SCHEMA %s', constructor, {schema});

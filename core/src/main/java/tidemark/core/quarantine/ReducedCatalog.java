@@ -1,0 +1,231 @@
+package tidemark.core.quarantine;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Closure;
+import tidemark.core.schema.Parent;
+import tidemark.core.schema.Table;
+import tidemark.core.schema.Type;
+import tidemark.core.schema.TypeOid;
+
+/** The source's catalog, less what one server cannot create. Immutable. */
+public final class ReducedCatalog {
+  /** The form in which a relation is held, and the error that ruled out the full one. */
+  public record Reduction(StorageForm form, String error) {}
+
+  private final Catalog source;
+
+  /** As asked for. {@link #reductions} adds those that follow from {@link #omittedTypes}. */
+  private final Map<Integer, Reduction> requested;
+
+  /** Each with the error that the server gave for it, or for a type that it is built from. */
+  private final Map<Integer, String> omittedTypes;
+
+  private ReducedCatalog(
+      Catalog source, Map<Integer, Reduction> requested, Map<Integer, String> omittedTypes) {
+    this.source = source;
+    this.requested = requested;
+    this.omittedTypes = omittedTypes;
+  }
+
+  public static ReducedCatalog of(Catalog source) {
+    return new ReducedCatalog(source, Map.of(), Map.of());
+  }
+
+  /** What a server has stored: the source's catalog, the one it holds, and its quarantine. */
+  public static ReducedCatalog of(
+      Catalog source, Catalog held, Collection<QuarantinedRelation> quarantined) {
+    Map<Integer, Reduction> reductions = new TreeMap<>();
+    quarantined.stream()
+        .filter(each -> each.form() != StorageForm.FULL)
+        .forEach(each -> reductions.put(each.id(), new Reduction(each.form(), each.error())));
+    Set<Integer> present = held.types().stream().map(Type::id).collect(Collectors.toSet());
+    Map<Integer, String> omitted = new TreeMap<>();
+    source.types().stream()
+        .filter(type -> !present.contains(type.id()))
+        .forEach(type -> omitted.put(type.id(), lackOf(type)));
+    return new ReducedCatalog(source, reductions, omitted);
+  }
+
+  /** Stands for the error with which an earlier change failed to create the type. */
+  public static String lackOf(Type type) {
+    return "the replica could not create type " + type.name();
+  }
+
+  public Catalog source() {
+    return source;
+  }
+
+  /** The same reductions, of a later catalog. */
+  public ReducedCatalog following(Catalog later) {
+    return new ReducedCatalog(later, requested, omittedTypes);
+  }
+
+  /** Asks for these relations in full again, and with them for all types. */
+  public ReducedCatalog restoring(Set<Integer> relations) {
+    Map<Integer, Reduction> rest = reductions();
+    return rest.keySet().removeAll(relations) ? new ReducedCatalog(source, rest, Map.of()) : this;
+  }
+
+  /** Holds the relations in the next smaller form. Each keeps its first error. */
+  public ReducedCatalog reducing(Collection<Integer> relations, String error) {
+    Map<Integer, Reduction> now = reductions();
+    Map<Integer, Reduction> more = new TreeMap<>(requested);
+    for (int id : relations) {
+      Reduction earlier = now.getOrDefault(id, new Reduction(StorageForm.FULL, error));
+      more.put(id, new Reduction(earlier.form().next(), earlier.error()));
+    }
+    return new ReducedCatalog(source, more, omittedTypes);
+  }
+
+  ReducedCatalog withoutRelations(Collection<Integer> relations) {
+    Map<Integer, Reduction> more = new TreeMap<>(requested);
+    relations.forEach(id -> more.put(id, new Reduction(StorageForm.ABSENT, "")));
+    return new ReducedCatalog(source, more, omittedTypes);
+  }
+
+  /** Also leaves out the types that are built from them, and reduces the relations that use any. */
+  public ReducedCatalog withoutTypes(Collection<Integer> types, String error) {
+    Map<Integer, String> more = new TreeMap<>(omittedTypes);
+    types.forEach(id -> more.put(id, error));
+    return new ReducedCatalog(source, requested, more);
+  }
+
+  ReducedCatalog withAllTypes() {
+    return new ReducedCatalog(source, reductions(), Map.of());
+  }
+
+  /** The relations that are not held in full. */
+  public Map<Integer, Reduction> reductions() {
+    Map<Integer, Reduction> all = new TreeMap<>();
+    if (requested.isEmpty() && omittedTypes.isEmpty()) {
+      return all;
+    }
+    Map<Integer, String> omitted = allOmittedTypes();
+    source.tables().forEach(table -> note(table.id(), allColumns(table), omitted, all));
+    source.parents().forEach(parent -> note(parent.id(), parent.columns(), omitted, all));
+    return all;
+  }
+
+  /** A type of the same name that someone else has made must never stand in for the source's. */
+  private void note(
+      int id,
+      List<Table.Column> columns,
+      Map<Integer, String> omitted,
+      Map<Integer, Reduction> all) {
+    Optional.ofNullable(requested.get(id))
+        .or(
+            () ->
+                columns.stream()
+                    .flatMap(column -> Stream.of(column.typeOid(), column.collationOid()))
+                    .filter(omitted::containsKey)
+                    .findFirst()
+                    .map(type -> new Reduction(StorageForm.STAND_IN, omitted.get(type))))
+        .ifPresent(reduction -> all.put(id, reduction));
+  }
+
+  private Map<Integer, String> allOmittedTypes() {
+    Map<Integer, String> omitted = new TreeMap<>(omittedTypes);
+    for (Type type : source.types()) {
+      type.parts().stream()
+          .filter(omitted::containsKey)
+          .findFirst()
+          .ifPresent(part -> omitted.putIfAbsent(type.id(), omitted.get(part)));
+    }
+    return omitted;
+  }
+
+  public boolean omits(Type type) {
+    return !omittedTypes.isEmpty() && allOmittedTypes().containsKey(type.id());
+  }
+
+  /** The catalog that the server's storage and views are made for. */
+  public Catalog held() {
+    if (requested.isEmpty() && omittedTypes.isEmpty()) {
+      return source;
+    }
+    Map<Integer, Reduction> reductions = reductions();
+    Set<Integer> omitted = allOmittedTypes().keySet();
+    List<Table> tables = new ArrayList<>();
+    for (Table table : source.tables()) {
+      StorageForm form = formOf(table.id(), reductions);
+      if (form == StorageForm.FULL) {
+        tables.add(table);
+      } else if (form != StorageForm.ABSENT) {
+        tables.add(table.bare(reduce(allColumns(table), form, omitted)));
+      }
+    }
+    List<Parent> parents = new ArrayList<>();
+    for (Parent parent : source.parents()) {
+      StorageForm form = formOf(parent.id(), reductions);
+      if (form != StorageForm.ABSENT) {
+        parents.add(parent.with(reduce(parent.columns(), form, omitted), parent.members()));
+      }
+    }
+    List<Type> types = source.types().stream().filter(t -> !omitted.contains(t.id())).toList();
+    return close(source.with(tables, parents, types), reductions.keySet());
+  }
+
+  /** The catalog with these relations closed by a failure on the replica. */
+  public static Catalog close(Catalog catalog, Set<Integer> relations) {
+    Closure closure = Closure.of(Closure.Cause.REPLICA_FAILED, "");
+    return catalog.closing(relations.stream().collect(Collectors.toMap(id -> id, id -> closure)));
+  }
+
+  /** The table in a form that needs nothing but PostgreSQL itself. */
+  public static Table plain(Table table) {
+    return table.bare(reduce(allColumns(table), StorageForm.PLAIN, Set.of()));
+  }
+
+  /** The ids of all tables, and then those of the parents. */
+  public static List<Integer> relations(Catalog catalog) {
+    Set<Integer> parents = new HashSet<>(catalog.parents().stream().map(Parent::id).toList());
+    return Stream.concat(
+            catalog.tables().stream().map(Table::id).filter(id -> !parents.contains(id)),
+            catalog.parents().stream().map(Parent::id))
+        .toList();
+  }
+
+  private static StorageForm formOf(int relation, Map<Integer, Reduction> reductions) {
+    return reductions.containsKey(relation) ? reductions.get(relation).form() : StorageForm.FULL;
+  }
+
+  /** With the generated columns as ordinary ones. */
+  private static List<Table.Column> allColumns(Table table) {
+    List<Table.Column> columns = new ArrayList<>(table.columns());
+    table.computed().forEach(each -> columns.add(each.place(), each.asColumn()));
+    return columns;
+  }
+
+  /**
+   * Columns keep their types where they can, so that a reader's query is still valid and gets as
+   * far as being refused with an error to retry on.
+   */
+  private static List<Table.Column> reduce(
+      List<Table.Column> columns, StorageForm form, Set<Integer> omitted) {
+    List<Table.Column> reduced = new ArrayList<>();
+    for (Table.Column column : columns) {
+      boolean plain = form == StorageForm.PLAIN;
+      if (omitted.contains(column.typeOid()) || (plain && !TypeOid.isBuiltIn(column.typeOid()))) {
+        reduced.add(new Table.Column(column.number(), column.name(), TypeOid.TEXT, -1, "text"));
+      } else if (plain || omitted.contains(column.collationOid())) {
+        String type = column.type().split(" COLLATE ", 2)[0];
+        reduced.add(
+            new Table.Column(
+                column.number(), column.name(), column.typeOid(), column.typeModifier(), type));
+      } else {
+        reduced.add(column);
+      }
+    }
+    return reduced;
+  }
+}

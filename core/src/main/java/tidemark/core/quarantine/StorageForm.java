@@ -1,0 +1,17 @@
+package tidemark.core.quarantine;
+
+/** How much of a relation's definition a server holds. Each form asks less than the one before. */
+public enum StorageForm {
+  /** As the source describes it. */
+  FULL,
+  /** Closed and empty, with the right columns, but without key, indexes or generated values. */
+  STAND_IN,
+  /** The same, without collations, and with text for every type that is not built in. */
+  PLAIN,
+  /** Nothing, not even its name. */
+  ABSENT;
+
+  StorageForm next() {
+    return values()[Math.min(ordinal() + 1, ABSENT.ordinal())];
+  }
+}

@@ -1,0 +1,264 @@
+package tidemark.lab.product.revision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Copies.currentTable;
+import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.fixture.Replication.refusal;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tidemark.lab.product.fixture.Copies;
+import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Servers;
+import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.product.fixture.SteadyWriter;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
+import tidemark.lab.rig.Wait;
+
+/** A failure on the replica closes one table and its ancestors, and they open by themselves. */
+class QuarantineTest {
+  /** Such a row just fits a page on the source, and not with the replica's two extra columns. */
+  private static final String FULL_ROW =
+      IntStream.range(0, 1017)
+          .mapToObj(i -> "c" + i + " int8 DEFAULT 1")
+          .collect(Collectors.joining(", "));
+
+  private static final String SCHEMA =
+      """
+      CREATE TABLE witness (k serial PRIMARY KEY);
+      CREATE TABLE ledger (k int PRIMARY KEY, v int NOT NULL, note text) PARTITION BY RANGE (k);
+      CREATE TABLE postings PARTITION OF ledger FOR VALUES FROM (0) TO (MAXVALUE);
+      ALTER TABLE postings ALTER note SET STORAGE EXTERNAL;
+      INSERT INTO ledger SELECT k, 0, repeat('x', 3000) FROM generate_series(1, 40) k;
+      CREATE TABLE full_page (%s); INSERT INTO full_page DEFAULT VALUES;
+      CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE moods (k int PRIMARY KEY, m mood);
+      CREATE TABLE indexed (k int PRIMARY KEY, v int);
+      CREATE TABLE orders (k int PRIMARY KEY);
+      CREATE TABLE names (t regclass PRIMARY KEY); INSERT INTO names VALUES ('orders')
+      """
+          .formatted(FULL_ROW);
+
+  /** Each transaction keeps the sum of the ledger equal to the number of witnesses. */
+  private static final String POSTING =
+      "WITH posted AS (UPDATE ledger SET v = v + 1 WHERE k = %d) INSERT INTO witness DEFAULT VALUES";
+
+  @SideBySide
+  @Test
+  void onOneServer() {
+    try (Replication replication = Replication.between(source(), Servers.newDatabase())) {
+      Scenario scenario = new Scenario(replication, List.of(replication.replica()));
+      scenario.run(() -> {});
+    }
+  }
+
+  @SideBySide
+  @Test
+  void onShards() {
+    try (Site site = Site.start(new Site.Layout(2, 2, 1, false), Site::smallServer);
+        Replication replication = Replication.between(source(), site, UnaryOperator.identity())) {
+      replication.catchUp();
+      Copies.awaitFollowing(replication.cluster());
+      List<Database> copies = site.copies().stream().map(Site.Server::database).toList();
+      new Scenario(replication, copies)
+          .run(
+              () -> {
+                Site.Server lost = site.copiesOf(0).get(1);
+                lost.wipe();
+                eventually(
+                    () ->
+                        assertThat(refusal(lost.database(), "TABLE tidemark.progress")).isEmpty());
+                Copies.awaitFollowing(replication.cluster());
+                assertThat(lost.database().rows("TABLE tidemark.quarantined")).isNotEmpty();
+              });
+    }
+  }
+
+  /** The oldest release leaves generated columns to the replica. */
+  private static Database source() {
+    Database source = Servers.newDatabase(Postgres.Version.V15);
+    source.execute(SCHEMA);
+    return source;
+  }
+
+  /** {@code copies} hold the rows; the replication's replica is the server that readers use. */
+  private record Scenario(Replication replication, List<Database> copies) {
+    void run(Runnable whileTablesAreClosed) {
+      replication.catchUp();
+      AtomicBoolean done = new AtomicBoolean();
+      CompletableFuture<Void> auditor =
+          CompletableFuture.runAsync(() -> audit(done), task -> new Thread(task).start());
+      try (SteadyWriter writer =
+          new SteadyWriter(
+              replication.source(),
+              Duration.ofMillis(5),
+              random -> POSTING.formatted(1 + random.nextInt(20)))) {
+        aRowThatDoesNotFit();
+        missingRows();
+        rejectedValues();
+        anIndexThatFails();
+        whatCannotBeCreated(whileTablesAreClosed);
+        writer.requireAlive();
+      } finally {
+        done.set(true);
+      }
+      auditor.join();
+      replication.awaitOpen();
+      replication.assertSame();
+    }
+
+    /** In the first copy, and again later. */
+    private void aRowThatDoesNotFit() {
+      assertClosed("row is too big", "full_page");
+      replication.source().execute("DELETE FROM full_page");
+      awaitOpen("full_page");
+      replication.source().execute("INSERT INTO full_page DEFAULT VALUES");
+      assertClosed("row is too big", "full_page");
+      replication.source().execute("TRUNCATE full_page");
+      awaitOpen("full_page");
+      replication.source().execute("DROP TABLE full_page");
+    }
+
+    private void missingRows() {
+      replication.source().execute("DROP TABLE orders; DELETE FROM names");
+      awaitOpen("names");
+
+      // The key changes, so the long note has to be handed over by a channel that has lost it.
+      onCopies(copy -> "DELETE FROM " + currentTable(copy, "postings") + " WHERE k = 21");
+      replication.source().execute("UPDATE ledger SET k = k + 1000 WHERE k > 20");
+      awaitLogged("closed public.postings", "missing from");
+      awaitOpen("ledger");
+      assertThat(replication.replica().value("SELECT count(note) FROM ledger WHERE k > 1000"))
+          .isEqualTo("20");
+    }
+
+    private void rejectedValues() {
+      onCopies(copy -> "ALTER TYPE mood RENAME VALUE 'calm' TO 'other'");
+      replication.source().execute("INSERT INTO moods SELECT generate_series(1, 500), 'calm'");
+      assertClosed("invalid input value for enum", "moods");
+      onCopies(copy -> "ALTER TYPE mood RENAME VALUE 'other' TO 'calm'");
+      awaitOpen("moods");
+    }
+
+    private void anIndexThatFails() {
+      String function = "CREATE FUNCTION f(v int) RETURNS int IMMUTABLE LANGUAGE sql RETURN ";
+      onCopies(copy -> function + "1 / v");
+      replication
+          .source()
+          .execute(
+              function + "v",
+              "CREATE INDEX ON indexed (f(v)); CREATE INDEX ON indexed (v)",
+              "INSERT INTO indexed SELECT generate_series(1, 20), 0");
+      awaitOpen("indexed");
+      awaitLogged("left out the index", "division by zero");
+      assertThat(replication.run().log()).doesNotContain("closed public.indexed");
+      for (Database copy : copies) {
+        assertThat(
+                copy.rows("SELECT indexdef FROM pg_indexes WHERE tablename ~ '^current_indexed'"))
+            .anyMatch(index -> index.endsWith("(v)"));
+      }
+    }
+
+    private void whatCannotBeCreated(Runnable whileClosed) {
+      String twice = "CREATE FUNCTION twice(v int) RETURNS int IMMUTABLE LANGUAGE sql RETURN 2 * v";
+      Database front = replication.replica();
+      // On shards the name is taken on the head, and the type's name on the copies.
+      front.execute("CREATE TABLE taken (mine text)");
+      onCopies(copy -> "CREATE TYPE colour AS ENUM ('red', 'blue')");
+      replication
+          .source()
+          .execute(
+              twice,
+              """
+              CREATE TABLE innocent (k int PRIMARY KEY); INSERT INTO innocent VALUES (1);
+              CREATE TABLE generated (k int PRIMARY KEY, d int GENERATED ALWAYS AS (twice(k)) STORED);
+              CREATE TABLE taken (k int PRIMARY KEY);
+              CREATE TYPE colour AS ENUM ('blue', 'red');
+              CREATE TABLE colours (k int PRIMARY KEY, c colour) PARTITION BY HASH (k);
+              CREATE TABLE all_colours PARTITION OF colours FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+              INSERT INTO generated VALUES (1), (2), (3); INSERT INTO taken VALUES (1);
+              INSERT INTO colours VALUES (1, 'red'), (2, 'blue')
+              """);
+      assertClosed("twice(integer) does not exist", "generated");
+      assertClosed("\"colour\" already exists", "all_colours", "colours WHERE k = 1");
+      awaitLogged("closed public.taken");
+      assertThat(front.rows("TABLE innocent")).hasSize(1);
+
+      replication
+          .source()
+          .execute("ALTER TABLE generated ADD extra int", "UPDATE generated SET extra = k");
+      assertClosed("twice(integer) does not exist", "generated WHERE extra = 1");
+      assertThat(replication.run().log())
+          .as("no copy is made while the table cannot be created")
+          .doesNotContain("copying table public.generated");
+      whileClosed.run();
+
+      front.execute("DROP TABLE taken");
+      onCopies(copy -> twice);
+      onCopies(copy -> "DROP TYPE IF EXISTS colour");
+      awaitOpen("generated", "taken WHERE k = 1", "colours");
+    }
+
+    private void onCopies(Function<Database, String> statement) {
+      copies.forEach(copy -> copy.execute(statement.apply(copy)));
+    }
+
+    /** The consistent LSN has passed the failure, and only these tables refuse. */
+    private void assertClosed(String error, String... tables) {
+      replication.catchUp();
+      for (String table : tables) {
+        assertThat(refusal(replication.replica(), "SELECT FROM " + table))
+            .as(table)
+            .isEqualTo("40001");
+      }
+      assertThat(refusal(replication.replica(), "TABLE witness")).isEmpty();
+      awaitLogged(error);
+    }
+
+    private void awaitLogged(String... words) {
+      eventually(() -> assertThat(replication.run().log()).contains(words));
+    }
+
+    private void awaitOpen(String... tables) {
+      replication.catchUp();
+      for (String table : tables) {
+        String count = "SELECT count(*) FROM " + table;
+        eventually(
+            () ->
+                assertThat(refusal(replication.replica(), count))
+                    .as(() -> table + "\n" + replication.cluster().logTails())
+                    .isEmpty());
+        assertThat(replication.replica().value(count)).isEqualTo(replication.source().value(count));
+      }
+    }
+
+    /** Whatever is read of the ledger, through its parent, agrees with the table that goes on. */
+    private void audit(AtomicBoolean done) {
+      while (!done.get()) {
+        try (Connection connection = replication.replica().connect();
+            Statement statement = connection.createStatement();
+            ResultSet row =
+                statement.executeQuery(
+                    "SELECT (SELECT sum(v) FROM ledger), (SELECT count(*) FROM witness)")) {
+          row.next();
+          assertThat(row.getLong(1)).as("the sum of the ledger").isEqualTo(row.getLong(2));
+        } catch (SQLException e) {
+          assertThat(e.getSQLState()).as("a read failed: %s", e).matches("40001|40P01");
+        }
+        Wait.sleep(Duration.ofMillis(20));
+      }
+    }
+  }
+}

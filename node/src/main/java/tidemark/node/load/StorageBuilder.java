@@ -1,0 +1,168 @@
+package tidemark.node.load;
+
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.core.schema.Type;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Sql;
+import tidemark.node.replica.Installation;
+import tidemark.node.replica.layout.Difference;
+import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.revision.Retirement;
+import tidemark.node.replica.revision.ReversibleScript;
+import tidemark.node.replica.revision.Revisions;
+import tidemark.node.replica.view.ShardView;
+import tidemark.node.replica.view.Views;
+
+/**
+ * Creates the types, tables and views of a copy that is about to be filled, each in a transaction
+ * of its own. If the server rejects some, it starts over with those in a smaller form.
+ */
+final class StorageBuilder {
+  private static final String RETIRED_SCHEMAS =
+      "SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace WHERE nspname ~ '^tidemark_retired_[0-9]'";
+
+  private final Loader loader;
+  private final boolean behindHead;
+  private final Lsn since;
+  private ReducedCatalog catalog = ReducedCatalog.of(Catalog.EMPTY);
+
+  StorageBuilder(Loader loader, boolean behindHead, Lsn since) {
+    this.loader = loader;
+    this.behindHead = behindHead;
+    this.since = since;
+  }
+
+  /**
+   * Returns what it could create.
+   *
+   * @param kept the tables that an earlier attempt has made, and that stay as they are
+   * @param mayHaveTypes whether an earlier attempt may have made types
+   */
+  ReducedCatalog build(ReducedCatalog wanted, List<Table> kept, boolean mayHaveTypes)
+      throws SQLException {
+    catalog = wanted;
+    loader.execute("DROP TEXT SEARCH CONFIGURATION IF EXISTS " + Installation.DOOR);
+    loader.execute(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
+            + " AND application_name = 'tidemark reader' AND pg_has_role(usesysid, 'USAGE')");
+    Set<Integer> keptIds = new HashSet<>(kept.stream().map(Table::id).toList());
+    removeAllBut(keptIds);
+    if (kept.stream().noneMatch(Table::mayUseOwnTypes)) {
+      createTypes(mayHaveTypes);
+    } else {
+      noteMissingTypes();
+    }
+    while (!createEach(tableScripts(keptIds)) || !createEach(views().replace(since))) {
+      removeAllBut(keptIds);
+    }
+    if (behindHead) {
+      loader.execute(ShardView.createStandIns(ReducedCatalog.of(Catalog.EMPTY), catalog));
+    }
+    loader.executeEach(loader.texts(RETIRED_SCHEMAS));
+    loader.execute(Revisions.begin(catalog, since));
+    loader.execute(Installation.OPEN_DOOR);
+    return catalog;
+  }
+
+  /** First takes out of {@code kept} the tables that can no longer be held in full. */
+  private void removeAllBut(Set<Integer> kept) throws SQLException {
+    kept.removeAll(catalog.reductions().keySet());
+    loader.pieces().forgetAllBut(kept);
+    loader.executeEach(loader.fenced(views()::clear));
+    loader.executeEach(
+        loader.texts(
+            Sql.template(
+                Loader.class, "leftovers.sql", Map.of("kept", Arrays.toString(kept.toArray())))));
+  }
+
+  /** A shard has no view under the table's name: that would answer with a part of the rows. */
+  private Views views() {
+    Catalog shown = behindHead ? Catalog.EMPTY : catalog.held();
+    return new Views(new Difference(Catalog.EMPTY, shown, Set.of()));
+  }
+
+  private void createTypes(boolean mayHaveTypes) throws SQLException {
+    loader.executeEach(loader.texts(RETIRED_SCHEMAS));
+    if (mayHaveTypes) {
+      // The source's types may have changed since an earlier attempt made them. The views that
+      // refuse readers meanwhile would go with the old ones, so those are only moved aside.
+      List<Map.Entry<String, String>> types =
+          loader.fenced(
+              session ->
+                  session.list(
+                      Sql.load(Loader.class, "own-types.sql"),
+                      row -> Map.entry(row.getString(1), row.getString(2))));
+      for (int i = 0; i < types.size(); i++) {
+        ReversibleScript steps = new ReversibleScript();
+        new Retirement(Lsn.ZERO, 0)
+            .retire(types.get(i).getKey(), i, List.of(types.get(i).getValue()), steps);
+        loader.execute(steps.forward());
+      }
+    }
+    for (Type type : catalog.source().types()) {
+      Optional<String> error = catalog.omits(type) ? Optional.empty() : attempt(type.statement());
+      if (error.isPresent()) {
+        catalog = catalog.withoutTypes(List.of(type.id()), error.get());
+      }
+    }
+  }
+
+  /** The types stay as the earlier attempt left them, and it may have had to leave some out. */
+  private void noteMissingTypes() throws SQLException {
+    Optional<Revisions.Entry> earlier =
+        loader.fenced(session -> new Revisions(session).latestAfter(-1));
+    for (Type type : earlier.map(entry -> entry.source().types()).orElse(List.of())) {
+      if (!earlier.orElseThrow().catalog().types().contains(type)) {
+        catalog = catalog.withoutTypes(List.of(type.id()), ReducedCatalog.lackOf(type));
+      }
+    }
+  }
+
+  private Map<Integer, String> tableScripts(Set<Integer> kept) {
+    Catalog held = catalog.held();
+    Map<Integer, String> scripts = new LinkedHashMap<>();
+    for (Table table : held.tables()) {
+      scripts.put(
+          table.id(),
+          (kept.contains(table.id()) ? "" : new Layout(table).create())
+              + (behindHead ? new ShardView(table).create(held, since) : ""));
+    }
+    return scripts;
+  }
+
+  /** Returns false if the catalog had to be reduced. */
+  private boolean createEach(Map<Integer, String> scriptsByRelation) throws SQLException {
+    boolean all = true;
+    for (Map.Entry<Integer, String> each : scriptsByRelation.entrySet()) {
+      Optional<String> error = attempt(each.getValue());
+      if (error.isPresent()) {
+        catalog = catalog.reducing(List.of(each.getKey()), error.get());
+        all = false;
+      }
+    }
+    return all;
+  }
+
+  private Optional<String> attempt(String script) throws SQLException {
+    try {
+      loader.execute(script);
+      return Optional.empty();
+    } catch (SQLException e) {
+      if (!Database.isRejection(e)) {
+        throw e;
+      }
+      return Optional.of(Database.firstLine(e));
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package tidemark.node.replica.head;
+
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.schema.Catalog;
+import tidemark.node.Json;
+import tidemark.node.postgres.Session;
+import tidemark.node.replica.layout.Difference;
+import tidemark.node.replica.quarantine.ContainedChange;
+import tidemark.node.replica.quarantine.QuarantineTable;
+import tidemark.node.replica.revision.Revisions;
+
+/**
+ * Takes a head to a catalog, in the caller's transaction, and quarantines the relations that the
+ * head cannot create.
+ */
+final class HeadMigrator {
+  private record Stored(Catalog held, Catalog source, Lsn since) {}
+
+  private final Session session;
+  private final HeadLayout layout;
+  private final QuarantineTable quarantine;
+  private Difference attempted = new Difference(Catalog.EMPTY, Catalog.EMPTY, Set.of());
+
+  HeadMigrator(Session session, HeadLayout layout) {
+    this.session = session;
+    this.layout = layout;
+    quarantine = new QuarantineTable(session);
+  }
+
+  /** What the latest statements were about, and so whose readers may have been in their way. */
+  Difference attempted() {
+    return attempted;
+  }
+
+  /**
+   * Does nothing if the head has a later catalog.
+   *
+   * @param retry whether to try the quarantined relations again
+   */
+  void follow(Revisions.Entry revision, boolean retry) throws SQLException {
+    Optional<Stored> older = storedUpTo(revision.since());
+    if (older.isEmpty()) {
+      return;
+    }
+    Stored stored = older.get();
+    if (!retry
+        && stored.since().equals(revision.since())
+        && stored.source().equals(revision.source())) {
+      return;
+    }
+    ReducedCatalog present =
+        ReducedCatalog.of(stored.source(), stored.held(), quarantine.inForce());
+    ReducedCatalog wanted =
+        retry ? ReducedCatalog.of(revision.source()) : present.following(revision.source());
+    ReducedCatalog made = make(stored.held(), wanted, revision.since());
+    quarantine.removeAllBut(made.reductions().keySet());
+    quarantine.addReductions(made, revision.since());
+    session.call(
+        "UPDATE tidemark_data.head SET since = ?, catalog = ?, source = ?",
+        revision.since().bits(),
+        Json.write(made.held()),
+        Json.write(made.source()));
+  }
+
+  /** For a promotion, which goes ahead only if the head can have every table that is open. */
+  void revertTo(Catalog catalog, Lsn lsn) throws SQLException {
+    Catalog held = storedUpTo(Lsn.MAX).orElseThrow().held();
+    ReducedCatalog made = make(held, ReducedCatalog.of(catalog), lsn);
+    for (var each : made.reductions().entrySet()) {
+      if (!catalog.isClosed(each.getKey())) {
+        throw new ProblemException(
+            "the head cannot create " + catalog.nameOf(each.getKey()),
+            each.getValue().error(),
+            "Fix this error on the head, and run \"tidemark promote\" again.");
+      }
+    }
+  }
+
+  private ReducedCatalog make(Catalog held, ReducedCatalog wanted, Lsn since) throws SQLException {
+    ContainedChange.Ddl ddl =
+        target -> {
+          attempted = new Difference(held, target.held(), Set.of());
+          layout.follow(session, attempted, since);
+        };
+    return new ContainedChange(session, ddl)
+        .make(wanted, held, () -> new Difference(held, wanted.held(), Set.of()).views());
+  }
+
+  private Optional<Stored> storedUpTo(Lsn lsn) throws SQLException {
+    return session.first(
+        "SELECT catalog, source, since FROM tidemark_data.head WHERE since <= ? FOR UPDATE",
+        row ->
+            new Stored(
+                Json.read(row.getString(1), Catalog.class),
+                Json.read(row.getString(2), Catalog.class),
+                new Lsn(row.getLong(3))),
+        lsn.bits());
+  }
+}

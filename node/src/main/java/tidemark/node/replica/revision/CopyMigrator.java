@@ -1,0 +1,208 @@
+package tidemark.node.replica.revision;
+
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidemark.core.apply.Stage;
+import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.revision.Revision;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Session;
+import tidemark.node.replica.layout.Difference;
+import tidemark.node.replica.quarantine.ContainedChange;
+import tidemark.node.replica.quarantine.QuarantineTable;
+import tidemark.node.replica.view.ShardView;
+import tidemark.node.replica.view.Views;
+
+/**
+ * Makes one revision on a copy, in the caller's transaction. A relation for which that fails is put
+ * in quarantine, and one that gets new storage is taken out of it.
+ */
+public final class CopyMigrator {
+  private final Session session;
+  private final boolean behindHead;
+  private final Revisions revisions;
+  private final QuarantineTable quarantine;
+  private final Revisions.Entry before;
+  private final List<QuarantinedRelation> quarantined;
+  private final ReducedCatalog present;
+
+  /** What the latest statements were about, and so whose readers may have been in their way. */
+  private Difference attempted;
+
+  /**
+   * What is asked of the copy, whatever catalog it turns out to be able to hold.
+   *
+   * @param released the relations that leave quarantine, unless they fail again
+   * @param show whether the views are to follow too
+   */
+  private record Request(
+      Lsn commit,
+      Revision.Outcome outcome,
+      Map<Integer, Map<Integer, String>> fills,
+      Set<Integer> released,
+      boolean show) {}
+
+  /** The caller holds {@link Revisions#EXCLUSIVELY}. */
+  CopyMigrator(Session session, boolean behindHead) throws SQLException {
+    this.session = session;
+    this.behindHead = behindHead;
+    revisions = new Revisions(session);
+    quarantine = new QuarantineTable(session);
+    before = revisions.latest();
+    quarantined = quarantine.inForce();
+    present = ReducedCatalog.of(before.source(), before.catalog(), quarantined);
+    attempted = new Difference(before.catalog(), before.catalog(), Set.of());
+  }
+
+  /**
+   * Which of these quarantined relations the copy could now hold in full. It tries, and takes
+   * everything back.
+   */
+  public static Set<Integer> restorable(Session session, boolean behindHead, Set<Integer> relations)
+      throws SQLException {
+    session.execute(
+        "BEGIN; SET LOCAL lock_timeout = '100ms'; SET LOCAL client_min_messages = error; "
+            + Revisions.EXCLUSIVELY);
+    CopyMigrator migrator = new CopyMigrator(session, behindHead);
+    Set<Integer> restorable = new HashSet<>();
+    if (migrator.revisions.unshown().isEmpty()) {
+      Revision.Outcome unchanged = new Revision.Outcome(migrator.before.source(), Set.of());
+      Request request = new Request(migrator.before.since(), unchanged, Map.of(), relations, true);
+      restorable.addAll(relations);
+      restorable.removeAll(migrator.make(request).reductions().keySet());
+    }
+    session.execute("ROLLBACK");
+    return restorable;
+  }
+
+  Difference attempted() {
+    return attempted;
+  }
+
+  void follow(Revision revision, Lsn commit) throws SQLException {
+    Revision.Outcome outcome = revision.applyTo(before.source());
+    Set<Integer> released = released(revision, outcome);
+    ReducedCatalog made =
+        make(
+            new Request(
+                commit, outcome, revision.fills(), released, revision instanceof Revision.End));
+    Set<Integer> failedAgain = made.reductions().keySet();
+    quarantine.end(released.stream().filter(id -> !failedAgain.contains(id)).toList(), commit);
+    quarantine.addReductions(made, commit);
+    discardDeferredChanges(outcome);
+  }
+
+  /** A table needs new rows. A parent has none, so any request for a new copy will do for it. */
+  private Set<Integer> released(Revision revision, Revision.Outcome outcome) {
+    if (quarantined.isEmpty()) {
+      return Set.of();
+    }
+    Set<Integer> tables = outcome.catalog().tablesById().keySet();
+    Set<Integer> relations = Set.copyOf(ReducedCatalog.relations(outcome.catalog()));
+    return quarantined.stream()
+        .map(QuarantinedRelation::id)
+        .filter(
+            id ->
+                tables.contains(id)
+                    ? outcome.emptied().contains(id)
+                    : !relations.contains(id) || revision instanceof Revision.Close)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * This goes by the source's catalog: a quarantined table keeps its deferred changes, since other
+   * shards may wait for the rows that they hand over.
+   */
+  private void discardDeferredChanges(Revision.Outcome outcome) throws SQLException {
+    long[] streams =
+        before.source().closed().keySet().stream()
+            .filter(id -> outcome.emptied().contains(id) || outcome.catalog().table(id).isEmpty())
+            .mapToLong(Stage::deferredStream)
+            .toArray();
+    if (streams.length > 0) {
+      session.call("DELETE FROM tidemark_data.stage WHERE stream = ANY (?)", streams);
+    }
+  }
+
+  private ReducedCatalog make(Request request) throws SQLException {
+    ReducedCatalog wanted =
+        present.restoring(request.released()).following(request.outcome().catalog());
+    Optional<Difference> unshown = request.show() ? revisions.unshown() : Optional.empty();
+    return new ContainedChange(session, target -> migrate(request, target))
+        .make(wanted, before.catalog(), () -> suspects(request, wanted, unshown));
+  }
+
+  private Set<Integer> suspects(
+      Request request, ReducedCatalog wanted, Optional<Difference> unshown) {
+    Set<Integer> suspects = new HashSet<>(request.released());
+    suspects.addAll(
+        new Difference(before.catalog(), wanted.held(), request.outcome().emptied()).views());
+    unshown.ifPresent(difference -> suspects.addAll(difference.views()));
+    return suspects;
+  }
+
+  private void migrate(Request request, ReducedCatalog target) throws SQLException {
+    Lsn commit = request.commit();
+    long number = before.number() + 1;
+    Catalog held = target.held();
+    Migration migration = new Migration(session, behindHead, new Retirement(commit, number));
+    // As closed, so that a released table gets new storage, which refuses older snapshots.
+    Difference difference =
+        migration.plan(
+            ReducedCatalog.close(before.catalog(), request.released()),
+            new Revision.Outcome(held, emptied(request, target, held)));
+    if (!behindHead && Views.holdsNameOfNewType(session, difference)) {
+      show(commit);
+    }
+    attempted = difference;
+    if (behindHead) {
+      session.execute(ShardView.retireStandIns(present, target, commit));
+    }
+    String revert = migration.run(difference, revisions.shown().catalog(), request.fills());
+    if (behindHead) {
+      session.execute(ShardView.createStandIns(present, target));
+    }
+    if (!revert.isEmpty()
+        || !held.equals(before.catalog())
+        || !target.source().equals(before.source())) {
+      revisions.add(new Revisions.Entry(number, commit, held, target.source()), revert, difference);
+    }
+    if (request.show()) {
+      show(commit);
+    }
+  }
+
+  /** A stand-in is never altered, but made anew. */
+  private Set<Integer> emptied(Request request, ReducedCatalog target, Catalog held) {
+    Map<Integer, Table> old = before.catalog().tablesById();
+    Map<Integer, Table> tables = held.tablesById();
+    Set<Integer> wereReduced = present.reductions().keySet();
+    Set<Integer> emptied = new HashSet<>(request.outcome().emptied());
+    emptied.addAll(request.released());
+    for (int id : target.reductions().keySet()) {
+      if (tables.containsKey(id)
+          && !(wereReduced.contains(id) && tables.get(id).equals(old.get(id)))) {
+        emptied.add(id);
+      }
+    }
+    emptied.retainAll(tables.keySet());
+    return emptied;
+  }
+
+  private void show(Lsn commit) throws SQLException {
+    Optional<Difference> unshown = revisions.unshown();
+    if (unshown.isPresent()) {
+      attempted = unshown.get();
+      new Migration(session, behindHead, new Retirement(commit, 0)).show(unshown.get());
+      revisions.markShown();
+    }
+  }
+}
