@@ -111,7 +111,7 @@ public final class ReducedCatalog {
       return all;
     }
     Map<Integer, String> omitted = allOmittedTypes();
-    source.tables().forEach(table -> note(table.id(), allColumns(table), omitted, all));
+    source.tables().forEach(table -> note(table.id(), table.allColumns(), omitted, all));
     source.parents().forEach(parent -> note(parent.id(), parent.columns(), omitted, all));
     return all;
   }
@@ -161,14 +161,16 @@ public final class ReducedCatalog {
       if (form == StorageForm.FULL) {
         tables.add(table);
       } else if (form != StorageForm.ABSENT) {
-        tables.add(table.bare(reduce(allColumns(table), form, omitted)));
+        tables.add(table.bare(reduce(table.allColumns(), form, omitted)));
       }
     }
     List<Parent> parents = new ArrayList<>();
     for (Parent parent : source.parents()) {
       StorageForm form = formOf(parent.id(), reductions);
       if (form != StorageForm.ABSENT) {
-        parents.add(parent.with(reduce(parent.columns(), form, omitted), parent.members()));
+        parents.add(
+            Parent.of(
+                parent.asTable().bare(reduce(parent.columns(), form, omitted)), parent.members()));
       }
     }
     List<Type> types = source.types().stream().filter(t -> !omitted.contains(t.id())).toList();
@@ -183,7 +185,7 @@ public final class ReducedCatalog {
 
   /** The table in a form that needs nothing but PostgreSQL itself. */
   public static Table plain(Table table) {
-    return table.bare(reduce(allColumns(table), StorageForm.PLAIN, Set.of()));
+    return table.bare(reduce(table.allColumns(), StorageForm.PLAIN, Set.of()));
   }
 
   /** The ids of all tables, and then those of the parents. */
@@ -197,13 +199,6 @@ public final class ReducedCatalog {
 
   private static StorageForm formOf(int relation, Map<Integer, Reduction> reductions) {
     return reductions.containsKey(relation) ? reductions.get(relation).form() : StorageForm.FULL;
-  }
-
-  /** With the generated columns as ordinary ones. */
-  private static List<Table.Column> allColumns(Table table) {
-    List<Table.Column> columns = new ArrayList<>(table.columns());
-    table.computed().forEach(each -> columns.add(each.place(), each.asColumn()));
-    return columns;
   }
 
   /**

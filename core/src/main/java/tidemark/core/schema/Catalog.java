@@ -94,7 +94,7 @@ public record Catalog(
   }
 
   public Catalog with(List<Table> tables, List<Parent> parents, List<Type> types) {
-    return new Catalog(tables, parents, types, closed, incompleteSince, naming);
+    return new Catalog(tables, parents, types, closed, incompleteSince, source);
   }
 
   /** The same, with these closures in place of any that those relations have. */
@@ -111,7 +111,7 @@ public record Catalog(
         since = each.since();
       }
     }
-    return new Catalog(tables, parents, types, all, since, naming);
+    return new Catalog(tables, parents, types, all, since, source);
   }
 
   /** The name that operators know a table or a parent by. */
