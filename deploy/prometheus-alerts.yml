@@ -62,7 +62,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The slot holds {{ $value | humanizePercentage }} of max_slot_wal_keep_size. Beyond that, the replica has to be copied anew.
+          summary: The slot holds {{ $value | humanizePercentage }} of max_slot_wal_keep_size. Beyond that, all tables have to be copied again with tidemark resync --all.
 
       # Set this to a part of the source's free disk.
       - alert: TidemarkRetainsMuchLog

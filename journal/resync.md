@@ -1,5 +1,7 @@
 # Copying one table again while the others go on
 
+The snapshot from a temporary slot, and the copying of one table after another, have since been [replaced](recopy-snapshots.md).
+
 ## The problem
 `USING`, a volatile default, `CREATE TABLE AS` and a renamed enum label change rows and log nothing. The table has to be read again,
 on every copy of every site, without stopping the consistent LSN, in bounded memory, and with any process dying meanwhile. It must work

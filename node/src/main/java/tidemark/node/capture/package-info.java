@@ -5,5 +5,7 @@
  * from the source, a {@code Pacer} that decides when to cut, a link to the gate, and trimming. When
  * the source's stream breaks, the attempt ends, and the next begins again at the gate. If the
  * source has restarted meanwhile, its {@code Lineage} first has it prove that its log is the same.
+ *
+ * <p>Beside it, {@code Resync} copies closed tables again.
  */
 package tidemark.node.capture;
