@@ -199,7 +199,8 @@ class CommandLineTest {
       assertThat(cluster.dataFolder("run")).isEmptyDirectory();
       assertThat(replication.replica().rows("TABLE t")).containsExactly("1");
       assertThat(outcome(cluster.command("status"), 2)).contains("found no replicator");
-      assertThat(refused("run", "--config=" + cluster.configFile())).contains("tidemark resync --all");
+      assertThat(refused("run", "--config=" + cluster.configFile()))
+          .contains("tidemark resync --all");
     }
   }
 

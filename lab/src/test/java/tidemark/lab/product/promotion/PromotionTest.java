@@ -143,8 +143,8 @@ class PromotionTest {
         replication.assertSame();
         eventually(() -> assertThat(refusal(spare, "TABLE a")).isEmpty());
         // The snapshot for the new copy has to wait for this transaction.
-        statement.execute("BEGIN; INSERT INTO b VALUES (1)");
-        source.execute("ALTER TABLE a ALTER v TYPE int USING v + 1");
+        statement.execute("BEGIN; INSERT INTO b VALUES (1); UPDATE a SET v = v + 1");
+        finish(cluster.command("resync", "a", "--no-wait"), 0);
         eventually(() -> assertThat(refusal(spare, "TABLE a")).isEqualTo("40001"));
         finish(cluster.command("promote", "--yes"), 2);
 
