@@ -76,7 +76,7 @@ public final class CaptureRole {
     Notes notes = new Notes();
     if (post.share() == 0) {
       term.keep(new Retry("capture's notes"), scope -> notes.keepWriting(coordinator));
-      FullResyncWatch.start(term, config, coordinator, leadership);
+      FullResyncWatch.start(term, config, selection, coordinator, leadership);
     }
     Source source = Source.of(config);
     term.keep(
@@ -87,9 +87,11 @@ public final class CaptureRole {
   /** One attempt, which runs until something in its scope fails. */
   private void attempt(Scope scope, Leadership leadership, Source source, Notes notes)
       throws Exception {
+    Config selected = config.withSelection(selection.get());
     Setup setup =
         post.share() == 0
-            ? new Preparation(config, source, notes).prepare(scope, coordinator, leadership)
+            ? new Preparation(selected, Source.of(selected), notes)
+                .prepare(scope, coordinator, leadership)
             : Setup.await(coordinator).checkFits(config);
     setup.inForceFor(scope, coordinator);
     notes.copied();

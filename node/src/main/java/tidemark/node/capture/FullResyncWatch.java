@@ -1,10 +1,12 @@
 package tidemark.node.capture;
 
 import java.time.Duration;
+import java.util.function.Supplier;
 import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Leadership;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Selection;
 import tidemark.node.gate.Pause;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
@@ -19,7 +21,12 @@ final class FullResyncWatch {
 
   private FullResyncWatch() {}
 
-  static void start(Scope term, Config config, Coordinator coordinator, Leadership leadership) {
+  static void start(
+      Scope term,
+      Config config,
+      Supplier<Selection> selection,
+      Coordinator coordinator,
+      Leadership leadership) {
     if (!(config.source() instanceof DatabaseUri)) {
       return;
     }
@@ -31,7 +38,8 @@ final class FullResyncWatch {
           for (; ; Thread.sleep(POLL_MILLIS)) {
             // A pause promises readers one LSN until it ends.
             if (FullResyncRequest.on(first).isPresent() && !Pause.isStored(coordinator)) {
-              new FullResync(config).discardSetup(first, coordinator, leadership);
+              new FullResync(config.withSelection(selection.get()))
+                  .discardSetup(first, coordinator, leadership);
             }
           }
         });

@@ -19,7 +19,6 @@ import tidemark.node.replica.Installation;
 import tidemark.node.replica.layout.Difference;
 import tidemark.node.replica.layout.Layout;
 import tidemark.node.replica.revision.Retirement;
-import tidemark.node.replica.revision.ReversibleScript;
 import tidemark.node.replica.revision.Revisions;
 import tidemark.node.replica.view.ShardView;
 import tidemark.node.replica.view.Views;
@@ -29,9 +28,6 @@ import tidemark.node.replica.view.Views;
  * of its own. If the server rejects some, it starts over with those in a smaller form.
  */
 final class StorageBuilder {
-  private static final String RETIRED_SCHEMAS =
-      "SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace WHERE nspname ~ '^tidemark_retired_[0-9]'";
-
   private final Loader loader;
   private final boolean behindHead;
   private final Lsn since;
@@ -63,14 +59,19 @@ final class StorageBuilder {
     } else {
       noteMissingTypes();
     }
-    while (!createEach(tableScripts(keptIds)) || !createEach(views().replace(since))) {
+    while (!createEach(tableScripts(keptIds))
+        || !createEach(loader.fenced(session -> views().replace(session, since)))) {
       removeAllBut(keptIds);
     }
     if (behindHead) {
       loader.execute(ShardView.createStandIns(ReducedCatalog.of(Catalog.EMPTY), catalog));
     }
-    loader.executeEach(loader.texts(RETIRED_SCHEMAS));
-    loader.execute(Revisions.begin(catalog, since));
+    loader.fenced(
+        session -> {
+          views().reattachAfterReplacing(session);
+          return Retirement.sweep(session, Catalog.EMPTY, Lsn.MAX);
+        });
+    loader.execute(TypeBuilder.FINISH + "; " + Revisions.begin(catalog, since));
     loader.execute(Installation.OPEN_DOOR);
     return catalog;
   }
@@ -93,25 +94,9 @@ final class StorageBuilder {
   }
 
   private void createTypes(boolean mayHaveTypes) throws SQLException {
-    loader.executeEach(loader.texts(RETIRED_SCHEMAS));
-    if (mayHaveTypes) {
-      // The source's types may have changed since an earlier attempt made them. The views that
-      // refuse readers meanwhile would go with the old ones, so those are only moved aside.
-      List<Map.Entry<String, String>> types =
-          loader.fenced(
-              session ->
-                  session.list(
-                      Sql.load(Loader.class, "own-types.sql"),
-                      row -> Map.entry(row.getString(1), row.getString(2))));
-      for (int i = 0; i < types.size(); i++) {
-        ReversibleScript steps = new ReversibleScript();
-        new Retirement(Lsn.ZERO, 0)
-            .retire(types.get(i).getKey(), i, List.of(types.get(i).getValue()), steps);
-        loader.execute(steps.forward());
-      }
-    }
+    TypeBuilder types = new TypeBuilder(loader, catalog.source(), mayHaveTypes);
     for (Type type : catalog.source().types()) {
-      Optional<String> error = catalog.omits(type) ? Optional.empty() : attempt(type.statement());
+      Optional<String> error = catalog.omits(type) ? Optional.empty() : attempt(types.script(type));
       if (error.isPresent()) {
         catalog = catalog.withoutTypes(List.of(type.id()), error.get());
       }

@@ -93,11 +93,11 @@ public final class Preflight {
       Installation installation = new Installation(session);
       Optional<Installation.Stored> stored = installation.stored();
       Optional<Setup> setup = stored.flatMap(Setup::in);
-      if (setup.isPresent()) {
-        problems.addAll(setup.get().conflictsWith(config));
-        if (FullResyncRequest.on(session).isEmpty()) {
-          checkSlot(scope, setup.get());
-        }
+      setup.ifPresent(found -> problems.addAll(found.conflictsWith(config)));
+      if (FullResyncRequest.on(session).isPresent()) {
+        return; // FullResync checks the source, and waits where this would end the process.
+      } else if (setup.isPresent()) {
+        checkSlot(scope, setup.get());
         return;
       }
       Optional<Catalog> catalog = checkSource(scope, stored.isPresent());

@@ -46,6 +46,16 @@ final class PostgresSource implements Source {
 
   @Override
   public Inspection inspect(Scope scope, boolean mayHaveSlot) throws SQLException {
+    return inspect(scope, mayHaveSlot, true);
+  }
+
+  @Override
+  public List<Problem> obstaclesToCopying(Scope scope) throws SQLException {
+    return inspect(scope, true, false).problems();
+  }
+
+  private Inspection inspect(Scope scope, boolean mayHaveSlot, boolean judgeTables)
+      throws SQLException {
     Session session = database.open(scope, "check");
     List<Problem> problems =
         new ArrayList<>(session.problems(Sql.load(getClass(), "check-server.sql"), mayHaveSlot));
@@ -54,7 +64,9 @@ final class PostgresSource implements Source {
       database.open(scope, "check", REPLICATION);
     }
     Revision.Ddl described = catalog.describeAllSteadily(session);
-    problems.addAll(catalog.problems(session, described));
+    if (judgeTables) {
+      problems.addAll(catalog.problems(session, described));
+    }
     Catalog found = described.applyTo(Catalog.EMPTY).catalog();
     for (Table table : problems.isEmpty() ? found.tables() : List.<Table>of()) {
       Sandbox.refusal(session, Sql.name(table)).ifPresent(problems::add);

@@ -156,6 +156,11 @@ public interface Source {
    */
   Inspection inspect(Scope scope, boolean mayHaveSlot) throws IOException, SQLException;
 
+  /** The problems of {@link #inspect}, other than tables that would only be closed. */
+  default List<Problem> obstaclesToCopying(Scope scope) throws IOException, SQLException {
+    return inspect(scope, true).problems();
+  }
+
   /** What does not stand in the way, but an operator should know. */
   default List<Problem> advice(Scope scope) throws SQLException {
     return List.of();

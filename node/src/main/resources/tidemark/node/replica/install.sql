@@ -8,6 +8,9 @@ CREATE TABLE tidemark_data.setup (id text NOT NULL, attempt int NOT NULL, place 
 -- One row, for "resync --all" (see FullResyncRequest).
 CREATE TABLE tidemark_data.full_resync AS SELECT false AS requested, 0::int8 AS floor, NULL::text AS previous, 0::int8 AS previous_queues;
 
+-- While a copy is being filled: the types that have been created and are not yet in its catalog (see TypeBuilder).
+CREATE TABLE tidemark_data.uncatalogued_type (name text NOT NULL);
+
 -- One row, for heads: the LSN below which versions may be gone, and the turn of the one head that may read.
 CREATE TABLE tidemark_data.shard AS SELECT 0::int8 AS collected, 0::int8 AS fence;
 

@@ -79,7 +79,8 @@ public record Retirement(Lsn since, long number) {
     }
   }
 
-  private static void addLabels(List<String> known, Type type, ReversibleScript steps) {
+  /** Gives an enum the labels that it has gained. */
+  public static void addLabels(List<String> known, Type type, ReversibleScript steps) {
     for (int i = 0; i < type.labels().size(); i++) {
       if (!known.contains(type.labels().get(i))) {
         String place =
@@ -87,7 +88,7 @@ public record Retirement(Lsn since, long number) {
                 ? " AFTER " + Sql.literal(type.labels().get(i - 1))
                 : known.isEmpty() ? "" : " BEFORE " + Sql.literal(known.get(0));
         steps.add(
-            "ALTER TYPE %s ADD VALUE %s%s"
+            "ALTER TYPE %s ADD VALUE IF NOT EXISTS %s%s"
                 .formatted(type.name(), Sql.literal(type.labels().get(i)), place),
             "");
       }

@@ -3,6 +3,7 @@ package tidemark.node.replica.view;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,21 @@ import tidemark.node.replica.layout.Difference;
  * that they had, and {@link FormerViews} keeps alive what users have built on them.
  */
 public final class Views {
+  /** What a view is set aside under if its table is gone, and was known only by its name. */
+  private static final int NO_RELATION = 0;
+
+  private static final String IN_PLACE_OR_ANEW =
+      "BEGIN EXECUTE %s; EXCEPTION WHEN invalid_table_definition THEN EXECUTE %s; END";
+
+  /** A row of {@code old-views.sql}. */
+  private record Existing(
+      String view,
+      String schema,
+      String name,
+      List<String> columns,
+      boolean returns,
+      boolean used) {}
+
   /** A column. Its number stays the same when it is renamed or retyped. */
   private record Shown(int number, String type, int typeOid, String name) {
     boolean isSameAs(Shown other) {
@@ -77,32 +93,87 @@ public final class Views {
   }
 
   /**
-   * For a database that is filled anew. Statements that drop the views that it has, except those
-   * whose names return: they refuse their readers until {@link #replace}.
+   * For a database that is filled anew, where a view is known only by its name. Statements that
+   * have the views whose names return refuse their readers until {@link #replace}, and remove the
+   * others.
    */
   public List<String> clear(Session session) throws SQLException {
     List<String> script = new ArrayList<>();
-    for (Map.Entry<String, Boolean> old :
-        session.list(
-            Sql.load(Views.class, "old-views.sql"),
-            row -> Map.entry(row.getString(1), row.getBoolean(2)),
-            (Object) after.values().stream().map(View::qualified).toArray(String[]::new))) {
-      script.add(
-          old.getValue() ? suspensions(session, List.of(old.getKey())).get(0) : drop(old.getKey()));
+    for (Existing old : existing(session)) {
+      if (!old.returns() && !old.used()) {
+        script.add("DROP VIEW " + old.view());
+      } else {
+        String aside = FormerViews.setAside(NO_RELATION, old.schema(), old.name(), List.of());
+        script.add(
+            suspensions(session, List.of(old.view())).get(0)
+                + (old.returns() ? "" : ";\n" + aside));
+      }
     }
     return script;
   }
 
-  /** One statement for each view, which leaves no moment in which its name is unknown. */
-  public Map<Integer, String> replace(Lsn since) {
+  /**
+   * One transaction for each view, which leaves no moment in which its name is unknown, and keeps
+   * its privileges and what users have built on it. {@link #reattachAfterReplacing} has to follow.
+   */
+  public Map<Integer, String> replace(Session session, Lsn since) throws SQLException {
+    Map<List<String>, Existing> existing = new HashMap<>();
+    existing(session).forEach(old -> existing.put(List.of(old.schema(), old.name()), old));
     Map<Integer, String> scripts = new LinkedHashMap<>();
-    after.forEach(
-        (id, view) -> scripts.put(id, drop(view.qualified()) + "; " + create(id, since, "")));
+    for (Map.Entry<Integer, View> each : after.entrySet()) {
+      View view = each.getValue();
+      Existing old = existing.get(List.of(view.schema(), view.name()));
+      String create = create(each.getKey(), since, "");
+      if (old != null) {
+        Map<String, Integer> numbers =
+            view.columns().stream().collect(Collectors.toMap(Shown::name, Shown::number));
+        List<Integer> columns =
+            old.columns().stream().map(name -> numbers.getOrDefault(name, 0)).toList();
+        List<String> anew =
+            new ArrayList<>(
+                List.of(
+                    FormerViews.setAside(each.getKey(), old.schema(), old.name(), columns),
+                    create));
+        anew.addAll(privileges(session, old.view(), view));
+        create =
+            "DO "
+                + Sql.literal(
+                    IN_PLACE_OR_ANEW.formatted(
+                        Sql.literal(create), Sql.literal(String.join(";\n", anew))));
+      }
+      scripts.put(each.getKey(), create);
+    }
     return scripts;
   }
 
-  private static String drop(String view) {
-    return "DROP VIEW IF EXISTS " + view + " CASCADE";
+  public void reattachAfterReplacing(Session session) throws SQLException {
+    Set<Integer> relations = new HashSet<>(changed);
+    relations.add(NO_RELATION);
+    new FormerViews(session).reattach(relations, successors());
+  }
+
+  private List<Existing> existing(Session session) throws SQLException {
+    return session.list(
+        Sql.load(Views.class, "old-views.sql"),
+        row ->
+            new Existing(
+                row.getString(1),
+                row.getString(2),
+                row.getString(3),
+                List.of((String[]) row.getArray(4).getArray()),
+                row.getBoolean(5),
+                row.getBoolean(6)),
+        (Object) after.values().stream().map(View::qualified).toArray(String[]::new));
+  }
+
+  /** Statements that give the next view the privileges that the old one has now. */
+  private static List<String> privileges(Session session, String old, View next)
+      throws SQLException {
+    return session.texts(
+        Sql.load(Views.class, "privileges.sql"),
+        next.qualified(),
+        next.columns().stream().map(Shown::name).toArray(String[]::new),
+        old);
   }
 
   private static List<String> suspensions(Session session, List<String> views) throws SQLException {
@@ -123,12 +194,7 @@ public final class Views {
         continue;
       }
       if (next.isPresent()) {
-        grants.addAll(
-            session.texts(
-                Sql.load(Views.class, "privileges.sql"),
-                next.get().qualified(),
-                next.get().columns().stream().map(Shown::name).toArray(String[]::new),
-                old.qualified()));
+        grants.addAll(privileges(session, old.qualified(), next.get()));
       }
       List<Integer> numbers = old.columns().stream().map(Shown::number).toList();
       aside.add(FormerViews.setAside(each.getKey(), old.schema(), old.name(), numbers));
@@ -139,6 +205,12 @@ public final class Views {
 
   /** Follows {@link #create}: leads users' own views from the views set aside to the new ones. */
   public void reattachDependents(Session session) throws SQLException {
+    if (!changed.isEmpty()) {
+      new FormerViews(session).reattach(changed, successors());
+    }
+  }
+
+  private Map<Integer, FormerViews.Successor> successors() {
     Map<Integer, FormerViews.Successor> successors = new HashMap<>();
     after.forEach(
         (id, view) ->
@@ -148,9 +220,7 @@ public final class Views {
                     view.qualified(),
                     view.columns().stream()
                         .collect(Collectors.toMap(Shown::number, Shown::name)))));
-    if (!changed.isEmpty()) {
-      new FormerViews(session).reattach(changed, successors);
-    }
+    return successors;
   }
 
   /**
