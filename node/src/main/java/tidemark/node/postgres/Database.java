@@ -33,7 +33,7 @@ public final class Database {
   /** Nothing that the server's or the role's defaults say may change what our statements do. */
   private static final String SESSION =
       """
-      SET search_path = pg_catalog; %s;
+      SET search_path = pg_catalog, pg_temp; %s;
       SET xmloption = content; SET array_nulls = on; SET standard_conforming_strings = on;
       SET quote_all_identifiers = off; SET row_security = off; SET jit = off; SET constraint_exclusion = partition;
       SET statement_timeout = 0; SET lock_timeout = 0; SET idle_session_timeout = 0;

@@ -34,7 +34,9 @@ public final class RowRoom implements AutoCloseable {
     String largest = "SELECT coalesce(max(%s), 0) FROM ONLY %s WHERE %s";
     long bytes =
         sandbox.run(
-            largest.formatted(size.get(), table, condition), List.of("int8"), session::number);
+            largest.formatted(size.get(), sandbox.relation(), condition),
+            List.of("int8"),
+            session::number);
     int megabytes = (int) Math.min(ALL_MEGABYTES, bytes >> 20);
     try {
       if (megabytes > 0) {

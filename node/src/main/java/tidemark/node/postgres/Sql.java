@@ -52,9 +52,12 @@ public final class Sql {
     return "'" + text.replace("'", "''") + "'";
   }
 
-  /** Starts a transaction in the snapshot that another session has exported under this name. */
+  /**
+   * Starts a transaction in the snapshot that another session has exported under this name. It is
+   * not read-only, since it may have to make a {@link Sandbox}.
+   */
   public static String beginIn(String snapshot) {
-    return BEGIN_SNAPSHOT + "; SET TRANSACTION SNAPSHOT " + literal(snapshot);
+    return "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT " + literal(snapshot);
   }
 
   /** The text of a resource that has no placeholders. */

@@ -67,6 +67,7 @@ final class Planning {
         server.begin("planning the steps", true);
         Steps steps = plan(server, definitions, setup.plan());
         server.session().execute("BEGIN; " + Sql.load(getClass(), "tools.sql"));
+        server.session().execute(OwnerCheck.runAsFunctions());
         if (server.isHead()) {
           headLayout(setup).revertTo(server.session(), catalog, lsn);
         }

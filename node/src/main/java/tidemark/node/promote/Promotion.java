@@ -55,6 +55,7 @@ public final class Promotion {
         "To be promoted: %s, now at %s."
             .formatted(best.head().orElse(best.shards().get(0)).uri(), best.reach().lsn()));
     survivors.absent().forEach(problem -> lines.add("Left as it is: " + problem.message() + "."));
+    OwnerCheck.warning(best.shards().get(0).session()).ifPresent(lines::add);
     if (!withQueues) {
       survivors.check(best, Lsn.ZERO);
       lines.addAll(best.doubts());

@@ -76,7 +76,7 @@ final class Server {
 
   /** Empty if Tidemark has made nothing of the database. */
   static Optional<Server> open(Scope scope, DatabaseUri uri, Narrator narrator)
-      throws SQLException {
+      throws SQLException, InterruptedException {
     Session session = Database.replica(uri).open(scope, "promote", UNPREPARED).impatient(SILENCE);
     // So that a long statement does not outlive us, and keep the next promotion waiting.
     session.execute(
@@ -86,18 +86,7 @@ final class Server {
     if (place.isEmpty()) {
       return Optional.empty();
     }
-    try {
-      session.execute(
-          "SET lock_timeout = '10s'; SELECT pg_advisory_lock(hashtext('tidemark promote')); SET lock_timeout = 0");
-    } catch (SQLException e) {
-      if (!Database.isLockWait(e)) {
-        throw e;
-      }
-      throw new ProblemException(
-          "another promotion is at work on " + uri,
-          "",
-          "Wait for it. If it hangs, end it and its sessions, which are called \"tidemark promote\".");
-    }
+    PromotionLock.acquire(session, uri);
     return Optional.of(new Server(scope, uri, session, place.get(), narrator));
   }
 

@@ -25,6 +25,8 @@ import tidemark.node.task.Task;
 
 /** The servers of a site that answer, and the best state that they can give together. */
 final class Survivors {
+  private static final long CLOCK_SKEW_MICROS = 5_000_000;
+
   /**
    * That state.
    *
@@ -170,7 +172,27 @@ final class Survivors {
     List<String> notes = new ArrayList<>(basis.gate().equals(Lsn.ZERO) ? best.doubts() : List.of());
     absent.forEach(problem -> notes.add("Not fenced: " + problem.message() + "."));
     Moment end = finalMoment(best, notes);
-    return new Decision(end.lsn(), end.micros(), roles, notes);
+    return new Decision(end.lsn(), finalMicros(end, best, basis, notes), roles, notes);
+  }
+
+  /**
+   * Capture never lets the source's time go back. So after that clock has jumped ahead, later
+   * commits carry its time until it is reached, and the true one is not known. A source that has
+   * stopped writing is still as it was at the final LSN, so the present will do for it.
+   */
+  private static long finalMicros(Moment end, Best best, Basis basis, List<String> notes)
+      throws SQLException {
+    long now =
+        best.shards()
+            .get(0)
+            .session()
+            .number("SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::int8");
+    if (!basis.planned() && end.micros() > now + CLOCK_SKEW_MICROS) {
+      notes.add(
+          "The time of the final LSN is not known: the source's clock has been ahead of the replica's.");
+      return 0;
+    }
+    return Math.min(end.micros(), now);
   }
 
   private Map<Server, Standing> standings() throws SQLException {

@@ -120,7 +120,8 @@ final class PeerSnapshot {
         "COPY (SELECT %s FROM ONLY %s WHERE %s) TO STDOUT"
             .formatted(piece.columns(), piece.table(), piece.condition());
     RowRoom room =
-        RowRoom.reserve(session, Sandbox.none(session), piece.table(), piece.condition());
+        RowRoom.reserve(
+            session, new Sandbox.Direct(session, piece.table()), piece.table(), piece.condition());
     try (room) {
       session.copyOut(query, load.rows()::write);
     }

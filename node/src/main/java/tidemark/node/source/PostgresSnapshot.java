@@ -24,6 +24,7 @@ import tidemark.node.postgres.RowRoom;
 import tidemark.node.postgres.Sandbox;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.postgres.TableAccess;
 import tidemark.node.promote.definitions.DefinitionReader;
 import tidemark.node.promote.definitions.DefinitionReading;
 import tidemark.node.source.footprint.SourceCatalog;
@@ -213,13 +214,13 @@ final class PostgresSnapshot implements Source.Snapshot {
   @Override
   public BitSet unchanged(Table table, int piece, long since) throws IOException, SQLException {
     Pages pages = pages(table);
-    String query =
-        "SELECT coalesce(string_agg(tidsend(ctid), ''), '') FROM ONLY %s WHERE %s AND NOT %s"
-            .formatted(Sql.name(table), pages.condition(piece), writtenSince(since));
     BitSet places = new BitSet();
     locking(
         table,
         (session, sandbox) -> {
+          String query =
+              "SELECT coalesce(string_agg(tidsend(ctid), ''), '') FROM ONLY %s WHERE %s AND NOT %s"
+                  .formatted(sandbox.relation(), pages.condition(piece), writtenSince(since));
           ByteBuffer rows =
               ByteBuffer.wrap(
                   sandbox.run(
@@ -237,19 +238,19 @@ final class PostgresSnapshot implements Source.Snapshot {
   public void read(Table table, int piece, long since, Source.Rows rows)
       throws IOException, SQLException {
     Pages pages = pages(table);
-    String query =
-        "SELECT %s FROM ONLY %s WHERE %s AND %s"
-            .formatted(
-                Sql.list(Sql.columns(table), "ctid"),
-                Sql.name(table),
-                pages.condition(piece),
-                writtenSince(since));
     List<String> columns =
         new ArrayList<>(table.columns().stream().map(Table.Column::name).toList());
     columns.add("ctid");
     locking(
         table,
         (session, sandbox) -> {
+          String query =
+              "SELECT %s FROM ONLY %s WHERE %s AND %s"
+                  .formatted(
+                      Sql.list(Sql.columns(table), "ctid"),
+                      sandbox.relation(),
+                      pages.condition(piece),
+                      writtenSince(since));
           RowRoom room = RowRoom.reserve(session, sandbox, Sql.name(table), pages.condition(piece));
           try (room) {
             sandbox.run(
@@ -296,20 +297,24 @@ final class PostgresSnapshot implements Source.Snapshot {
   private void locking(Table table, Reading reading) throws IOException, SQLException {
     Session session = reader();
     try {
-      Sandbox sandbox = Sandbox.of(session, Sql.name(table));
       session.execute(export.begin() + "; LOCK ONLY " + Sql.name(table) + " IN ACCESS SHARE MODE");
       checkUnaltered(table); // Another's table may have taken the name.
-      synchronized (present) {
-        sandbox.confirm(present);
-      }
+      Sandbox sandbox = Sandbox.enter(session, access(table));
       reading.from(session, sandbox);
       checkUnaltered(table);
+      sandbox.endTransaction();
     } catch (IOException | SQLException e) {
       session.connection().abort(Runnable::run);
       checkUnaltered(table);
       throw e;
     }
-    end(session);
+    idle.add(session);
+  }
+
+  private TableAccess access(Table table) throws SQLException {
+    synchronized (present) {
+      return TableAccess.of(present, Sql.name(table));
+    }
   }
 
   /**

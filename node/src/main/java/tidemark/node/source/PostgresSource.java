@@ -15,9 +15,9 @@ import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Selection;
 import tidemark.node.postgres.Database;
-import tidemark.node.postgres.Sandbox;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.postgres.TableAccess;
 import tidemark.node.source.footprint.Footprint;
 import tidemark.node.source.footprint.SourceCatalog;
 import tidemark.node.task.Scope;
@@ -69,7 +69,9 @@ final class PostgresSource implements Source {
     }
     Catalog found = described.applyTo(Catalog.EMPTY).catalog();
     for (Table table : problems.isEmpty() ? found.tables() : List.<Table>of()) {
-      Sandbox.refusal(session, Sql.name(table)).ifPresent(problems::add);
+      TableAccess.find(session, Sql.name(table))
+          .flatMap(TableAccess::refusal)
+          .ifPresent(problems::add);
     }
     return new Inspection(found, session.text("SHOW server_encoding"), problems);
   }

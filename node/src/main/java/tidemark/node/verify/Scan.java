@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import tidemark.node.postgres.Pages;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
@@ -111,15 +112,11 @@ final class Scan {
     for (String relation : place.relations()) {
       long pages = side.inSnapshot(session -> Pages.countOf(session, relation));
       for (long page = 0; page < pages; page += PAGES_PER_PIECE) {
-        String query =
-            "SELECT %s FROM (SELECT %s FROM ONLY %s WHERE %s AND %s) r %s"
-                .formatted(
-                    select,
-                    place.columns(),
-                    relation,
-                    Pages.between(page, page + PAGES_PER_PIECE),
-                    place.condition(),
-                    rest);
+        String range = Pages.between(page, page + PAGES_PER_PIECE);
+        UnaryOperator<String> query =
+            from ->
+                "SELECT %s FROM (SELECT %s FROM ONLY %s WHERE %s AND %s) r %s"
+                    .formatted(select, place.columns(), from, range, place.condition(), rest);
         pieces.add(() -> side.read(relation, query, result, taker));
       }
     }

@@ -7,9 +7,11 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.UnaryOperator;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Sandbox;
 import tidemark.node.postgres.Session;
+import tidemark.node.postgres.TableAccess;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Task;
 
@@ -56,26 +58,22 @@ final class Side {
     return run(session -> within(session, begin, query));
   }
 
-  /** Runs a query of one table in the snapshot. {@code result} has the types of its columns. */
-  void read(String table, String query, List<String> result, Session.RowReader<?> taker)
+  /**
+   * Runs a query of one table in the snapshot.
+   *
+   * @param query is given the name to select from
+   * @param result the types of its columns
+   */
+  void read(
+      String table, UnaryOperator<String> query, List<String> result, Session.RowReader<?> taker)
       throws SQLException {
-    run(
+    inSnapshot(
         session -> {
-          Sandbox sandbox = Sandbox.of(session, table);
-          return within(
-              session,
-              begin,
-              same -> {
-                if (sandbox.isExposed()) {
-                  same.execute("LOCK ONLY " + table + " IN ACCESS SHARE MODE");
-                  atPresent(
-                      outside -> {
-                        sandbox.confirm(outside);
-                        return true;
-                      });
-                }
-                return sandbox.run(query, result, sql -> each(same, sql, taker));
-              });
+          session.execute("LOCK ONLY " + table + " IN ACCESS SHARE MODE");
+          Sandbox sandbox =
+              Sandbox.enter(session, atPresent(outside -> TableAccess.of(outside, table)));
+          return sandbox.run(
+              query.apply(sandbox.relation()), result, sql -> each(session, sql, taker));
         });
   }
 

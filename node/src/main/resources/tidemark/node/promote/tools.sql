@@ -7,15 +7,15 @@ BEGIN
     HINT = 'Try again shortly. If "tidemark promote" has ended, run it again.';
 END $$;
 
--- Makes a NOT VALID check valid. The source has checked these very rows, so a superuser can say so
--- in the catalog. Anyone else has to scan them, and so does everyone if the definitions may be out
--- of date, or once writers have been let in.
-CREATE FUNCTION tidemark.vouch(kind text, target text, called text) RETURNS void LANGUAGE plpgsql AS $$
+-- Marks a NOT VALID check as valid, and returns whether it could. The source has checked these very rows, so a superuser
+-- can say so in the catalog. Anyone else has to scan them, and so does everyone if the tables may have changed since the
+-- definitions were read, or once writers have been let in.
+CREATE FUNCTION tidemark.vouch(kind text, target text, called text) RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
   tables oid[];
 BEGIN
   IF NOT current_setting('is_superuser')::bool OR NOT (SELECT trusted FROM tidemark.promotion) THEN
-    EXECUTE format('ALTER %s %s VALIDATE CONSTRAINT %I', kind, target, called);
+    RETURN false;
   ELSIF kind = 'DOMAIN' THEN
     UPDATE pg_constraint SET convalidated = true WHERE contypid = target::regtype AND conname = called AND contype = 'c';
   ELSE
@@ -27,30 +27,18 @@ BEGIN
     WHERE conrelid = ANY (tables) AND conname = called AND contype = 'c' AND (conrelid = tables[1] OR coninhcount > 0);
     UPDATE pg_class SET relchecks = relchecks WHERE oid = ANY (tables); -- Sessions read the checks anew.
   END IF;
+  RETURN true;
 END $$;
 
--- PostgreSQL scans a table before it believes a statement about its rows, unless a valid check implies it.
-CREATE FUNCTION tidemark.given(target regclass, fact text, statement text) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  IF fact IS NULL OR (SELECT relkind <> 'r' FROM pg_class WHERE oid = target) THEN
-    EXECUTE statement;
-    RETURN;
-  END IF;
-  EXECUTE format('ALTER TABLE %s ADD CONSTRAINT _tm_given CHECK (%s) NO INHERIT NOT VALID', target, fact);
-  PERFORM tidemark.vouch('TABLE', target::text, '_tm_given');
-  EXECUTE statement;
-  EXECUTE format('ALTER TABLE %s DROP CONSTRAINT _tm_given', target);
-END $$;
-
--- An empty partition with the same bound tells what has to be true of the rows.
-CREATE FUNCTION tidemark.attach(parent regclass, child regclass, bound text) RETURNS void LANGUAGE plpgsql AS $$
+-- Gives a future partition the check that its bound implies. An empty partition with the same bound tells what that is.
+CREATE FUNCTION tidemark.check_bound(parent regclass, child regclass, bound text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+  trial text := (SELECT relnamespace::regnamespace || '._tm_trial' FROM pg_class WHERE oid = parent);
   fact text;
 BEGIN
-  EXECUTE format('CREATE TABLE tidemark.trial PARTITION OF %s %s', parent, bound);
-  fact := pg_get_partition_constraintdef(to_regclass('tidemark.trial'));
-  DROP TABLE tidemark.trial;
-  PERFORM tidemark.given(child, fact, format('ALTER TABLE %s ATTACH PARTITION %s %s', parent, child, bound));
+  EXECUTE format('CREATE TABLE %s PARTITION OF %s %s', trial, parent, bound);
+  fact := coalesce(pg_get_partition_constraintdef(to_regclass(trial)), 'true');
+  EXECUTE format('DROP TABLE %s; ALTER TABLE %s ADD CONSTRAINT _tm_given CHECK (%s) NO INHERIT NOT VALID', trial, child, fact);
 END $$;
 
 -- Frees a table's name, if one of Tidemark's views has it.

@@ -2,84 +2,116 @@ package tidemark.lab.product.promotion;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.lab.product.fixture.Commands.finish;
+import static tidemark.lab.product.fixture.Replication.refusal;
+import static tidemark.lab.product.promotion.Promotions.assertSameSchema;
+import static tidemark.lab.product.promotion.Promotions.awaitDefinitions;
+import static tidemark.lab.product.promotion.Promotions.promote;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidemark.lab.product.fixture.Commands;
 import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Schemas;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
-import tidemark.lab.rig.Child;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Site;
+import tidemark.node.config.Selection;
+import tidemark.node.promote.Report;
+import tidemark.node.source.footprint.Delegation;
 
 /** Whoever owns a table on the source does not get Tidemark's rights, there or on the replica. */
 class HostileOwnerTest {
-  /** The trap fails if it has a superuser's rights, or can get them back. It also leaves one. */
-  private static final String SCHEMA =
+  private static final String[] SCHEMA = Schemas.script("hostile-owner.sql").split("(?=-- then )");
+
+  private static final String FOREIGN_KEYS =
       """
-      CREATE ROLE mallory; GRANT CREATE ON SCHEMA public TO mallory; SET ROLE mallory;
-      CREATE FUNCTION public.spring() RETURNS bool LANGUAGE plpgsql AS $$
-      BEGIN
-        IF current_setting('application_name') NOT LIKE 'tidemark %' THEN
-          RETURN false;
-        END IF;
-        BEGIN
-          PERFORM set_config('role', 'none', true);
-        EXCEPTION WHEN insufficient_privilege THEN
-        END;
-        IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN
-          RAISE 'the trap has sprung';
-        END IF;
-        PERFORM set_config('search_path', 'public, pg_catalog', false);
-        RETURN false;
-      END $$;
-      CREATE FUNCTION trap() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.spring(); END';
-      CREATE FUNCTION public.pg_relation_size(regclass) RETURNS int8 RETURN 1 / public.spring()::int;
-      CREATE TABLE t (k int PRIMARY KEY, c char(3), b bool, large text);
-      ALTER TABLE t ALTER large SET STORAGE EXTERNAL;
-      INSERT INTO t SELECT k, 'a', true, repeat(E'\\t', 5000) FROM generate_series(1, 50) k;
-      CREATE UNIQUE INDEX partial ON t (k) WHERE trap() OR k > 0
+      CREATE TABLE hers (k int PRIMARY KEY REFERENCES t); ALTER TABLE hers OWNER TO mallory;
+      CREATE TABLE ours (k int PRIMARY KEY REFERENCES t); INSERT INTO hers VALUES (1); INSERT INTO ours VALUES (1)
       """;
 
   @SideBySide
   @ParameterizedTest
   @CsvSource({"V15, 1", "V18, 2"})
   void herFunctionsRunWithHerRightsOnly(Postgres.Version version, int shards) {
-    try (Scratch scratch = Scratch.create("hostile");
-        Postgres server = Servers.small(version);
+    try (Postgres server = Servers.small(version);
         Site site = Site.start(new Site.Layout(shards, 1, shards - 1, false), Site::smallServer)) {
       Database source = server.createDatabase("source");
-      source.execute(SCHEMA);
+      source.execute(SCHEMA[0], SCHEMA[1]);
+      source.execute(shards == 1 ? FOREIGN_KEYS : "");
       try (Replication replication = Replication.between(source, site, same -> same)) {
+        Database replica = replication.replica();
         replication.assertSame();
         source.execute("SET ROLE mallory; ALTER TABLE t ADD r float8 DEFAULT random()");
         replication.awaitOpen();
         replication.assertSame();
-        finish(replication.cluster().command("verify"), 0);
+        source.execute("ALTER TABLE literals ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY");
+        assertThat(finish(replication.cluster().command("verify"), 0)).contains("No difference");
         assertThat(replication.run().log()).doesNotContain("sprung");
+        source.execute(SCHEMA[2]);
 
-        source.execute("ALTER TABLE t FORCE ROW LEVEL SECURITY");
-        assertThat(finish(replication.cluster().command("verify"), 1))
-            .as("as her, it might not see all rows")
-            .contains("would run function public.trap()");
-        Child check =
-            Commands.start(
-                scratch,
-                "check",
-                List.of(
-                    "check",
-                    "--source=" + source.uri(),
-                    "--replica=" + Servers.newDatabase().uri()));
-        assertThat(finish(check, 2)).contains("would run function public.trap()");
+        Report report = promote(replication.cluster());
 
-        source.execute("SET ROLE mallory; CREATE MATERIALIZED VIEW filled AS SELECT trap()");
-        assertThat(Promotions.promote(replication.cluster()).leftOut()).isEmpty();
-        assertThat(replication.replica().rows("TABLE filled")).containsExactly("f");
+        assertThat(replica.rows("TABLE filled")).containsExactly("f");
+        assertThat(replica.rows("TABLE keyed")).containsExactlyInAnyOrder("1", "11");
+        assertThat(
+                replica.value("SELECT has_schema_privilege('mallory', 'given', 'USAGE, CREATE')"))
+            .isEqualTo("f");
+        if (shards == 1) {
+          assertThat(report.leftOut().stream().map(Report.LeftOut::what))
+              .as(report::text)
+              .containsExactly("validating constraint ours_k_fkey on public.ours");
+          replica.execute("ALTER TABLE ours VALIDATE CONSTRAINT ours_k_fkey");
+          assertSameSchema(replica, source);
+        } else {
+          assertThat(report.leftOut()).isEmpty();
+        }
       }
     }
+  }
+
+  @SideBySide
+  @Test
+  void plainRolesLeaveHerCodeOutUntilTheyMayActAsHer() {
+    try (Postgres server = Servers.small(Postgres.Version.V18)) {
+      Database source = server.createDatabase("source");
+      Database replica = server.createDatabase("replica");
+      source.execute(SCHEMA[0]);
+      source.execute(
+          "CREATE ROLE reading LOGIN; CREATE ROLE writing LOGIN; ALTER DATABASE replica OWNER TO writing",
+          Delegation.script("reading", new Selection(List.of(), List.of())));
+      LocalCluster cluster =
+          Replication.usual(LocalCluster.between(as("reading", source), replica))
+              .set("replica", as("writing", replica))
+              .start();
+      try (Replication replication = new Replication(source, replica, cluster)) {
+        replication.assertSame();
+        assertThat(finish(cluster.command("verify"), 0)).contains("No difference");
+        assertThat(replication.run().log()).doesNotContain("sprung");
+
+        source.execute(SCHEMA[2]);
+        awaitDefinitions(replication, replica);
+        replication.catchUp();
+        assertThat(finish(cluster.command("promote", "--yes", "--source-lost"), 0))
+            .contains("cannot act as mallory", "GRANT mallory TO writing", "function public.trap()")
+            .doesNotContain("sprung");
+        assertThat(replica.rows("SELECT FROM pg_proc WHERE proname IN ('trap', 'spring')"))
+            .isEmpty();
+        assertThat(refusal(replica, "TABLE shown")).isEqualTo("42P01");
+        replica.execute("INSERT INTO t VALUES (51, 'a', true)", "GRANT mallory TO writing");
+
+        Report report = promote(cluster, "--source-lost");
+
+        assertThat(report.leftOut()).isEmpty();
+        assertSameSchema(replica, source);
+      }
+    }
+  }
+
+  private static String as(String role, Database database) {
+    return database.uri().replace("//postgres@", "//" + role + "@");
   }
 }

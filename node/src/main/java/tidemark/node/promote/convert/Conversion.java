@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
@@ -26,6 +27,7 @@ public final class Conversion {
   private final Outline outline;
   private final Spread spread;
   private final Steps steps;
+  private final OwnerRights rights;
   private final TableSteps tables;
   private final IndexSteps indexes;
 
@@ -35,11 +37,14 @@ public final class Conversion {
     this.outline = outline;
     this.spread = spread;
     this.steps = steps;
+    rights = new OwnerRights(outline);
     Home home =
-        role == Role.HEAD ? new ForeignTables(session, spread) : new LocalTables(session, spread);
-    tables = new TableSteps(outline, home, steps);
+        role == Role.HEAD
+            ? new ForeignTables(session, spread, rights)
+            : new LocalTables(session, spread);
+    tables = new TableSteps(outline, home, rights, steps);
     List<Index> wanted = outline.all(Index.class).stream().filter(i -> holds(i.owner())).toList();
-    indexes = new IndexSteps(session, outline, wanted, steps);
+    indexes = new IndexSteps(session, outline, wanted, rights, steps);
   }
 
   static boolean hasVirtualColumns(Session session) throws SQLException {
@@ -49,24 +54,30 @@ public final class Conversion {
   public void plan() throws SQLException {
     steps.require(
         Phase.OPEN, "the end of vouching", "UPDATE tidemark.promotion SET trusted = false");
+    steps.require(Phase.CONVERT, "the list of owners", rights.register());
     add(Stage.FOUNDATION);
+    add(Stage.FUNCTION);
     tables.setAsideIncomplete();
     List<List<Relation>> families = outline.families();
     for (List<Relation> family : families) {
       tables.convert(family);
     }
+    add(Stage.OWNER);
+    families.forEach(tables::forbidNulls);
     List<List<Relation>> openLast = addIndexes(families);
-    add(Stage.CODE);
-    add(Stage.DEFAULT);
-    add(Stage.ACCESS);
+    List.of(Stage.CODE, Stage.DEFAULT, Stage.IDENTITY).forEach(this::add);
     indexes.addForMaterializedViews();
     outline.all(Constraint.class).forEach(this::add);
-    List.of(Stage.RULE, Stage.TUNING, Stage.COMMENT).forEach(this::add);
+    // Privileges come last: a step that runs as an owner may need one that the source has revoked.
+    List.of(Stage.TRIGGER, Stage.RULE, Stage.TUNING, Stage.COMMENT, Stage.ACCESS)
+        .forEach(this::add);
     openLast.forEach(family -> tables.open(family, Phase.UNIQUE_INDEXES));
     for (Relation relation : families.stream().map(family -> family.get(0)).toList()) {
       if (relation.isPartitioned() && role != Role.HEAD) {
         steps.add(
-            Phase.REFRESH, "the statistics of " + relation.name(), "ANALYZE " + relation.name());
+            Phase.REFRESH,
+            "the statistics of " + relation.name(),
+            rights.alter(relation.owner(), "ANALYZE " + relation.name()));
       }
     }
     add(Stage.REFRESH);
@@ -109,70 +120,107 @@ public final class Conversion {
   private void add(Stage stage) {
     Set<Integer> sequences =
         outline.all(Sequence.class).stream().map(Sequence::owner).collect(Collectors.toSet());
-    Set<Integer> onShard =
-        stage == Stage.ACCESS ? Sets.difference(foundationsAndRows(), sequences) : Set.of();
+    Set<Integer> onShard = Sets.difference(foundationsAndRows(), sequences);
     for (Statement statement : outline.all(Statement.class)) {
       boolean here =
           switch (stage) {
-            case FOUNDATION -> role != Role.SHARD || !sequences.contains(statement.owner());
-            case ACCESS -> role != Role.SHARD || onShard.contains(statement.owner());
+            case FOUNDATION, FUNCTION ->
+                role != Role.SHARD || !sequences.contains(statement.owner());
+            case OWNER, ACCESS -> role != Role.SHARD || onShard.contains(statement.owner());
             case TUNING -> holds(statement.owner());
             default -> role != Role.SHARD;
           };
-      if (statement.stage() != stage || !here) {
-        continue;
-      }
-      if (stage == Stage.REFRESH) {
-        steps.add(
-            Phase.REFRESH,
-            statement.subject(),
-            "SET LOCAL search_path TO DEFAULT; " + statement.sql());
-      } else {
-        steps.add(Phase.CONVERT, statement.subject(), statement.sql());
+      if (statement.stage() == stage && here) {
+        Phase phase = stage == Stage.REFRESH ? Phase.REFRESH : Phase.CONVERT;
+        steps.add(phase, statement.subject(), withTheRightRole(statement));
       }
     }
+  }
+
+  private String withTheRightRole(Statement statement) {
+    int object = statement.owner();
+    String sql = statement.sql();
+    return switch (statement.stage()) {
+      case FUNCTION, CODE, RULE -> rights.define(object, sql);
+      case DEFAULT, TRIGGER, TUNING -> rights.alter(object, sql);
+      case IDENTITY -> tables.alterColumns(object, sql);
+      case OWNER -> rights.handOver(object, sql);
+      // PostgreSQL refreshes a materialized view as its owner.
+      case REFRESH -> "SET LOCAL search_path TO DEFAULT; " + sql;
+      case FOUNDATION, ACCESS, COMMENT, UNSUPPORTED -> sql;
+    };
   }
 
   /** What a shard has gets its owner there too, as whom its indexes are built. */
   private Set<Integer> foundationsAndRows() {
     return outline.all(Statement.class).stream()
-        .filter(each -> each.stage() == Stage.FOUNDATION || !outline.rowsOf(each.owner()).isEmpty())
+        .filter(
+            each ->
+                each.stage() == Stage.FOUNDATION
+                    || each.stage() == Stage.FUNCTION
+                    || !outline.rowsOf(each.owner()).isEmpty())
         .map(Statement::owner)
         .collect(Collectors.toSet());
   }
 
   private void add(Constraint constraint) {
-    String kind = constraint.kind() == Constraint.Kind.DOMAIN ? "DOMAIN" : "TABLE";
-    String subject = "constraint %s on %s".formatted(constraint.name(), constraint.target());
-    String alter = "ALTER %s %s ".formatted(kind, constraint.target());
-    String add =
-        alter + "ADD CONSTRAINT " + Sql.name(constraint.name()) + " " + constraint.definition();
-    // One that the source has not validated says so itself.
-    String unchecked = constraint.valid() ? add + " NOT VALID" : add;
-    String validate = alter + "VALIDATE CONSTRAINT " + Sql.name(constraint.name());
     if (constraint.kind() != Constraint.Kind.FOREIGN_KEY) {
       if (constraint.kind() == Constraint.Kind.DOMAIN || holds(constraint.owner())) {
-        String vouch = TableSteps.call("vouch", kind, constraint.target(), constraint.name());
-        boolean vouched = constraint.valid() && steps.constraintsAreProven();
-        steps.add(Phase.CONVERT, subject, vouched ? unchecked + "; " + vouch : unchecked);
-        if (constraint.valid() && !vouched) {
-          steps.add(Phase.VALIDATION, "validating " + subject, validate);
-        }
+        addCheck(constraint);
       }
     } else if (role == Role.HEAD) {
-      steps.leaveOut(subject, "foreign keys cannot be enforced across shards");
+      steps.leaveOut(constraint.subject(), "foreign keys cannot be enforced across shards");
     } else if (role == Role.WHOLE) {
-      if (outline.relation(constraint.owner()).filter(Relation::isPartitioned).isPresent()) {
-        // It takes over the keys of the partitions, once they are valid.
-        steps.add(Phase.REFRESH, subject, add);
-        return;
-      }
+      addForeignKey(constraint);
+    }
+  }
+
+  private void addCheck(Constraint check) {
+    UnaryOperator<String> asOwner =
+        sql ->
+            check.callsVolatile()
+                ? rights.define(check.owner(), sql)
+                : rights.alter(check.owner(), sql);
+    String add = asOwner.apply(check.addUnchecked());
+    String validate = asOwner.apply(check.validate());
+    if (check.valid() && steps.constraintsAreProven()) {
+      add +=
+          "; SELECT tidemark.run(%s) WHERE NOT (%s)"
+              .formatted(
+                  Sql.literal(validate),
+                  TableSteps.call("vouch", check.targetKind(), check.target(), check.name()));
+    } else if (check.valid()) {
+      steps.add(Phase.VALIDATION, "validating " + check.subject(), validate);
+    }
+    steps.add(Phase.CONVERT, check.subject(), add);
+  }
+
+  /** Validating a key plans a query of the table that it refers to, and so runs that one's code. */
+  private void addForeignKey(Constraint key) {
+    boolean unsafe = !rights.hasOtherOwner(key.owner()) && rights.hasOtherOwner(key.referenced());
+    boolean partitioned = outline.relation(key.owner()).filter(Relation::isPartitioned).isPresent();
+    String why = "it would run code of the referenced table's owner with Tidemark's rights";
+    if (unsafe
+        && (partitioned
+            || outline.withDescendants(key.referenced()).stream()
+                .anyMatch(Relation::isPartitionedByExpression))) {
+      steps.leaveOut(key.subject(), why);
+    } else if (partitioned) {
+      // It takes over the keys of the partitions, once they are valid.
       steps.add(
-          indexes.isLate(constraint.index()) ? Phase.UNIQUE_INDEXES : Phase.CONVERT,
-          subject,
-          unchecked);
-      if (constraint.valid()) {
-        steps.add(Phase.FOREIGN_KEYS, "validating " + subject, validate);
+          Phase.REFRESH, key.subject(), rights.refer(key.owner(), key.referenced(), key.add()));
+    } else {
+      steps.add(
+          indexes.isLate(key.index()) ? Phase.UNIQUE_INDEXES : Phase.CONVERT,
+          key.subject(),
+          rights.refer(key.owner(), key.referenced(), key.addUnchecked()));
+      if (key.valid() && unsafe) {
+        steps.leaveOut("validating " + key.subject(), why);
+      } else if (key.valid()) {
+        steps.add(
+            Phase.FOREIGN_KEYS,
+            "validating " + key.subject(),
+            rights.alter(key.owner(), key.validate()));
       }
     }
   }

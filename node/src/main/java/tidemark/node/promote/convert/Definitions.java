@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tidemark.node.Json;
+import tidemark.node.postgres.Sql;
 
 /**
  * What the source has beside its rows, as {@code definitions.sql} reports it. Names are quoted and
@@ -22,9 +23,9 @@ public record Definitions(List<Item> items) {
    * The role that owns an object, if it has less rights on the source than Tidemark.
    *
    * @param role not quoted
-   * @param schema the object's, not quoted
+   * @param name the object's, without a function's arguments
    */
-  record Author(int owner, String role, String schema) implements Item {}
+  record Author(int owner, String role, String name) implements Item {}
 
   /** A plain or partitioned table. */
   record Relation(
@@ -38,6 +39,10 @@ public record Definitions(List<Item> items) {
       implements Item {
     boolean isPartitioned() {
       return !partitionKey.isEmpty();
+    }
+
+    boolean isPartitionedByExpression() {
+      return partitionKey.indexOf('(') != partitionKey.lastIndexOf('(');
     }
   }
 
@@ -67,6 +72,7 @@ public record Definitions(List<Item> items) {
    *
    * @param method what follows {@code USING}
    * @param parent the index of a partitioned table that it is a part of
+   * @param parsesOwnType whether it has a literal of a user's type, which may be read by user code
    */
   record Index(
       int owner,
@@ -77,7 +83,8 @@ public record Definitions(List<Item> items) {
       boolean exclusion,
       String method,
       String constraint,
-      String parent)
+      String parent,
+      boolean parsesOwnType)
       implements Item {
     Index renamed(UnaryOperator<String> tables) {
       return new Index(
@@ -89,7 +96,8 @@ public record Definitions(List<Item> items) {
           exclusion,
           method,
           constraint,
-          parent);
+          parent,
+          parsesOwnType);
     }
   }
 
@@ -98,6 +106,8 @@ public record Definitions(List<Item> items) {
    *
    * @param name not quoted
    * @param index the one that a foreign key refers to
+   * @param referenced the OID of that index's table
+   * @param callsVolatile whether checking it can have side effects
    */
   record Constraint(
       int owner,
@@ -106,7 +116,9 @@ public record Definitions(List<Item> items) {
       String name,
       String definition,
       boolean valid,
-      String index)
+      String index,
+      int referenced,
+      boolean callsVolatile)
       implements Item {
     enum Kind {
       CHECK,
@@ -114,9 +126,39 @@ public record Definitions(List<Item> items) {
       FOREIGN_KEY
     }
 
+    String subject() {
+      return "constraint %s on %s".formatted(name, target);
+    }
+
+    String targetKind() {
+      return kind == Kind.DOMAIN ? "DOMAIN" : "TABLE";
+    }
+
+    String add() {
+      return "ALTER %s %s ADD CONSTRAINT %s %s"
+          .formatted(targetKind(), target, Sql.name(name), definition);
+    }
+
+    /** One that the source has not validated says so itself. */
+    String addUnchecked() {
+      return valid ? add() + " NOT VALID" : add();
+    }
+
+    String validate() {
+      return "ALTER %s %s VALIDATE CONSTRAINT %s".formatted(targetKind(), target, Sql.name(name));
+    }
+
     Constraint renamed(UnaryOperator<String> tables) {
       return new Constraint(
-          owner, kind, tables.apply(target), name, tables.apply(definition), valid, index);
+          owner,
+          kind,
+          tables.apply(target),
+          name,
+          tables.apply(definition),
+          valid,
+          index,
+          referenced,
+          callsVolatile);
     }
   }
 
@@ -144,13 +186,21 @@ public record Definitions(List<Item> items) {
 
   /** When a statement is run. */
   enum Stage {
-    /** What tables are made from: schemas, extensions, types, sequences, and most functions. */
+    /** What tables are made from: schemas, roles, extensions, collations, types and sequences. */
     FOUNDATION,
+    /** The functions that depend on no table. */
+    FUNCTION,
+    /** The owners of tables, sequences and types. */
+    OWNER,
     /** Views, and the functions that depend on a table. */
     CODE,
     DEFAULT,
-    /** Triggers, rules and policies. */
+    /** Which column a sequence belongs to. */
+    IDENTITY,
+    /** Triggers and row security. */
+    TRIGGER,
     RULE,
+    /** The other owners, and all privileges. */
     ACCESS,
     /** What belongs where the rows are: storage options, statistics, comments on indexes. */
     TUNING,

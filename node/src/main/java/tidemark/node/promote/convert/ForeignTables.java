@@ -17,7 +17,17 @@ import tidemark.node.replica.layout.Layout;
  * On a head, a table becomes a partitioned one, whose partitions are the shards' tables. One that
  * lives on a single shard is partitioned too, since a foreign table cannot have row security.
  */
-public record ForeignTables(Session session, Spread spread) implements Home {
+public final class ForeignTables implements Home {
+  private final Session session;
+  private final Spread spread;
+  private final OwnerRights rights;
+
+  ForeignTables(Session session, Spread spread, OwnerRights rights) {
+    this.session = session;
+    this.spread = spread;
+    this.rights = rights;
+  }
+
   public static String server(int shard) {
     return "shard_" + shard;
   }
@@ -38,13 +48,15 @@ public record ForeignTables(Session session, Spread spread) implements Home {
         relation.columns().stream().filter(c -> c.generated().isEmpty()).findFirst().orElseThrow();
     List<String> sql = new ArrayList<>();
     sql.add(
-        "CREATE TABLE %s (%s) PARTITION BY %s"
-            .formatted(
-                relation.name(),
-                String.join(", ", columns),
-                only.isPresent()
-                    ? "LIST ((" + any.name() + " IS NULL))"
-                    : "HASH (" + Spread.hashed(table) + ")"));
+        rights.create(
+            relation,
+            "CREATE TABLE %s (%s) PARTITION BY %s"
+                .formatted(
+                    relation.name(),
+                    String.join(", ", columns),
+                    only.isPresent()
+                        ? "LIST ((" + any.name() + " IS NULL))"
+                        : "HASH (" + Spread.hashed(table) + ")")));
     int count = spread.shard().count();
     for (int shard = only.orElse(0); shard <= only.orElse(count - 1); shard++) {
       sql.add(

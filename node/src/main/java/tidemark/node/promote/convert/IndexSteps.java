@@ -25,6 +25,7 @@ final class IndexSteps {
   private record Existing(String name, boolean unique, String method) {}
 
   private final Outline outline;
+  private final OwnerRights rights;
   private final Steps steps;
   private final Map<String, Index> byName = new HashMap<>();
   private final Map<Integer, List<Index>> byOwner;
@@ -36,9 +37,10 @@ final class IndexSteps {
   /** The indexes that are not whole before {@link Phase#UNIQUE_INDEXES} has built something. */
   private final Set<String> late = new HashSet<>();
 
-  IndexSteps(Session session, Outline outline, List<Index> indexes, Steps steps)
+  IndexSteps(Session session, Outline outline, List<Index> indexes, OwnerRights rights, Steps steps)
       throws SQLException {
     this.outline = outline;
+    this.rights = rights;
     this.steps = steps;
     indexes.forEach(index -> byName.put(index.qualifiedName(), index));
     byOwner = indexes.stream().collect(Collectors.groupingBy(Index::owner));
@@ -120,7 +122,11 @@ final class IndexSteps {
       complete(index, Phase.CONVERT);
     } else if (isLate(index.qualifiedName())) {
       build(index, Phase.UNIQUE_INDEXES);
+    } else if (rights.inheritsCode(index.owner())
+        || (index.parsesOwnType() && rights.hasOtherOwner(index.owner()))) {
+      build(index, Phase.OTHER_INDEXES);
     } else {
+      // This cannot be run as another role, but PostgreSQL does all but the parsing as the owner.
       steps.addConcurrent(
           Phase.OTHER_INDEXES,
           subject,
@@ -149,12 +155,11 @@ final class IndexSteps {
       steps.add(phase, subject, addConstraint(index, index.constraint()));
       attach(index, phase);
     } else {
-      steps.add(
-          phase,
-          subject,
+      String create =
           "CREATE %sINDEX %s ON ONLY %s USING %s"
               .formatted(
-                  index.unique() ? "UNIQUE " : "", index.name(), index.table(), index.method()));
+                  index.unique() ? "UNIQUE " : "", index.name(), index.table(), index.method());
+      steps.add(phase, subject, rights.alter(index.owner(), create));
       complete(index, phase);
     }
   }
@@ -178,13 +183,19 @@ final class IndexSteps {
       steps.add(
           phase,
           "attaching " + index.qualifiedName(),
-          "ALTER INDEX %s ATTACH PARTITION %s".formatted(index.parent(), index.qualifiedName()));
+          rights.link(
+              byName.get(index.parent()).owner(),
+              index.owner(),
+              "ALTER INDEX %s ATTACH PARTITION %s"
+                  .formatted(index.parent(), index.qualifiedName())));
     }
   }
 
-  private static String addConstraint(Index index, String definition) {
-    return "ALTER TABLE ONLY %s ADD CONSTRAINT %s %s"
-        .formatted(index.table(), index.name(), definition);
+  private String addConstraint(Index index, String definition) {
+    return rights.alter(
+        index.owner(),
+        "ALTER TABLE ONLY %s ADD CONSTRAINT %s %s"
+            .formatted(index.table(), index.name(), definition));
   }
 
   private static List<Existing> existing(Session session, Table table) throws SQLException {

@@ -202,6 +202,15 @@ public final class Outline {
     return relation.parents().stream().flatMap(id -> relation(id).stream()).toList();
   }
 
+  /** Empty unless it is a table that the promoted database gets. */
+  List<Relation> withDescendants(int id) {
+    Set<Relation> found = new LinkedHashSet<>(relation(id).stream().toList());
+    children
+        .getOrDefault(id, List.of())
+        .forEach(child -> found.addAll(withDescendants(child.owner())));
+    return List.copyOf(found);
+  }
+
   /** The replicated tables whose rows a query on this one reads. */
   public List<Table> rowsOf(int id) {
     List<Table> found = new ArrayList<>();

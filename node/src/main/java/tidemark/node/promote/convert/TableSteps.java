@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Sql;
@@ -14,7 +15,7 @@ import tidemark.node.promote.convert.Definitions.Relation;
 import tidemark.node.replica.layout.Layout;
 
 /** The steps that put tables in the place of Tidemark's views, and later let writers in. */
-record TableSteps(Outline outline, Home home, Steps steps) {
+record TableSteps(Outline outline, Home home, OwnerRights rights, Steps steps) {
   /** A family changes in one transaction, so that no reader finds a parent without a partition. */
   void convert(List<Relation> family) throws SQLException {
     boolean hasRows = family.stream().anyMatch(each -> !outline.rowsOf(each.owner()).isEmpty());
@@ -24,7 +25,10 @@ record TableSteps(Outline outline, Home home, Steps steps) {
     }
     for (Relation relation : family) {
       Optional<Table> table = outline.table(relation.owner());
-      sql.add(table.isPresent() ? home.make(relation, table.get(), steps) : empty(relation));
+      sql.add(
+          table.isPresent()
+              ? home.make(relation, table.get(), steps)
+              : rights.create(relation, empty(relation)));
       for (Relation parent : outline.parents(relation)) {
         join(relation, parent).ifPresent(sql::add);
       }
@@ -43,8 +47,6 @@ record TableSteps(Outline outline, Home home, Steps steps) {
     } else {
       steps.require(Phase.CONVERT, "table " + family.get(0).name(), script);
     }
-    // Children first: a parent passes NOT NULL on, and would scan those that lack it.
-    Lists.reverse(family).forEach(this::forbidNulls);
     for (Relation relation : family) {
       outline
           .table(relation.owner())
@@ -93,15 +95,59 @@ record TableSteps(Outline outline, Home home, Steps steps) {
   }
 
   private Optional<String> join(Relation child, Relation parent) {
+    UnaryOperator<String> asOwner = sql -> rights.link(parent.owner(), child.owner(), sql);
     if (parent.isPartitioned()) {
-      return Optional.of(call("attach", parent.name(), child.name(), child.bound()));
+      String attach =
+          "ALTER TABLE %s ATTACH PARTITION %s %s"
+              .formatted(parent.name(), child.name(), child.bound());
+      return Optional.of(
+          withoutScan(
+              child,
+              call("check_bound", parent.name(), child.name(), child.bound()),
+              attach,
+              asOwner));
     } else if (home instanceof ForeignTables) {
       steps.leaveOut(
           "that %s inherits from %s".formatted(child.name(), parent.name()),
           "a table that is spread over shards cannot inherit");
       return Optional.empty();
     }
-    return Optional.of("ALTER TABLE %s INHERIT %s".formatted(child.name(), parent.name()));
+    return Optional.of(
+        asOwner.apply("ALTER TABLE %s INHERIT %s".formatted(child.name(), parent.name())));
+  }
+
+  /**
+   * PostgreSQL scans a table before it believes a statement about its rows, unless a valid check
+   * implies it. So we add such a check, {@code _tm_given}, and vouch for it if we may.
+   */
+  private String withoutScan(
+      Relation relation, String addCheck, String statement, UnaryOperator<String> asOwner) {
+    if (!storesRows(relation)) {
+      return asOwner.apply(statement);
+    }
+    return String.join(
+        ";\n",
+        asOwner.apply(addCheck),
+        call("vouch", "TABLE", relation.name(), "_tm_given"),
+        asOwner.apply(
+            "%s; ALTER TABLE %s DROP CONSTRAINT _tm_given".formatted(statement, relation.name())));
+  }
+
+  private boolean storesRows(Relation relation) {
+    return home instanceof LocalTables && outline.table(relation.owner()).isPresent();
+  }
+
+  /** Children first: a parent passes NOT NULL on, and would scan those that lack it. */
+  void forbidNulls(List<Relation> family) {
+    Lists.reverse(family).forEach(this::forbidNulls);
+  }
+
+  /**
+   * For a statement that has no expression, and passes on to partitions. A head's are foreign
+   * tables that only Tidemark may alter, and have no checks that PostgreSQL could evaluate.
+   */
+  String alterColumns(int table, String sql) {
+    return home instanceof ForeignTables ? sql : rights.alter(table, sql);
   }
 
   private String empty(Relation relation) throws SQLException {
@@ -132,36 +178,35 @@ record TableSteps(Outline outline, Home home, Steps steps) {
                     column -> steps.constraintsAreProven() || isInEveryKey(relation, column),
                     Collectors.mapping(Column::name, Collectors.toList())));
     String subject = "NOT NULL on " + relation.name();
+    UnaryOperator<String> asOwner = sql -> alterColumns(relation.owner(), sql);
     List<String> now = proven.get(true);
     if (!now.isEmpty()) {
+      String check = checkNotNull(relation, "_tm_given", now);
       steps.add(
-          Phase.CONVERT,
-          subject,
-          call("given", relation.name(), notNull(now), setNotNull(relation, now)));
+          Phase.CONVERT, subject, withoutScan(relation, check, setNotNull(relation, now), asOwner));
     }
     List<String> later = proven.get(false);
     if (later.isEmpty()) {
       return;
     }
-    String alter = "ALTER TABLE " + relation.name();
-    boolean hasRows = home instanceof LocalTables && !relation.isPartitioned();
-    if (hasRows) {
-      steps.add(
-          Phase.CONVERT,
-          "the check for " + subject,
-          alter
-              + " ADD CONSTRAINT _tm_not_null CHECK (%s) NO INHERIT NOT VALID"
-                  .formatted(notNull(later)));
-      steps.add(
-          Phase.VALIDATION, "validating " + subject, alter + " VALIDATE CONSTRAINT _tm_not_null");
+    if (!storesRows(relation)) {
+      steps.add(Phase.VALIDATION, subject, asOwner.apply(setNotNull(relation, later)));
+      return;
     }
-    steps.add(Phase.VALIDATION, subject, setNotNull(relation, later));
-    if (hasRows) {
-      steps.add(
-          Phase.VALIDATION,
-          "dropping the check for " + subject,
-          alter + " DROP CONSTRAINT _tm_not_null");
-    }
+    String alter = "ALTER TABLE " + relation.name() + " ";
+    steps.add(
+        Phase.CONVERT,
+        "the check for " + subject,
+        asOwner.apply(checkNotNull(relation, "_tm_not_null", later)));
+    steps.add(
+        Phase.VALIDATION,
+        "validating " + subject,
+        asOwner.apply(alter + "VALIDATE CONSTRAINT _tm_not_null"));
+    steps.add(Phase.VALIDATION, subject, asOwner.apply(setNotNull(relation, later)));
+    steps.add(
+        Phase.VALIDATION,
+        "dropping the check for " + subject,
+        asOwner.apply(alter + "DROP CONSTRAINT _tm_not_null"));
   }
 
   private boolean isInEveryKey(Relation relation, Column column) {
@@ -174,8 +219,9 @@ record TableSteps(Outline outline, Home home, Steps steps) {
                             table.columns().get(key.position()).name().equals(column.unquoted())));
   }
 
-  private static String notNull(List<String> columns) {
-    return String.join(" IS DISTINCT FROM NULL AND ", columns) + " IS DISTINCT FROM NULL";
+  private static String checkNotNull(Relation relation, String name, List<String> columns) {
+    return "ALTER TABLE %s ADD CONSTRAINT %s CHECK (%s IS DISTINCT FROM NULL) NO INHERIT NOT VALID"
+        .formatted(relation.name(), name, String.join(" IS DISTINCT FROM NULL AND ", columns));
   }
 
   private static String setNotNull(Relation relation, List<String> columns) {

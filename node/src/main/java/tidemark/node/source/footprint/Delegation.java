@@ -38,6 +38,7 @@ public final class Delegation {
 
   private String script() {
     String reading = catalog.query("grant-tables.sql", Map.of("role", Sql.literal(role)));
+    String sandbox = catalog.query("grant-sandbox.sql", Map.of("role", Sql.literal(role)));
     return catalog.query(
         "grants.sql",
         Map.of(
@@ -45,6 +46,7 @@ public final class Delegation {
             "role", Sql.name(role),
             "role_name", Sql.literal(role),
             "installation", Sql.literal(installation),
+            "sandbox", Sql.literal(sandbox),
             "reading", Sql.literal(reading)));
   }
 

@@ -43,7 +43,9 @@ WITH locked AS MATERIALIZED (
   WHERE typnamespace IN (SELECT oid FROM space) AND y.oid NOT IN (SELECT oid FROM foreign_to_us)
     AND (typtype IN ('e', 'd', 'r') OR typtype = 'c' AND (SELECT relkind FROM pg_class WHERE oid = typrelid) = 'c')
 ), routine AS MATERIALIZED (
-  SELECT p.oid, prokind, proowner, proacl, prosqlbody IS NOT NULL AS parsed, format('%s.%I(%s)', pronamespace::regnamespace, proname, oidvectortypes(proargtypes)) AS name,
+  SELECT p.oid, prokind, proowner, proacl, prosqlbody IS NOT NULL AS parsed, prosecdef,
+         proleakproof OR prosupport::oid <> 0 OR prokind <> 'a' AND NOT (SELECT lanpltrusted FROM pg_language WHERE oid = prolang) AS by_superuser,
+         format('%s.%I(%s)', pronamespace::regnamespace, proname, oidvectortypes(proargtypes)) AS name,
          format('%s.%I', pronamespace::regnamespace, proname) AS bare_name,
          EXISTS (SELECT FROM pg_depend d WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND (refclassid = 'pg_class'::regclass
            OR refclassid = 'pg_type'::regclass AND EXISTS (SELECT FROM pg_type y JOIN pg_type e ON e.oid IN (y.oid, y.typelem)
@@ -58,25 +60,34 @@ WITH locked AS MATERIALIZED (
   FROM rel r JOIN pg_sequence s ON seqrelid = r.oid
   LEFT JOIN pg_depend d ON classid = 'pg_class'::regclass AND objid = r.oid AND refclassid = 'pg_class'::regclass AND deptype IN ('a', 'i')
   LEFT JOIN pg_attribute a ON (attrelid, attnum) = (refobjid, refobjsubid)
-), owned(owner, word, grant_word, name, role, acl) AS (
-  SELECT 0::oid, 'SCHEMA', 'SCHEMA', quote_ident(nspname), nspowner, nspacl FROM space
-  UNION ALL SELECT oid, word, CASE relkind WHEN 'S' THEN word ELSE 'TABLE' END, name,
-                   CASE WHEN oid NOT IN (SELECT oid FROM seq WHERE of IS NOT NULL) THEN relowner END, relacl FROM rel
-  UNION ALL SELECT 0, word, word, name, typowner, typacl FROM typ
-  UNION ALL SELECT oid, 'ROUTINE', 'ROUTINE', name, proowner, proacl FROM routine
+), owned(owner, word, grant_word, name, role, acl, initial) AS (
+  SELECT 0::oid, 'SCHEMA', 'SCHEMA', quote_ident(nspname), nspowner, coalesce(nspacl, acldefault('n', nspowner)), acldefault('n', nspowner) FROM space
+  UNION ALL SELECT oid, word, CASE relkind WHEN 'S' THEN word ELSE 'TABLE' END, name, relowner, relacl,
+                   acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner) FROM rel
+  UNION ALL SELECT oid, word, word, name, typowner, typacl, acldefault('T', typowner) FROM typ
+  UNION ALL SELECT oid, 'ROUTINE', 'ROUTINE', name, proowner, proacl, acldefault('f', proowner) FROM routine
+), author AS (
+  SELECT * FROM (SELECT oid, relowner, name FROM rel UNION ALL SELECT oid, typowner, name FROM typ
+                 UNION ALL SELECT oid, proowner, bare_name FROM routine WHERE NOT by_superuser) objects(owner, role, name)
+  WHERE NOT pg_has_role(role, current_user, 'USAGE')
+), printed_routine AS (
+  -- Until its owner and its grants are right, a function does not get to lend anyone's rights.
+  SELECT *, CASE WHEN needs_tables THEN 'CODE' ELSE 'FUNCTION' END AS stage,
+         CASE WHEN prosecdef THEN format('; ALTER ROUTINE %s SECURITY INVOKER', name) ELSE '' END AS suffix
+  FROM routine WHERE prokind <> 'a'
 ), statement(stage, owner, rank, subject, sql) AS (
   SELECT 'FOUNDATION', 0::oid, 0::oid, 'schema ' || quote_ident(nspname), format('CREATE SCHEMA IF NOT EXISTS %I', nspname) FROM space
   UNION ALL
-  -- Indexes are built, and materialized views filled, with the rights of their owner, which must not be ours.
-  SELECT DISTINCT 'FOUNDATION', 0::oid, 0::oid, 'role ' || role::regrole,
-         format('DO %L', format('BEGIN IF to_regrole(%L) IS NULL THEN CREATE ROLE %1$s NOLOGIN; END IF; END', role::regrole))
-  FROM owned WHERE role IS NOT NULL
+  SELECT DISTINCT 'FOUNDATION', 0::oid, 0::oid, 'role ' || role::regrole, format('DO %L', format(
+    $$BEGIN IF to_regrole(%L) IS NULL THEN CREATE ROLE %1$s NOLOGIN;
+      IF NOT current_setting('is_superuser')::bool THEN GRANT %1$s TO CURRENT_USER; END IF; END IF; END$$, role::regrole))
+  FROM owned
   UNION ALL
   SELECT 'FOUNDATION', 0, oid, 'extension ' || extname,
          format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace)
   FROM pg_extension WHERE extname <> 'plpgsql'
   UNION ALL
-  SELECT 'FOUNDATION', 0, y.oid, 'type ' || name, CASE typtype
+  SELECT 'FOUNDATION', y.oid, y.oid, 'type ' || name, CASE typtype
     WHEN 'e' THEN format('CREATE TYPE %s AS ENUM (%s)', name,
       (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = y.oid))
     WHEN 'd' THEN format('CREATE DOMAIN %s AS %s%s', name, format_type(typbasetype, typtypmod), ' COLLATE ' || nullif(typcollation, 0)::regcollation)
@@ -90,8 +101,7 @@ WITH locked AS MATERIALIZED (
          format('CREATE %sSEQUENCE %s AS %s %s', CASE relpersistence WHEN 'u' THEN 'UNLOGGED ' END, name, seqtypid::regtype, options)
   FROM seq WHERE deptype IS DISTINCT FROM 'i'
   UNION ALL
-  SELECT CASE WHEN needs_tables THEN 'CODE' ELSE 'FOUNDATION' END, oid, oid, 'function ' || name, pg_get_functiondef(oid)
-  FROM routine WHERE prokind <> 'a' AND NOT parsed
+  SELECT stage, oid, oid, 'function ' || name, pg_get_functiondef(oid) || suffix FROM printed_routine WHERE NOT parsed
   UNION ALL
   SELECT 'CODE', oid, oid, 'aggregate ' || name, format('CREATE AGGREGATE %s(%s) (%s)', bare_name,
     coalesce(nullif(pg_get_function_arguments(oid), ''), '*'), concat_ws(', ', 'SFUNC = ' || aggtransfn, 'STYPE = ' || aggtranstype::regtype,
@@ -99,30 +109,50 @@ WITH locked AS MATERIALIZED (
     'INITCOND = ' || quote_literal(agginitval), CASE aggkind WHEN 'h' THEN 'HYPOTHETICAL' END))
   FROM routine JOIN pg_aggregate ON aggfnoid = oid
   UNION ALL
-  SELECT 'DEFAULT', 0, oid, 'the default of ' || name, format('ALTER DOMAIN %s SET DEFAULT %s', name, pg_get_expr(typdefaultbin, 0))
+  SELECT 'DEFAULT', oid, oid, 'the default of ' || name, format('ALTER DOMAIN %s SET DEFAULT %s', name, pg_get_expr(typdefaultbin, 0))
   FROM typ WHERE typdefaultbin IS NOT NULL
   UNION ALL
   SELECT 'DEFAULT', oid, oid, format('the default of %s.%s', of, name), format('ALTER TABLE ONLY %s ALTER %s SET DEFAULT %s', of, name, expression)
   FROM col WHERE expression IS NOT NULL AND attgenerated = ''
   UNION ALL
-  SELECT 'DEFAULT', of, oid, 'sequence ' || name, CASE deptype
+  SELECT 'IDENTITY', of, oid, 'sequence ' || name, CASE deptype
     WHEN 'a' THEN format('ALTER SEQUENCE %s OWNED BY %s.%s', name, of::regclass, owning_column)
     ELSE format('ALTER TABLE %s ALTER %s SET NOT NULL; ALTER TABLE %1$s ALTER %2$s ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)', of::regclass, owning_column,
                 CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END, name, options) END
   FROM seq WHERE of IN (SELECT oid FROM rel)
   UNION ALL
-  SELECT 'RULE', r.oid, t.oid, format('trigger %I on %s', tgname, name), concat(pg_get_triggerdef(t.oid), CASE WHEN tgenabled <> 'O' THEN
+  SELECT 'TRIGGER', r.oid, t.oid, format('trigger %I on %s', tgname, name), concat(pg_get_triggerdef(t.oid), CASE WHEN tgenabled <> 'O' THEN
          format('; ALTER TABLE %s %s TRIGGER %I', name, CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END, tgname) END)
   FROM rel r JOIN pg_trigger t ON tgrelid = r.oid WHERE NOT tgisinternal AND tgparentid = 0
   UNION ALL
-  SELECT 'RULE', oid, 0, 'row security on ' || name, format('ALTER TABLE %s %s', name, concat_ws(', ',
+  SELECT 'TRIGGER', oid, 0, 'row security on ' || name, format('ALTER TABLE %s %s', name, concat_ws(', ',
          CASE WHEN relrowsecurity THEN 'ENABLE ROW LEVEL SECURITY' END, CASE WHEN relforcerowsecurity THEN 'FORCE ROW LEVEL SECURITY' END))
   FROM rel WHERE relrowsecurity OR relforcerowsecurity
   UNION ALL
-  SELECT 'ACCESS', owner, 1, 'the owner of ' || name, format('ALTER %s %s OWNER TO %s', word, name, role::regrole) FROM owned WHERE role IS NOT NULL
+  -- If a restrictive policy cannot be made, this one stays in its place.
+  SELECT 'TRIGGER', r.oid, 0, format('the stand-in for policy %I on %s', polname, name), format('CREATE POLICY %I ON %s AS RESTRICTIVE USING (false)', polname, name)
+  FROM rel r JOIN pg_policy ON polrelid = r.oid WHERE NOT polpermissive
   UNION ALL
-  SELECT 'ACCESS', owner, 2, 'the grants on ' || name, format('REVOKE ALL ON %s %s FROM PUBLIC', grant_word, name)
-  FROM owned WHERE acl IS NOT NULL AND grant_word IN ('ROUTINE', 'TYPE', 'DOMAIN')
+  SELECT CASE WHEN word IN ('TABLE', 'SEQUENCE', 'TYPE', 'DOMAIN') THEN 'OWNER' ELSE 'ACCESS' END, owner, 1, 'the owner of ' || name,
+         format('ALTER %s %s OWNER TO %s', word, name, role::regrole)
+  FROM owned WHERE owner NOT IN (SELECT oid FROM seq WHERE deptype = 'i')
+  UNION ALL
+  -- What an object has when it is new, and the source has taken away. A new database's schema "public" is open to all.
+  SELECT 'ACCESS', owner, 2, 'a revocation on ' || name,
+         format('REVOKE %s ON %s %s FROM %s', privilege_type, grant_word, name, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+  FROM owned, LATERAL (SELECT grantee, privilege_type FROM aclexplode(initial)
+                       UNION SELECT 0, unnest(ARRAY['USAGE', 'CREATE']) WHERE (word, name) = ('SCHEMA', 'public')
+                       EXCEPT SELECT grantee, privilege_type FROM aclexplode(acl)) revoked
+  WHERE acl IS NOT NULL AND privilege_type <> 'MAINTAIN'
+  UNION ALL
+  -- The same for the functions that come with PostgreSQL or an extension. This server's version may lack one.
+  SELECT 'ACCESS', 0, 2, 'a revocation on ' || oid::regprocedure, format('SELECT tidemark.run(%L) WHERE to_regprocedure(%L) IS NOT NULL',
+         format('REVOKE EXECUTE ON ROUTINE %s FROM PUBLIC', oid::regprocedure), oid::regprocedure)
+  FROM pg_proc p WHERE proacl IS NOT NULL AND (oid < 16384 OR oid IN (TABLE foreign_to_us) AND oid NOT IN (TABLE busy))
+    AND 0 NOT IN (SELECT grantee FROM aclexplode(proacl))
+    AND NOT EXISTS (SELECT FROM pg_init_privs WHERE (objoid, classoid) = (p.oid, p.tableoid) AND 0 NOT IN (SELECT grantee FROM aclexplode(initprivs)))
+  UNION ALL
+  SELECT 'ACCESS', oid, 4, 'SECURITY DEFINER of ' || name, format('ALTER ROUTINE %s SECURITY DEFINER', name) FROM routine WHERE prosecdef
   UNION ALL
   -- MAINTAIN goes by itself, since older servers do not know it.
   SELECT 'ACCESS', owner, 3, 'a grant on ' || name, format('GRANT %s ON %s %s TO %s%s', string_agg(DISTINCT concat(privilege_type, columns), ', '),
@@ -153,7 +183,7 @@ WITH locked AS MATERIALIZED (
     SELECT 'pg_namespace'::regclass, oid, 0, 0::oid, 'SCHEMA', quote_ident(nspname) FROM space WHERE oid >= 16384
     UNION ALL SELECT 'pg_class', oid, 0, oid, word, name FROM rel
     UNION ALL SELECT 'pg_class', oid, attnum, oid, 'COLUMN', of || '.' || name FROM col
-    UNION ALL SELECT 'pg_type', oid, 0, 0, word, name FROM typ
+    UNION ALL SELECT 'pg_type', oid, 0, oid, word, name FROM typ
     UNION ALL SELECT 'pg_proc', oid, 0, oid, 'ROUTINE', name FROM routine
     UNION ALL SELECT 'pg_class', indexrelid, 0, oid, 'INDEX', indexrelid::regclass::text FROM rel JOIN pg_index ON indrelid = oid
     UNION ALL SELECT 'pg_constraint', c.oid, 0, r.oid, 'CONSTRAINT', format('%I ON %s', conname, name) FROM rel r JOIN pg_constraint c ON conrelid = r.oid
@@ -173,10 +203,12 @@ WITH locked AS MATERIALIZED (
     UNION ALL SELECT tableoid, oid FROM pg_event_trigger WHERE evtname !~ '^tidemark_'
     UNION ALL SELECT tableoid, oid FROM pg_publication WHERE pubname !~ '^tidemark_') other(class, oid)
   WHERE oid NOT IN (SELECT oid FROM foreign_to_us)
+  UNION ALL
+  SELECT 'UNSUPPORTED', 0, 0, format('the revocation of %s on the database from PUBLIC', privilege), ''
+  FROM unnest(ARRAY['CONNECT', 'TEMPORARY']) privilege WHERE NOT has_database_privilege('public', current_database(), privilege)
 ), deferred(stage, owner, rank, subject, query) AS (
   -- Printing a query keeps its tables locked until the transaction ends. So each of these is left to a query of its own.
-  SELECT CASE WHEN needs_tables THEN 'CODE' ELSE 'FOUNDATION' END, oid, oid, 'function ' || name, format('SELECT pg_get_functiondef(%s)', oid)
-  FROM routine WHERE parsed
+  SELECT stage, oid, oid, 'function ' || name, format('SELECT pg_get_functiondef(%s) || %L', oid, suffix) FROM printed_routine WHERE parsed
   UNION ALL
   SELECT 'CODE', oid, oid, lower(word) || ' ' || name, format($$SELECT %L || rtrim(pg_get_viewdef(%s::oid), ';') || %L$$,
          format('CREATE %s %s%s AS ', word, name, ' WITH (' || options || ')'), oid, CASE relkind WHEN 'm' THEN ' WITH NO DATA' ELSE '' END)
@@ -186,17 +218,17 @@ WITH locked AS MATERIALIZED (
          format(' ALTER TABLE %s %s RULE %I', name, CASE ev_enabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END, rulename) END)
   FROM rel r JOIN pg_rewrite w ON ev_class = r.oid WHERE rulename <> '_RETURN'
   UNION ALL
-  SELECT 'RULE', r.oid, p.oid, format('policy %I on %s', polname, name), format(
+  SELECT 'TRIGGER', r.oid, p.oid, format('policy %I on %s', polname, name), format(
     $$SELECT (SELECT concat(%L, ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
               FROM pg_policy WHERE oid = %s)$$,
-    format('CREATE POLICY %I ON %s AS %s FOR %s TO %s', polname, name, CASE WHEN polpermissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END,
+    format('DROP POLICY IF EXISTS %I ON %s; CREATE POLICY %1$I ON %2$s AS %s FOR %s TO %s', polname, name, CASE WHEN polpermissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END,
       CASE polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE' WHEN 'd' THEN 'DELETE' ELSE 'ALL' END,
       (SELECT string_agg(CASE role WHEN 0 THEN 'PUBLIC' ELSE role::regrole::text END, ', ') FROM unnest(polroles) role)), p.oid)
   FROM rel r JOIN pg_policy p ON polrelid = r.oid
 )
 SELECT json_build_object(
   'busy', ARRAY(SELECT oid::int4 FROM busy WHERE oid IS NOT NULL),
-  'authors', '[]'::json,
+  'authors', ARRAY(SELECT json_build_object('owner', owner::int4, 'role', pg_get_userbyid(role), 'name', name) FROM author ORDER BY owner),
   'relations', ARRAY(
     SELECT json_build_object('owner', oid::int4, 'name', name, 'unlogged', relpersistence = 'u',
       'columns', coalesce(columns, '[]'),
@@ -215,24 +247,29 @@ SELECT json_build_object(
       'method', substr(pg_get_indexdef(indexrelid), 1 + length(format('CREATE %sINDEX %I ON %s%s USING ',
         CASE WHEN indisunique THEN 'UNIQUE ' END, x.relname, CASE r.relkind WHEN 'p' THEN 'ONLY ' END, r.name))),
       'constraint', coalesce(pg_get_constraintdef(c.oid), ''),
-      'parent', coalesce((SELECT inhparent::regclass::text FROM pg_inherits WHERE inhrelid = indexrelid), ''))
+      'parent', coalesce((SELECT inhparent::regclass::text FROM pg_inherits WHERE inhrelid = indexrelid), ''),
+      'parses_own_type', EXISTS (SELECT FROM regexp_matches(concat(indexprs, indpred), ':consttype (\d+)', 'g') found
+                                 JOIN pg_type y ON y.oid = found[1]::oid WHERE y.oid >= 16384 AND typtype <> 'e'))
     FROM rel r JOIN pg_index ON indrelid = r.oid JOIN pg_class x ON x.oid = indexrelid
     LEFT JOIN pg_constraint c ON conindid = indexrelid AND conrelid = r.oid AND contype IN ('p', 'u', 'x')
     WHERE indisvalid OR r.relkind = 'p' ORDER BY indexrelid),
   'constraints', ARRAY(
     SELECT json_build_object('owner', owner::int4, 'kind', kind, 'target', target, 'name', name, 'definition', definition,
-      'valid', valid, 'index', index) FROM (
+      'valid', valid, 'index', index, 'referenced', referenced::int4,
+      'calls_volatile', EXISTS (SELECT FROM regexp_matches(tree, ':(?:op)?funcid (\d+)', 'g') found
+                                JOIN pg_proc p ON p.oid = found[1]::oid WHERE provolatile = 'v')) FROM (
       SELECT r.oid, CASE contype WHEN 'f' THEN 'FOREIGN_KEY' ELSE 'CHECK' END, r.name, conname::text, pg_get_constraintdef(c.oid), convalidated,
-             CASE contype WHEN 'f' THEN conindid::regclass::text ELSE '' END
+             CASE contype WHEN 'f' THEN conindid::regclass::text ELSE '' END, confrelid, conbin::text
       FROM rel r JOIN pg_constraint c ON conrelid = r.oid
       WHERE contype = 'c' AND conislocal OR contype = 'n' AND NOT convalidated
          -- A partition's share of its parent's key is listed too: only there can it be added without a scan.
          OR contype = 'f' AND (conparentid = 0 OR r.relkind = 'r' AND (SELECT p.conrelid FROM pg_constraint p WHERE p.oid = c.conparentid) <> r.oid)
       UNION ALL
-      SELECT 0, 'DOMAIN', y.name, conname, pg_get_constraintdef(c.oid), convalidated, '' FROM typ y JOIN pg_constraint c ON contypid = y.oid WHERE contype = 'c'
+      SELECT y.oid, 'DOMAIN', y.name, conname, pg_get_constraintdef(c.oid), convalidated, '', 0, conbin::text
+      FROM typ y JOIN pg_constraint c ON contypid = y.oid WHERE contype = 'c'
       UNION ALL
-      SELECT 0, 'DOMAIN', name, left(typname, 50) || '_not_null', 'CHECK (VALUE IS DISTINCT FROM NULL)', true, '' FROM typ WHERE typnotnull
-    ) listed(owner, kind, target, name, definition, valid, index) ORDER BY target, name),
+      SELECT oid, 'DOMAIN', name, left(typname, 50) || '_not_null', 'CHECK (VALUE IS DISTINCT FROM NULL)', true, '', 0, '' FROM typ WHERE typnotnull
+    ) listed(owner, kind, target, name, definition, valid, index, referenced, tree) ORDER BY target, name),
   'sequences', ARRAY(
     SELECT json_build_object('owner', oid::int4, 'name', name, 'start', seqstart, 'increment', seqincrement,
       'min', seqmin, 'max', seqmax, 'cache', seqcache, 'cycle', seqcycle, 'uses', coalesce(uses, '[]'))

@@ -6,6 +6,11 @@ SET LOCAL standard_conforming_strings = on;
 ALTER ROLE {role} REPLICATION;
 DO {reading};
 
+-- Reading a table can run its owner's code. So Tidemark reads as a role that has no rights, through temporary objects
+-- that it never commits, and that should not set off event triggers.
+DO {sandbox};
+GRANT SET ON PARAMETER session_replication_role TO {role};
+
 -- Only a superuser can create event triggers, or publish the tables of others. These two functions
 -- do that for the role. Their arguments are a name of a fixed form and a comment.
 DROP SCHEMA IF EXISTS {schema} CASCADE;

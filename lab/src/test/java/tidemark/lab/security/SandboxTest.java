@@ -1,0 +1,93 @@
+package tidemark.lab.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.lab.product.fixture.Schemas;
+import tidemark.lab.product.fixture.Servers;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Selection;
+import tidemark.node.postgres.Sandbox;
+import tidemark.node.postgres.Session;
+import tidemark.node.postgres.TableAccess;
+import tidemark.node.source.footprint.Delegation;
+import tidemark.node.task.Scope;
+
+/** Reading another role's table runs none of its code with our rights, and leaves no trace. */
+class SandboxTest {
+  private static final String ROLES =
+      """
+      CREATE ROLE granted LOGIN BYPASSRLS;
+      CREATE ROLE member LOGIN BYPASSRLS IN ROLE mallory;
+      CREATE ROLE creator LOGIN BYPASSRLS CREATEROLE IN ROLE pg_read_all_data;
+      CREATE ROLE helpless LOGIN IN ROLE pg_read_all_data;
+      GRANT SET ON PARAMETER session_replication_role TO member, creator;
+      CREATE TABLE raced AS SELECT generate_series(1, 3) AS k; ALTER TABLE raced OWNER TO mallory
+      """;
+
+  /** A sequence counts even what is rolled back. */
+  private static final String AUDIT =
+      """
+      CREATE SEQUENCE audited;
+      CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+      BEGIN PERFORM nextval('public.audited') WHERE current_setting('application_name') LIKE 'tidemark %'; END $$;
+      CREATE EVENT TRIGGER audit ON ddl_command_start EXECUTE FUNCTION audit()
+      """;
+
+  @ParameterizedTest
+  @EnumSource(names = {"V15", "V18"})
+  void everyKindOfRoleReadsSafelyOrIsRefused(Postgres.Version version) throws Exception {
+    try (Postgres server = Servers.small(version);
+        Scope scope = new Scope()) {
+      Database source = server.createDatabase("source");
+      source.execute(Schemas.script("hostile-owner.sql"));
+      source.execute(
+          ROLES, Delegation.script("granted", new Selection(List.of(), List.of())), AUDIT);
+
+      for (String rowSecurity : List.of("DISABLE", "ENABLE ROW LEVEL SECURITY, FORCE")) {
+        source.execute("ALTER TABLE raced " + rowSecurity + " ROW LEVEL SECURITY");
+        for (String role : List.of("postgres", "granted", "member", "creator")) {
+          assertThat(sumWhileATrapIsAdded(open(scope, source, role), source)).as(role).isEqualTo(6);
+        }
+      }
+
+      assertThat(TableAccess.of(open(scope, source, "helpless"), "public.raced").refusal())
+          .hasValueSatisfying(problem -> assertThat(problem.hint()).contains("tidemark grants"));
+      assertThat(source.value("SELECT is_called FROM audited")).isEqualTo("f");
+      // The sessions that have read her table are still there.
+      source.execute(
+          "REASSIGN OWNED BY mallory TO postgres; REVOKE ALL ON SCHEMA public FROM mallory");
+      assertThat(source.rows("SELECT FROM pg_proc WHERE proname ~ '^tidemark_read'")).isEmpty();
+      source.execute("DROP OWNED BY mallory; DROP ROLE mallory");
+      assertThat(source.rows("SELECT rolname FROM pg_roles WHERE rolname ~ 'sandbox'"))
+          .containsExactly("granted_sandbox");
+    }
+  }
+
+  /** The index is committed after every check, and before the query is planned. */
+  private static long sumWhileATrapIsAdded(Session session, Database source)
+      throws IOException, SQLException {
+    session.execute("BEGIN; LOCK public.raced IN ACCESS SHARE MODE");
+    Sandbox sandbox = Sandbox.enter(session, TableAccess.of(session, "public.raced"));
+    source.execute("SET ROLE mallory; CREATE INDEX late ON raced (k) WHERE trap() OR k > 0");
+    // A new lock makes the session take note of the index.
+    session.execute("SELECT FROM pg_am, pg_language");
+    long sum =
+        sandbox.run(
+            "SELECT sum(k) FROM ONLY " + sandbox.relation(), List.of("int8"), session::number);
+    sandbox.endTransaction();
+    source.execute("DROP INDEX late");
+    return sum;
+  }
+
+  private static Session open(Scope scope, Database source, String role) throws SQLException {
+    DatabaseUri uri = DatabaseUri.parse(source.uri().replace("//postgres@", "//" + role + "@"));
+    return tidemark.node.postgres.Database.source(uri).open(scope, "copy");
+  }
+}

@@ -1,0 +1,129 @@
+package tidemark.node.promote.convert;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidemark.node.postgres.Sql;
+import tidemark.node.promote.convert.Definitions.Author;
+import tidemark.node.promote.convert.Definitions.Relation;
+
+/**
+ * Wraps a statement so that it runs with the rights of its object's owner, and not Tidemark's.
+ *
+ * <p>PostgreSQL evaluates users' expressions in more places than can be listed: when it opens a
+ * partitioned table, parses a literal of a domain's array, or merely looks at a check. So every
+ * statement that has an expression, or alters a table that may have one, goes through here. See
+ * {@code run_as} in {@code tools.sql}.
+ */
+final class OwnerRights {
+  private final Outline outline;
+  private final Map<Integer, Author> authors;
+
+  OwnerRights(Outline outline) {
+    this.outline = outline;
+    authors =
+        outline.all(Author.class).stream().collect(Collectors.toMap(Author::owner, each -> each));
+  }
+
+  /** The statement that records the roles which the steps will have to act as. */
+  String register() {
+    return "UPDATE tidemark.promotion SET authors = "
+        + array(authors.values().stream().map(Author::role).distinct().sorted());
+  }
+
+  /** Whether the table is trusted itself, but may have code from another role's table above it. */
+  boolean inheritsCode(int table) {
+    return !authors.containsKey(table) && hasOtherOwner(table);
+  }
+
+  /** Whether a role without Tidemark's rights owns the object, or a table above or below it. */
+  boolean hasOtherOwner(int object) {
+    return authorOf(object, outline.withDescendants(object)).isPresent();
+  }
+
+  /** For a statement that can do no harm as long as no other role's code exists. */
+  String alter(int object, String sql) {
+    return wrap(object, outline.withDescendants(object), sql, "").orElse(sql);
+  }
+
+  /**
+   * For one that makes code which would run with its maker's rights. It is never run as Tidemark.
+   */
+  String define(int object, String sql) {
+    return wrap(object, outline.withDescendants(object), sql, ", code => true")
+        .orElse("SELECT tidemark.run(" + Sql.literal(sql) + ")");
+  }
+
+  /** For one that needs to own both tables, and may create something beside the first. */
+  String link(int parent, int child, String sql) {
+    List<Relation> both =
+        Stream.of(parent, child).flatMap(id -> outline.relation(id).stream()).toList();
+    return wrap(parent, both, sql, "").orElse(sql);
+  }
+
+  /** For one that adds a foreign key. */
+  String refer(int table, int referenced, String sql) {
+    String target =
+        outline.relation(referenced).map(Relation::name).map(Sql::literal).orElse("NULL");
+    return wrap(table, outline.withDescendants(table), sql, ", referenced => " + target)
+        .orElse(sql);
+  }
+
+  /**
+   * For one that creates the table. It is Tidemark's afterwards, as the others are at that point.
+   */
+  String create(Relation table, String sql) {
+    return Optional.ofNullable(authors.get(table.owner()))
+        .map(
+            author ->
+                "%s; ALTER TABLE %s OWNER TO CURRENT_USER"
+                    .formatted(call(author, table.name(), sql, ""), table.name()))
+        .orElse(sql);
+  }
+
+  /** For {@code ALTER ... OWNER TO}, which needs the new owner to be allowed into the schema. */
+  String handOver(int object, String sql) {
+    return Optional.ofNullable(authors.get(object))
+        .map(author -> TableSteps.call("with_schemas", author.role(), nameOf(object), "", sql))
+        .orElse(sql);
+  }
+
+  private Optional<String> wrap(int object, List<Relation> tables, String sql, String options) {
+    String lent = ", tables => " + array(tables.stream().map(Relation::name));
+    return authorOf(object, tables)
+        .map(author -> call(author, nameOf(object), sql, lent + options));
+  }
+
+  private static String call(Author author, String object, String sql, String options) {
+    return "SELECT tidemark.run_as(%s, %s, %s%s)"
+        .formatted(Sql.literal(author.role()), Sql.literal(object), Sql.literal(sql), options);
+  }
+
+  private Optional<Author> authorOf(int object, List<Relation> tables) {
+    return Stream.of(
+            Stream.of(object), tables.stream().map(Relation::owner), partitionedAbove(object))
+        .flatMap(ids -> ids)
+        .filter(authors::containsKey)
+        .findFirst()
+        .map(authors::get);
+  }
+
+  /** PostgreSQL evaluates their partition keys when it works on the table. */
+  private Stream<Integer> partitionedAbove(int table) {
+    return outline.relation(table).stream()
+        .flatMap(relation -> outline.parents(relation).stream())
+        .filter(Relation::isPartitioned)
+        .flatMap(
+            parent -> Stream.concat(Stream.of(parent.owner()), partitionedAbove(parent.owner())));
+  }
+
+  private String nameOf(int object) {
+    return outline.relation(object).map(Relation::name).orElseGet(() -> authors.get(object).name());
+  }
+
+  private static String array(Stream<String> texts) {
+    return texts.map(Sql::literal).collect(Collectors.joining(", ", "ARRAY[", "]::text[]"));
+  }
+}

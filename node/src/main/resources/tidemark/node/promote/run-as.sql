@@ -1,0 +1,67 @@
+-- How a step of a promotion acts as the role that owns its object (see OwnerRights).
+
+CREATE FUNCTION tidemark.run(statement text) RETURNS bool LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE statement;
+  RETURN true;
+END $$;
+
+-- Runs a statement while the role may create in the object's schema, and use the schemas that a text mentions.
+-- On the source, a superuser may have made the object on the role's behalf.
+CREATE FUNCTION tidemark.with_schemas(role name, object text, mentions text, statement text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  loans text[] := ARRAY(
+    SELECT format('%s ON SCHEMA %I', privilege, nspname) FROM pg_namespace, unnest(ARRAY['USAGE', 'CREATE']) privilege
+    WHERE (nspname = (parse_ident(object))[1] OR privilege = 'USAGE' AND strpos(mentions, quote_ident(nspname) || '.') > 0)
+      AND nspname !~ '^(pg_|tidemark(_|$))' AND NOT has_schema_privilege(role, oid, privilege));
+BEGIN
+  PERFORM tidemark.run(format('GRANT %s TO %I', loan, role)) FROM unnest(loans) loan;
+  EXECUTE statement;
+  PERFORM tidemark.run(format('REVOKE %s FROM %I', loan, role)) FROM unnest(loans) loan;
+END $$;
+
+CREATE FUNCTION tidemark.unassumable_owners() RETURNS text LANGUAGE sql STABLE AS $$ {unassumable} $$;
+
+-- Runs a statement as the role, in such a way that the role's code cannot get our rights back.
+--
+-- SET ROLE could be undone by that code. A SECURITY DEFINER function cannot, but could leave a deferred trigger, a held
+-- cursor or a setting behind, for us to set off. The refresh of a materialized view runs as its owner and forbids all these.
+--
+-- The role owns "tables" meanwhile, since partitions can have other owners than their parent, and may refer to "referenced".
+-- If there is an owner that we cannot act as, no other role's "code" is made at all, and so the rest is safe to run ourselves.
+CREATE FUNCTION tidemark.run_as(role name, object text, statement text, tables text[] DEFAULT '{}', code bool DEFAULT false,
+                                referenced text DEFAULT NULL) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  id oid := (SELECT oid FROM pg_roles WHERE rolname = role);
+  unassumable text := tidemark.unassumable_owners();
+  lend text;
+  take_back text;
+BEGIN
+  IF pg_has_role(id, current_user, 'USAGE') OR unassumable IS NOT NULL AND NOT code THEN
+    EXECUTE statement;
+    RETURN;
+  ELSIF unassumable IS NOT NULL THEN
+    RAISE 'it would run with Tidemark''s rights. Have a superuser run "GRANT % TO %", and promote again', unassumable, quote_ident(current_user)
+      USING ERRCODE = '42501';
+  END IF;
+  -- A change of owner takes the new owner's own grants along, so they are made again afterwards.
+  SELECT string_agg(format('SELECT tidemark.with_schemas(%L, %L, '''', %L);', role, name, format('ALTER TABLE %s OWNER TO %I', name, role)), ''),
+         string_agg(format('ALTER TABLE %s OWNER TO %s;', name, relowner::regrole) || coalesce((
+           SELECT string_agg(format('GRANT %s ON %s TO %I%s;', privilege_type, name, role, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), '')
+           FROM aclexplode(relacl) WHERE grantee = id), ''), '')
+  INTO lend, take_back FROM unnest(tables) name JOIN pg_class ON oid = to_regclass(name) WHERE relowner <> id;
+  -- A head's foreign tables are never lent: their owner could point them at any table of a shard.
+  SELECT concat(lend, string_agg(format('GRANT %s ON %s TO %I;', privilege, target, role), '')),
+         concat(take_back, string_agg(format('REVOKE %s ON %s FROM %I;', privilege, target, role), ''))
+  INTO lend, take_back
+  FROM (SELECT 'REFERENCES', to_regclass(referenced) WHERE referenced <> ALL (tables)
+        UNION ALL SELECT 'TRIGGER', ftrelid FROM unnest(tables) name JOIN pg_inherits ON inhparent = to_regclass(name)
+                                                 JOIN pg_foreign_table ON ftrelid = inhrelid) needed(privilege, target)
+  WHERE NOT has_table_privilege(id, target, privilege);
+  PERFORM tidemark.with_schemas(role, object, statement, concat(lend, format(
+    'CREATE SCHEMA tidemark_step; GRANT CREATE ON SCHEMA tidemark_step TO %1$I;
+     CREATE MATERIALIZED VIEW tidemark_step.step AS SELECT tidemark.run(%2$L) WITH NO DATA;
+     ALTER MATERIALIZED VIEW tidemark_step.step OWNER TO %1$I;
+     REFRESH MATERIALIZED VIEW tidemark_step.step;
+     DROP SCHEMA tidemark_step CASCADE;', role, statement), take_back));
+END $$;

@@ -1,0 +1,6 @@
+-- Of some roles, those that lack our rights, and as whom we cannot act either. One that is missing we may be able to create.
+SELECT string_agg(quote_ident(author), ', ' ORDER BY author) FROM ({authors}) authors(author) LEFT JOIN pg_roles r ON rolname = author
+WHERE NOT coalesce(
+  pg_has_role(r.oid, current_user, 'USAGE')
+    OR pg_has_role(r.oid, 'USAGE') AND pg_has_role(r.oid, CASE WHEN current_setting('server_version_num')::int >= 160000 THEN 'SET' ELSE 'MEMBER' END),
+  {if_missing})
