@@ -44,6 +44,11 @@ public record Closure(Cause cause, String detail, Moment since, long token) {
       this.fix = fix;
     }
 
+    /** Whether the table may stay closed until somebody does what {@link #fix} says. */
+    public boolean needsOperator() {
+      return this != DETACHING && !fix.equals(WAIT);
+    }
+
     public String fix() {
       return fix;
     }

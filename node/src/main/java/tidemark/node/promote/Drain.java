@@ -4,11 +4,14 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
+import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Closure;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.monitor.PauseClient;
@@ -127,22 +130,48 @@ public final class Drain {
     }
   }
 
-  /** Also waits for the tables that are being copied again, for as long as the operator does. */
+  /**
+   * Also waits for the tables that are being copied again, for as long as the operator does. Fails
+   * if one will not open by itself, once Tidemark has had the time to try it again.
+   */
   private void wholly(Lsn target) throws SQLException, InterruptedException {
     to(target);
-    for (long toldNanos = System.nanoTime() - TELL_NANOS; ; Thread.sleep(POLL_MILLIS)) {
+    long sinceNanos = System.nanoTime();
+    for (long toldNanos = sinceNanos - TELL_NANOS; ; Thread.sleep(POLL_MILLIS)) {
       Survivors.Best best = survivors.best();
-      Set<String> closed = new TreeSet<>();
+      Map<String, Closure> closed = new TreeMap<>();
       for (Server shard : best.shards()) {
-        closed.addAll(shard.closed(best.reach().lsn()));
+        closed.putAll(shard.closed(best.reach().lsn()));
       }
+      long now = System.nanoTime();
       if (closed.isEmpty()) {
         return;
-      } else if (System.nanoTime() - toldNanos >= TELL_NANOS) {
-        toldNanos = System.nanoTime();
+      } else if (now - toldNanos >= TELL_NANOS) {
+        toldNanos = now;
+        if (now - sinceNanos >= TELL_NANOS) {
+          refuseIfStuck(closed);
+        }
         narrator.say(
-            "  waiting for %s to be copied again; see \"tidemark status\"".formatted(closed));
+            "  waiting for %s to be copied again; see \"tidemark status\""
+                .formatted(closed.keySet()));
       }
+    }
+  }
+
+  private static void refuseIfStuck(Map<String, Closure> closed) {
+    List<Problem> problems = new ArrayList<>();
+    closed.forEach(
+        (table, closure) -> {
+          if (closure.cause().needsOperator() && closure.token() == Catalog.STALE) {
+            problems.add(
+                new Problem(
+                    "table %s is closed, and a promotion would lose it".formatted(table),
+                    closure.reason(),
+                    closure.cause().fix() + " Then promote again."));
+          }
+        });
+    if (!problems.isEmpty()) {
+      throw new ProblemException(problems);
     }
   }
 

@@ -3,6 +3,7 @@ package tidemark.node.promote;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Closure;
 import tidemark.node.Json;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
@@ -141,10 +143,12 @@ final class Server {
         .filter(standing -> standing.reach().lsn().covers(standing.collected()));
   }
 
-  /** The tables that it is copying again. */
-  List<String> closed(Lsn lsn) throws SQLException {
+  /** The tables that refuse readers at that LSN, by name. */
+  Map<String, Closure> closed(Lsn lsn) throws SQLException {
     Catalog catalog = new Revisions(session).readableAt(lsn);
-    return catalog.closed().keySet().stream().map(catalog::nameOf).sorted().toList();
+    Map<String, Closure> closed = new HashMap<>();
+    catalog.closed().forEach((table, closure) -> closed.put(catalog.nameOf(table), closure));
+    return closed;
   }
 
   /** The last moment up to this one at which no table was closed; zero if there was none. */

@@ -1,6 +1,7 @@
 package tidemark.lab.product.promotion;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Commands.finish;
 import static tidemark.lab.product.fixture.Replication.eventually;
 import static tidemark.lab.product.fixture.Replication.refusal;
 import static tidemark.lab.product.promotion.Promotions.awaitDefinitions;
@@ -68,6 +69,7 @@ class DefinitionsTest {
           Statement reading = reader.createStatement()) {
         replication.catchUp();
         checkThatDdlWritesLittleWal(source);
+        checkThatAPlannedPromotionRefusesToLoseATable(replication);
         checkThatALockedTableHoldsUpNoOtherDefinition(replication);
         loseTheSourceAfterChangesThatWereNotRead(replication);
         // As after the source's clock has jumped ahead.
@@ -102,6 +104,13 @@ class DefinitionsTest {
         .isLessThan(20 * 20_000);
   }
 
+  private static void checkThatAPlannedPromotionRefusesToLoseATable(Replication replication) {
+    replication.source().execute("CREATE TABLE unfit (_tm_from int)");
+    assertThat(finish(replication.cluster().command("promote", "--yes"), 1))
+        .contains("table public.unfit is closed", "exclude");
+    assertThat(replication.source().value("SHOW default_transaction_read_only")).isEqualTo("off");
+  }
+
   private static void checkThatALockedTableHoldsUpNoOtherDefinition(Replication replication)
       throws SQLException {
     awaitDefinitions(replication, replication.replica());
@@ -126,7 +135,7 @@ class DefinitionsTest {
         Statement statement = blocker.createStatement()) {
       statement.execute("BEGIN; LOCK tidemark.definitions IN SHARE MODE");
       replication.source().execute(UNREAD_CHANGES);
-      replication.awaitOpen();
+      replication.catchUp();
       replication.run().kill();
       replication
           .replica()
@@ -150,6 +159,7 @@ class DefinitionsTest {
     assertThat(promoted.rows("TABLE day_1 UNION TABLE day_2")).hasSize(2);
     assertThat(report.leftOut().toString())
         .contains(
-            List.of("days", "NOT NULL on public.loosened", "constraint positive", "policy but"));
+            List.of("days", "NOT NULL on public.loosened", "constraint positive", "policy but"))
+        .containsPattern("public.unfit, why=it was closed.* cannot be replicated");
   }
 }

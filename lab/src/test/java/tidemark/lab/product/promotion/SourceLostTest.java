@@ -192,7 +192,7 @@ class SourceLostTest {
       }
       assertTakenBack(front, expected);
       if (running.site().isEmpty()) {
-        expected.execute("ALTER TABLE widened ALTER v TYPE int8");
+        expected.execute("ALTER TABLE widened ALTER v TYPE varchar(20)");
         assertSameSchema(front, expected);
       }
     }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Closure;
 import tidemark.core.schema.Parent;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Sql;
@@ -179,6 +180,12 @@ public final class Outline {
   /** The tables that were being copied again, so that their rows are not those of the final LSN. */
   List<Table> incomplete() {
     return catalog.tables().stream().filter(table -> catalog.isClosed(table.id())).toList();
+  }
+
+  String whyClosed(Table table) {
+    return Optional.ofNullable(catalog.closed().get(table.id()))
+        .map(Closure::reason)
+        .orElse("A table below it was closed.");
   }
 
   /** The parents that have a view on the replica, but lack a member or a description. */

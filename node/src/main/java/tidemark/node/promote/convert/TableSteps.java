@@ -73,7 +73,8 @@ record TableSteps(Outline outline, Home home, OwnerRights rights, Steps steps) {
               + (home instanceof LocalTables ? "; " + ifPresent(keep) : ""));
       steps.leaveOut(
           "table " + table.qualifiedName(),
-          "it was being copied again; the rows that are there are in tidemark." + aside);
+          "it was closed, and had not been copied again. %s The rows that are there are in tidemark.%s"
+              .formatted(outline.whyClosed(table), aside));
     }
   }
 
