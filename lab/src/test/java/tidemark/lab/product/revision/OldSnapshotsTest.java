@@ -39,7 +39,7 @@ class OldSnapshotsTest {
             .as("a small table is truncated under its readers")
             .isEqualTo(2);
 
-        replication.assertSameAfter("ALTER TABLE t DROP v");
+        replication.assertSameAfter("ALTER TABLE t ADD c int");
         assertThatThrownBy(() -> count(reading, "t"))
             .as("it was in the way")
             .isInstanceOf(SQLException.class);
