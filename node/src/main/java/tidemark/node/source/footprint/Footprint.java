@@ -41,6 +41,7 @@ public final class Footprint {
   private static final List<String> FUNCTIONS =
       List.of(
           "before_ddl",
+          "after_ddl",
           "not_yet_reported",
           "prepare",
           "unpublish",
@@ -209,7 +210,17 @@ public final class Footprint {
         "SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on"
             + " SET quote_all_identifiers = off SET lock_timeout = '200ms' SET jit = off"
             + " SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off");
-    values.put("after_ddl", Sql.literal(catalog.afterDdl()));
+    values.put(
+        "described",
+        "OUT _complete boolean, OUT _relations json, OUT _roots oid[], OUT _row_types oid[], OUT _unprepared oid[]");
+    values.put("describe_common", Sql.literal(catalog.describingInTrigger(false)));
+    values.put("describe_thoroughly", Sql.literal(catalog.describingInTrigger(true)));
+    String types = catalog.query("types.sql", Map.of("roots", "SELECT unnest($1)"));
+    values.put(
+        "describe_types",
+        Sql.literal(
+            "BEGIN RETURN (SELECT json_agg(each_type) FROM (%s) all_types(each_type)); END"
+                .formatted(types)));
     String selected =
         catalog.query(
             "is-selected.sql",

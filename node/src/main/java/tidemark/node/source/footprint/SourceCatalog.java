@@ -35,7 +35,8 @@ public final class SourceCatalog {
 
   private static final int MOST_READINGS = 10;
 
-  private final Map<String, String> values = new HashMap<>();
+  private final Map<String, String> values =
+      new HashMap<>(Map.of("locale", DatabaseLocale.QUERY, "thorough", "true"));
 
   /** For a source on which nothing is installed yet. Every table counts as published. */
   public SourceCatalog(Selection selection) {
@@ -88,18 +89,17 @@ public final class SourceCatalog {
     return query(resource, Map.of());
   }
 
-  /** The body of the event trigger that describes what a command has changed. */
-  String afterDdl() {
+  /** The body of a function by which the event trigger describes relations. */
+  String describingInTrigger(boolean thorough) {
     return query(
-        "after-ddl.sql",
+        "describe-all.sql",
         Map.of(
-            "among", "_examined",
-            "locked_exclusively", "_exclusive",
+            "among", "$1",
+            "locked_exclusively", "$2",
+            "thorough", Boolean.toString(thorough),
             "in_trigger", "true",
             "if_absent", "'INVISIBLE'",
-            "writes", "0",
-            "locale", DatabaseLocale.QUERY,
-            "roots", "SELECT unnest(_roots || _types)"));
+            "writes", "0"));
   }
 
   /**
@@ -122,7 +122,6 @@ public final class SourceCatalog {
                 "if_absent", "'NOT_REPLICATED'",
                 "writes",
                     "pg_stat_get_tuples_inserted(id) + pg_stat_get_tuples_updated(id) + pg_stat_get_tuples_deleted(id)",
-                "locale", DatabaseLocale.QUERY,
                 "roots",
                     "SELECT unnest(types) FROM relation_states UNION SELECT unnest(types) FROM given"));
     return Json.read(

@@ -5,6 +5,7 @@
 DECLARE
   _named oid[];          -- The relations that the command names. NULL if it may have reached others too.
   _types oid[];          -- The types and collations that it altered.
+  _row_types oid[];      -- The composite types and views that it altered, by their OIDs in pg_class.
   _schemas oid[];        -- The schemas that it created or altered.
   _dropped oid[];
   _dropped_types oid[];
@@ -16,7 +17,8 @@ DECLARE
   _relations json;
   _described_types json;
   _roots oid[];
-  _unprepared oid[];
+  _described record;
+  _fresh boolean := current_setting('transaction_isolation') = 'read committed';
   _installed boolean;
 BEGIN
   IF current_setting('{name}.own_ddl', true) <> '' THEN
@@ -41,18 +43,19 @@ BEGIN
       SELECT CASE WHEN bool_or(object_type IN ('extension', 'publication relation', 'composite type', 'composite type column') AND command_tag ^@ 'ALTER'
                                OR classid = 'pg_class'::regclass AND (relkind IS NULL OR relhassubclass OR relkind = 'p'))
                   THEN NULL ELSE coalesce(array_agg(oid) FILTER (WHERE relkind IN ('r', 'f')), '{}') END,
-             array_agg(objid) FILTER (WHERE object_type IN ('type', 'collation') AND command_tag ^@ 'ALTER')
-               || array_agg(reltype) FILTER (WHERE relkind IN ('c', 'v', 'm') AND command_tag IN ('ALTER TYPE', 'ALTER TABLE', 'ALTER VIEW', 'CREATE VIEW')
-                                             AND {is_column_type}),
+             array_agg(objid) FILTER (WHERE object_type IN ('type', 'collation') AND command_tag ^@ 'ALTER'),
+             array_agg(oid) FILTER (WHERE relkind IN ('c', 'v', 'm') AND command_tag IN ('ALTER TYPE', 'ALTER TABLE', 'ALTER VIEW', 'CREATE VIEW')),
              array_agg(objid) FILTER (WHERE object_type = 'schema'),
              bool_or(object_type = 'publication')
-      INTO _named, _types, _schemas, _publication
+      INTO _named, _types, _row_types, _schemas, _publication
       FROM pg_event_trigger_ddl_commands() LEFT JOIN LATERAL (
-        SELECT oid, relkind, relhassubclass, reltype FROM pg_class
+        SELECT oid, relkind, relhassubclass FROM pg_class
         WHERE classid = 'pg_class'::regclass AND oid = coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = objid LIMIT 1), objid)
-        ORDER BY xmax::text <> '0' LIMIT 1) c ON true
+        LIMIT 1) c ON true
       WHERE schema_name IS DISTINCT FROM 'pg_temp' AND command_tag NOT IN ('COMMENT', 'SECURITY LABEL');
-      IF tg_tag = 'ALTER EXTENSION' THEN
+      IF _row_types IS NOT NULL THEN
+        _types := _types || (SELECT array_agg(reltype) FROM pg_class WHERE oid = ANY (_row_types) AND {is_column_type});
+      ELSIF tg_tag = 'ALTER EXTENSION' THEN
         _types := _types || ARRAY(
           SELECT d.objid FROM pg_event_trigger_ddl_commands() c JOIN pg_depend d ON (refclassid, refobjid) = (c.classid, c.objid)
           WHERE d.classid IN ('pg_type'::regclass, 'pg_collation'::regclass) AND deptype = 'e');
@@ -92,21 +95,29 @@ BEGIN
     IF _examined <> '{}' THEN
       -- If a table has to be prepared, it is described again afterwards.
       FOR _round IN 1..2 LOOP
-        SELECT json_agg(state), string_to_array(string_agg(nullif(array_to_string(types, ' '), ''), ' '), ' ')::oid[],
-               array_agg(id) FILTER (WHERE unprepared OR current_setting('transaction_isolation') <> 'read committed')
-        INTO _relations, _roots, _unprepared FROM ({describe}) described;
-        EXIT WHEN _round = 2 OR _unprepared IS NULL;
+        IF _fresh THEN
+          _described := {name}.describe_common(_examined, _exclusive);
+        END IF;
+        IF NOT _fresh THEN
+          _described := {name}.describe_thoroughly(_examined, _exclusive);
+          _described._unprepared := _examined;
+        ELSIF _described._complete IS NOT TRUE THEN
+          _described := {name}.describe_thoroughly(_examined, _exclusive);
+        END IF;
+        EXIT WHEN _round = 2 OR _described._unprepared IS NULL;
         PERFORM {name}.prepare(id, _installed AND CASE WHEN id = ANY (_exclusive) THEN pg_relation_size(id) = 0 ELSE false END, false)
-        FROM unnest(_unprepared) id;
+        FROM unnest(_described._unprepared) id;
       END LOOP;
-      _types := _types || ARRAY(SELECT reltype FROM pg_class WHERE oid = ANY (_examined) AND {is_column_type});
+      _relations := _described._relations;
+      _roots := _described._roots;
+      _types := _types || _described._row_types;
     END IF;
     IF _types <> '{}' THEN
       -- A multirange is made by its range's statement.
       _types := _types || ARRAY(SELECT rngtypid FROM pg_range WHERE rngmultitypid = ANY (_types));
     END IF;
     IF _roots || _types <> '{}' THEN
-      SELECT json_agg(described) INTO _described_types FROM ({types}) each_type(described);
+      _described_types := {name}.describe_types(_roots || _types);
     END IF;
   EXCEPTION WHEN OTHERS THEN
     _relations := (SELECT json_agg(json_build_object('id', id::int4, 'kind', 'INVISIBLE',

@@ -1,19 +1,17 @@
 -- Runs at the start of ALTER TABLE and DROP INDEX, for the three commands that cannot wait for their end. $1 is the caller's
--- search path. A trigger is not told what such a command is about, so this reads its text. That only ever closes a table:
+-- search path, $2 the command's tag, and $3 the call stack.
+-- A trigger is not told what such a command is about, so this reads its text. That only ever closes a table:
 -- a wrong guess costs a new copy, and never a wrong answer.
 #variable_conflict use_column
 DECLARE
-  _text text;
+  _text text := coalesce(substring($3 FROM '\n(.*)'), ''); -- The first line is the trigger itself.
   _table oid;
   _until timestamptz := clock_timestamp() + interval '1 s';
 BEGIN
-  GET DIAGNOSTICS _text = PG_CONTEXT;
-  -- The first lines are this function, the trigger's call of it, and the trigger.
-  _text := coalesce(substring(_text FROM '^(?:[^\n]*\n){3}(.*)'), '');
   _text := CASE WHEN _text = '' THEN current_query()
                 WHEN _text ^@ 'SQL function "' THEN (SELECT string_agg(prosrc, ';') FROM pg_proc WHERE proname = split_part(_text, '"', 2))
                 ELSE regexp_replace(_text, '^SQL statement "(.*?)"\n(?:PL/|SQL function).*$', '\1') END;
-  IF lower(_text COLLATE "C") NOT LIKE ALL ('{%unlogged%,%expression%,%concurrently%}') OR {name}.is_own_ddl() THEN
+  IF {name}.is_own_ddl() THEN
     RETURN;
   END IF;
   _text := regexp_replace(_text, '("[^"]*")|--[^\n]*(\n)|/\*(?:[^*]|\*(?!/))*\*/', '\1 ', 'g');

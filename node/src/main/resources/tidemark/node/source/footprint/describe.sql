@@ -1,10 +1,12 @@
 -- The JSON of a RelationState for each of some relations. It runs inside users' DDL, so it consists of index probes, which
 -- are quick to plan, and it locks no table that the transaction has not locked.
+-- Where "thorough" is the constant false, the planner leaves out all that only rare columns need, which halves the time.
+-- The result then counts only if it is "complete".
 -- An old snapshot can see two versions of a catalog row: the one of its own time, and the one that the transaction wrote.
 -- "ORDER BY xmax" picks the second. age(xmin) is not positive for the rows that the transaction wrote.
 SELECT id, json_build_object(
     'id', id::int4, 'kind', coalesce(c.kind, {if_absent}), 'schema_id', c.relnamespace::int4, 'name', CASE WHEN described THEN c.relname END,
-    'parents', ARRAY(SELECT inhparent::int4 FROM pg_inherits WHERE inhrelid = id AND NOT inhdetachpending ORDER BY inhparent),
+    'parents', ARRAY(SELECT inhparent::int4 FROM pg_inherits WHERE inhrelid = id AND NOT inhdetachpending ORDER BY inhseqno),
     'storage', json_build_array(c.relfilenode::int8, columns.version, c.published_as),
     'flags', array_remove(ARRAY[
       CASE WHEN is_empty THEN 'EMPTY' END,
@@ -12,48 +14,57 @@ SELECT id, json_build_object(
       CASE WHEN {in_trigger} AND columns.own THEN 'OWN_COLUMNS' END,
       CASE WHEN c.relhassubclass THEN 'HAS_CHILDREN' END,
       CASE WHEN c.relreplident = 'f' THEN 'IDENTITY_FULL' END], NULL),
-    'columns', coalesce(columns.list, '[]'), 'key', coalesce(indexes.key, '[]'), 'indexes', coalesce(indexes.others, '{}'),
-    'writes', {writes}) AS state,
-  coalesce(columns.types, '{}') AS types,
-  is_empty,
+    'columns', columns.list, 'key', indexes.key, 'indexes', indexes.others, 'writes', {writes}) AS state,
+  {thorough} OR (c.relpersistence = 'p' AND c.relkind <> 'f' AND columns.common IS NOT FALSE AND indexes.common IS NOT FALSE) AS complete,
+  columns.types,
+  CASE WHEN {in_trigger} AND {is_column_type} THEN c.reltype END AS row_type,
   -- Whether prepare.sql may have something to do.
   CASE WHEN c.published_as = 0 THEN is_empty AND c.kind = 'TABLE'
        ELSE c.kind <> 'TABLE' OR columns.any_computed OR c.relreplident = 'n' OR (c.relreplident = 'f') = (indexes.key IS NOT NULL) END AS unprepared
 FROM unnest({among}) id
 LEFT JOIN LATERAL (
-  SELECT c.oid, c.xmin, relname, relnamespace, relfilenode, relreplident, relhassubclass, {kind} AS kind, {published_as} AS published_as
-  FROM pg_class c WHERE c.oid = id ORDER BY c.xmax::text <> '0' LIMIT 1) c ON true,
+  SELECT c.xmin, relname, relnamespace, relkind, relpersistence, reltype, relfilenode, relreplident, relhassubclass,
+         {kind} AS kind, {published_as} AS published_as
+  FROM pg_class c WHERE c.oid = id ORDER BY {thorough} AND c.xmax <> 0 LIMIT 1) c ON true,
 LATERAL (SELECT c.kind <> 'NOT_REPLICATED', CASE WHEN id = ANY ({locked_exclusively}) THEN pg_relation_size(id) = 0 ELSE false END OFFSET 0)
   facts(described, is_empty),
 LATERAL (
-  SELECT array_to_json(array_agg(json_build_array(
-           attnum, attname, atttypid::int4, atttypmod, {column} ->> 'type', CASE WHEN attcollation >= 16384 THEN attcollation::int4 ELSE 0 END,
-           CASE WHEN {carried} THEN 'WAL' WHEN attgenerated = 's' THEN 'STORED' ELSE 'VIRTUAL' END,
-           CASE WHEN NOT {carried} THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = id AND adnum = attnum LIMIT 1) END,
-           CASE WHEN NOT {carried} THEN ({locale}) END,
-           CASE WHEN atthasmissing AND own THEN array_to_string(attmissingval, '') END))) AS list,
-         -- VACUUM FULL updates a column that has a missing value. A default is made anew by any change of type, and by nothing else.
-         bit_xor(hashtextextended(concat(attnum, ' ', coalesce(
-           CASE WHEN atthasdef THEN (SELECT 'default ' || oid FROM pg_attrdef WHERE adrelid = id AND adnum = attnum LIMIT 1) END, xmin::text)), 0)) AS version,
-         bool_or(own) AS own, bool_or(NOT {carried}) AS any_computed,
+  SELECT json_agg(json_build_array(
+           attnum, attname, atttypid::int4, atttypmod,
+           CASE WHEN {thorough} THEN {column} ->> 'type' ELSE format_type(atttypid, atttypmod) END,
+           CASE WHEN attcollation >= 16384 THEN attcollation::int4 ELSE 0 END,
+           CASE WHEN carried THEN 'WAL' WHEN attgenerated = 's' THEN 'STORED' ELSE 'VIRTUAL' END,
+           CASE WHEN {thorough} AND NOT carried THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = id AND adnum = attnum LIMIT 1) END,
+           CASE WHEN {thorough} AND NOT carried THEN ({locale}) END,
+           CASE WHEN atthasmissing AND own THEN array_to_string(attmissingval, '') END)) AS list,
+         -- VACUUM FULL updates a column that has a missing value. Its default stays, which any change of type makes anew.
+         bit_xor(hashint8extended(attnum::int8 << 32 | coalesce(
+           CASE WHEN atthasdef THEN (SELECT oid::int8 FROM pg_attrdef WHERE adrelid = id AND adnum = attnum LIMIT 1) END, xmin::text::int8), 0)) AS version,
+         bool_or(own) AS own, bool_or(NOT carried) AS any_computed,
+         -- Numbers, text, times, bytea, uuid, json, inet and the commonest arrays, in the default collation.
+         bool_and(attgenerated = '' AND attcollation IN (0, 100) AND atttypid = ANY (
+           '{16,17,20,21,23,25,26,114,700,701,869,1007,1009,1015,1016,1042,1043,1082,1083,1114,1184,1186,1700,2950,2951,3802}')) AS common,
          -- The catalog already has the types of the columns that the transaction did not touch.
-         array_agg(atttypid) FILTER (WHERE atttypid >= 16384 AND (own OR NOT {in_trigger}))
-           || array_agg(attcollation) FILTER (WHERE attcollation >= 16384 AND (own OR NOT {in_trigger})) AS types
-  FROM (SELECT DISTINCT ON (attnum) xmin, age(xmin) BETWEEN -100000000 AND 0 AS own, attnum, attname, atttypid, atttypmod, attcollation,
-               attgenerated, attisdropped, atthasdef, atthasmissing, attmissingval
-        FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND described ORDER BY attnum, xmax::text <> '0') attribute
+         CASE WHEN {thorough} THEN array_agg(atttypid) FILTER (WHERE atttypid >= 16384 AND (own OR NOT {in_trigger}))
+           || array_agg(attcollation) FILTER (WHERE attcollation >= 16384 AND (own OR NOT {in_trigger})) END AS types
+  FROM (SELECT DISTINCT ON (attnum) xmin, age(xmin) BETWEEN -100000000 AND 0 AS own, {carried} AS carried, attnum, attname, atttypid, atttypmod,
+               attcollation, attgenerated, attisdropped, atthasdef, atthasmissing, attmissingval
+        FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND described ORDER BY attnum, {thorough} AND xmax <> 0) attribute
   WHERE NOT attisdropped) columns,
 LATERAL (
   SELECT (array_agg((
            SELECT json_agg(json_build_array(
              indkey[i],
-             CASE WHEN indclass[i] < 16384 THEN 'pg_catalog'
-                  ELSE (SELECT (SELECT nspname FROM pg_namespace WHERE oid = opcnamespace) FROM pg_opclass WHERE oid = indclass[i]) END,
-             (WITH RECURSIVE below(oid, depth) AS (
-                SELECT atttypid, 0 FROM pg_attribute WHERE attrelid = id AND attnum = indkey[i]
-                UNION ALL SELECT (SELECT typbasetype FROM pg_type WHERE oid = below.oid), depth + 1 FROM below WHERE oid <> 0)
-              SELECT CASE depth WHEN 0 THEN '' ELSE format_type(oid, -1) END FROM below WHERE oid <> 0 ORDER BY depth DESC LIMIT 1)))
+             CASE WHEN {thorough} AND indclass[i] >= 16384
+                  THEN (SELECT (SELECT nspname FROM pg_namespace WHERE oid = opcnamespace) FROM pg_opclass WHERE oid = indclass[i])
+                  ELSE 'pg_catalog' END,
+             CASE WHEN {thorough} THEN (
+               WITH RECURSIVE below(oid, depth) AS (
+                 SELECT atttypid, 0 FROM pg_attribute WHERE attrelid = id AND attnum = indkey[i]
+                 UNION ALL SELECT (SELECT typbasetype FROM pg_type WHERE oid = below.oid LIMIT 1), depth + 1 FROM below WHERE oid <> 0)
+               SELECT CASE depth WHEN 0 THEN '' ELSE format_type(oid, -1) END FROM below WHERE oid <> 0 ORDER BY depth DESC LIMIT 1) ELSE '' END))
            FROM generate_series(0, indnkeyatts - 1) i)) FILTER (WHERE is_key))[1] AS key,
+         bool_and(16384 > ALL (indclass::oid[])) FILTER (WHERE is_key) AS common,
          array_remove(array_agg(substr(pg_get_indexdef(indexrelid), 1 + length(format('CREATE %sINDEX %I ON %s USING ',
            CASE WHEN indisunique THEN 'UNIQUE ' END, (parse_ident(indexrelid::regclass::text))[2], id::regclass)))) FILTER (WHERE NOT is_key), NULL) AS others
   FROM (SELECT indexrelid, indisunique, indkey, indclass, indnkeyatts,

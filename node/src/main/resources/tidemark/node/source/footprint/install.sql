@@ -82,16 +82,26 @@ END $function$;
 
 CREATE FUNCTION {name}.not_yet_reported(oid[]) RETURNS oid[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {not_yet_reported};
 
+CREATE FUNCTION {name}.describe_common(oid[], oid[], {described}) LANGUAGE plpgsql AS {describe_common};
+CREATE FUNCTION {name}.describe_thoroughly(oid[], oid[], {described}) LANGUAGE plpgsql AS {describe_thoroughly};
+CREATE FUNCTION {name}.describe_types(oid[]) RETURNS json LANGUAGE plpgsql AS {describe_types};
+
 -- Values must be spelled as in Tidemark's own sessions. Anyone can turn on debug_print_plan, and plans can have the secret
 -- in them, so no message may reach the client.
 CREATE FUNCTION {name}.after_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
   {settings} {spelling} SET client_min_messages = error AS {after_ddl};
-CREATE FUNCTION {name}.examine_command(name[], text) RETURNS void LANGUAGE plpgsql
+CREATE FUNCTION {name}.examine_command(name[], text, text) RETURNS void LANGUAGE plpgsql
   {settings} AS {before_ddl};
--- It runs under the user's search path, so every name in it is qualified.
+-- It runs under the user's search path, so every name in it is qualified. Most commands need no closer look.
 CREATE FUNCTION {name}.before_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET client_min_messages = error AS $function$
+DECLARE
+  context pg_catalog.text;
 BEGIN
-  PERFORM {name}.examine_command(pg_catalog.current_schemas(true), tg_tag);
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  IF pg_catalog.lower(pg_catalog.concat(context, pg_catalog.current_query()) COLLATE pg_catalog."C")
+      OPERATOR(pg_catalog.~~) ANY (ARRAY['%unlogged%', '%expression%', '%concurrently%', '%sql function "%']) THEN
+    PERFORM {name}.examine_command(pg_catalog.current_schemas(true), tg_tag, context);
+  END IF;
 END $function$;
 
 REVOKE ALL ON ALL FUNCTIONS IN SCHEMA {name} FROM PUBLIC;
