@@ -10,23 +10,23 @@ GRANT USAGE ON SCHEMA {name} TO PUBLIC;
 
 -- Writes a notice of kind $2 into the WAL. It begins with the number $1 of the present savepoint, because PostgreSQL streams
 -- a message under the id of the whole transaction. Its prefix signs it for this transaction alone, as Seal expects.
-CREATE FUNCTION {name}.write_notice(int8, text, json) RETURNS pg_lsn LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+CREATE FUNCTION {name}.write_notice(int8, text, json) RETURNS pg_lsn LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
   secret bytea := convert_to({name}.secret(), 'UTF8');
   notice bytea := convert_to(format('%s %s %s', $1, $2, $3), 'UTF8');
   xid bytea := int8send(pg_current_xact_id()::text::int8 & 4294967295);
 BEGIN
   RETURN pg_logical_emit_message(true, '{name}_' || encode(sha256(secret || sha256(secret || xid || notice)), 'hex'), notice);
-END $function$;
+END $body$;
 
 -- The same for a caller that does not know its savepoint, which is the highest transaction id that it has locked.
-CREATE FUNCTION {name}.announce(text, json) RETURNS pg_lsn LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $function$
+CREATE FUNCTION {name}.announce(text, json) RETURNS pg_lsn LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 BEGIN
   PERFORM pg_logical_emit_message(true, '{name}', ''); -- Gives the savepoint a transaction id.
   RETURN {name}.write_notice(
     (SELECT max((transactionid::text::int8 - pg_current_xact_id()::text::int8) & 4294967295) FROM pg_locks
      WHERE pid = pg_backend_pid() AND locktype = 'transactionid' AND mode = 'ExclusiveLock'), $1, $2);
-END $function$;
+END $body$;
 
 -- The selection of tables -----------------------------------------------------------------------------------------------
 
@@ -38,28 +38,28 @@ CREATE FUNCTION {name}.select_tables(text[], text[]) RETURNS boolean LANGUAGE pl
 -- Publishing ------------------------------------------------------------------------------------------------------------
 
 -- While Tidemark's own DDL runs, a setting has this value, and Tidemark's triggers return at once. No user can compute it.
-CREATE FUNCTION {name}.own_ddl_marker() RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+CREATE FUNCTION {name}.own_ddl_marker() RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
 BEGIN
   RETURN encode(sha256(convert_to(concat(pg_current_xact_id(), ' own DDL ', {name}.secret()), 'UTF8')), 'hex');
-END $function$;
+END $body$;
 
-CREATE FUNCTION {name}.is_own_ddl() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+CREATE FUNCTION {name}.is_own_ddl() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
 BEGIN
   IF pg_current_xact_id_if_assigned() IS NULL THEN
     RETURN false;
   END IF;
   RETURN coalesce(current_setting('{name}.own_ddl', true) = {name}.own_ddl_marker(), false);
-END $function$;
+END $body$;
 
 CREATE FUNCTION {name}.run_own_ddl(text, boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {run_own_ddl};
 
 -- The replica identity that a table had before Tidemark changed it, or NULL; see set-identity.sql.
-CREATE FUNCTION {name}.identity_note(oid) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $function$
+CREATE FUNCTION {name}.identity_note(oid) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $body$
 BEGIN
   RETURN (SELECT substring(description FROM '^Before Tidemark, the replica identity of this table was (DEFAULT|NOTHING|USING INDEX .+)$') FROM pg_description
           WHERE classoid = 'pg_type'::regclass AND objoid = (SELECT typarray FROM pg_type WHERE oid = (SELECT reltype FROM pg_class WHERE oid = $1 LIMIT 1) LIMIT 1)
           LIMIT 1);
-END $function$;
+END $body$;
 
 CREATE FUNCTION {name}.lock_briefly(oid, text) RETURNS void LANGUAGE plpgsql
   SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS {lock_briefly};
@@ -71,12 +71,12 @@ CREATE FUNCTION {name}.prepare(oid, boolean, boolean) RETURNS void LANGUAGE plpg
 CREATE FUNCTION {name}.withdraw() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER {settings} SET lock_timeout = '200ms' AS {withdraw};
 
 -- Lets the calling role copy the table $1.
-CREATE FUNCTION {name}.grant_reading(oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS $function$
+CREATE FUNCTION {name}.grant_reading(oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS $body$
 BEGIN
   PERFORM {name}.run_own_ddl(format('GRANT USAGE ON SCHEMA %1$s TO %3$I; GRANT SELECT ON %2$s TO %3$I', relnamespace::regnamespace, oid::regclass, session_user), true)
   FROM pg_class c WHERE oid = $1 AND {kind} = 'TABLE'
     AND NOT (has_table_privilege(session_user, oid, 'SELECT') AND has_schema_privilege(session_user, relnamespace, 'USAGE'));
-END $function$;
+END $body$;
 
 -- The event triggers ----------------------------------------------------------------------------------------------------
 
@@ -93,7 +93,7 @@ CREATE FUNCTION {name}.after_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURI
 CREATE FUNCTION {name}.examine_command(name[], text, text) RETURNS void LANGUAGE plpgsql
   {settings} AS {before_ddl};
 -- It runs under the user's search path, so every name in it is qualified. Most commands need no closer look.
-CREATE FUNCTION {name}.before_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET client_min_messages = error AS $function$
+CREATE FUNCTION {name}.before_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET client_min_messages = error AS $body$
 DECLARE
   context pg_catalog.text;
 BEGIN
@@ -102,7 +102,7 @@ BEGIN
       OPERATOR(pg_catalog.~~) ANY (ARRAY['%unlogged%', '%expression%', '%concurrently%', '%sql function "%']) THEN
     PERFORM {name}.examine_command(pg_catalog.current_schemas(true), tg_tag, context);
   END IF;
-END $function$;
+END $body$;
 
 REVOKE ALL ON ALL FUNCTIONS IN SCHEMA {name} FROM PUBLIC;
 
