@@ -22,3 +22,16 @@ Two things are worse than with `pg_control`:
 - An uncommitted plain `REFRESH` of the view makes DDL wait. The reverse is avoided: `secret()` gives its lock back at once.
 
 `ALTER DEFAULT PRIVILEGES` would have opened the view to whoever is granted all new tables, so the installation revokes those grants.
+
+## Rights are tried, not read
+`SourceRights` decodes from a slot that does not exist, and creates an event trigger on a function that does not exist. PostgreSQL checks the right
+before the name, so the SQLSTATE answers the question, nothing is written, and none of the user's event triggers fires. Really installing in a transaction
+that is rolled back would have proved more, but would have run those triggers and taken locks in a command that promises to change nothing.
+
+`rolsuper` also told which functions Tidemark could safely call, since anyone can create a schema with one of its names. The test is now whether the owner is
+a member of Tidemark's role, and so has nothing to gain. That holds for every superuser, and `tidemark grants` makes it hold for the administrator that runs it.
+
+## The model of RDS
+Stock PostgreSQL has no way to grant `CREATE EVENT TRIGGER`. A superuser with its flags hidden would have passed every other check too, and so proved little.
+`HostedService` is instead a plain role behind a proxy, which hands that one statement to a superuser's function and gives the result to the role. So the triggers'
+functions run without a superuser's rights, as they would on RDS. The role's rights follow RDS's documentation; the real service was not tried.

@@ -29,7 +29,7 @@ final class Splitter {
     } else if (event instanceof Event.Ahead ahead) {
       splitRow(ahead.of(), ahead, into);
     } else if (event instanceof Event.Undecodable undecodable) {
-      drop(undecodable.table(), event, Closure.Cause.UNDECODABLE_VALUE, into);
+      drop(undecodable.table(), event, undecodable.cause(), into);
     } else if (event instanceof Event.Truncate truncate) {
       notices.truncate(truncate, into);
     } else if (event instanceof Event.Notice notice) {

@@ -32,6 +32,10 @@ public record Closure(Cause cause, String detail, Moment since, long token) {
     UNDECODABLE_VALUE(
         "One of its values has bytes that have no form in UTF-8.",
         "Correct or delete that value on the source. The table then opens by itself."),
+    ROW_TOO_LARGE(
+        "One of its rows is too large for capture's heap.",
+        "Shorten or delete that row on the source, or give capture a larger heap with"
+            + " TIDEMARK_OPTS=-Xmx4g. The table then opens by itself."),
     REPLICA_FAILED(
         "The replica could not apply a change to it.",
         "Fix the error on the replica. Tidemark copies the table again by itself.");

@@ -1,5 +1,6 @@
 package tidemark.core.schema;
 
+import java.util.HashSet;
 import java.util.List;
 
 /**
@@ -55,6 +56,9 @@ public record Type(
     }
     return labels.isEmpty()
         ? statement.equals(earlier.statement)
-        : labels.stream().filter(earlier.labels::contains).toList().equals(earlier.labels);
+        : labels.stream()
+            .filter(new HashSet<>(earlier.labels)::contains)
+            .toList()
+            .equals(earlier.labels);
   }
 }

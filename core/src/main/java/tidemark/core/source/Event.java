@@ -7,6 +7,7 @@ import tidemark.core.log.Fragment;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tuple;
+import tidemark.core.schema.Closure;
 
 /** Something that happened in the source's log. */
 public sealed interface Event {
@@ -49,8 +50,8 @@ public sealed interface Event {
     }
   }
 
-  /** Stands for a change that has a value without a UTF-8 form. */
-  record Undecodable(Context context, int table, Lsn at) implements Content {}
+  /** Stands for a change that is too large to read, or has a value without a UTF-8 form. */
+  record Undecodable(Context context, int table, Lsn at, Closure.Cause cause) implements Content {}
 
   record Truncate(Context context, Lsn at, List<Integer> tables) implements Content {}
 

@@ -10,6 +10,7 @@ import tidemark.core.log.ByteReader;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tuple;
+import tidemark.core.schema.Closure;
 
 /** Decodes one connection's replication messages: {@code pgoutput}, version 2, text values. */
 public final class PgOutput {
@@ -18,6 +19,12 @@ public final class PgOutput {
 
   /** What a walsender puts before the output plugin's data. */
   private static final int HEADER_BYTES = 25;
+
+  /** Where a message's fields begin, after its tag. */
+  public static final int BODY_OFFSET = HEADER_BYTES + 1;
+
+  /** Tidemark's own tag, which PostgreSQL does not use; see {@link #oversizedChange}. */
+  private static final char OVERSIZED = '!';
 
   private enum State {
     BETWEEN,
@@ -58,10 +65,10 @@ public final class PgOutput {
    * row, and nothing at all of a transaction that is sent at its commit.
    */
   public Optional<Glance> glance(byte[] message) {
-    int tag = message.length > HEADER_BYTES && message[0] == 'w' ? message[HEADER_BYTES] : 0;
+    int tag = tagOf(message);
     if (state != State.IN_STREAM && tag != 'S' && tag != 'c' && tag != 'A') {
       return Optional.empty();
-    } else if ("IUDTR".indexOf(tag) >= 0) {
+    } else if ("IUDTR".indexOf(tag) >= 0 || tag == OVERSIZED) {
       ByteReader in = new ByteReader("a message from the source", message);
       in.skip(HEADER_BYTES + 1);
       return Optional.of(new Glance.Change(context(in)));
@@ -75,6 +82,22 @@ public final class PgOutput {
       return Optional.of(new Glance.Message(notice));
     }
     return tag == 'S' ? Optional.of(new Glance.Block(xid)) : Optional.empty();
+  }
+
+  /** The output plugin's tag, such as 'I' for an insert; zero for a keepalive. */
+  public static int tagOf(byte[] message) {
+    return message.length > HEADER_BYTES && message[0] == 'w' ? message[HEADER_BYTES] : 0;
+  }
+
+  /**
+   * The message that stands for a change which is too large to read.
+   *
+   * @param start that change's message, up to the end of its table's OID
+   */
+  public static byte[] oversizedChange(byte[] start) {
+    byte[] message = start.clone();
+    message[HEADER_BYTES] = OVERSIZED;
+    return message;
   }
 
   /** The message by which a walsender would tell of this rollback. */
@@ -166,6 +189,7 @@ public final class PgOutput {
       case 'U' -> update(context, at, in);
       case 'D' -> new Event.Delete(context, in.int32(), tuple(in.int8(), "KO", in));
       case 'T' -> truncate(context, at, in);
+      case OVERSIZED -> new Event.Undecodable(context, in.int32(), at, Closure.Cause.ROW_TOO_LARGE);
       case 'R' -> relation(context, in);
       default -> throw in.corrupt("its tag is unknown: " + tag);
     };

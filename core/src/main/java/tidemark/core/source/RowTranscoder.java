@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
+import tidemark.core.schema.Closure;
 
 /** Converts the values of a change to UTF-8. */
 record RowTranscoder(SourceEncoding encoding) {
@@ -23,7 +24,10 @@ record RowTranscoder(SourceEncoding encoding) {
     } else {
       converted = row.map(gone -> new Event.Delete(change.context(), change.table(), gone));
     }
-    return converted.orElseGet(() -> new Event.Undecodable(change.context(), change.table(), at));
+    return converted.orElseGet(
+        () ->
+            new Event.Undecodable(
+                change.context(), change.table(), at, Closure.Cause.UNDECODABLE_VALUE));
   }
 
   private Optional<Tuple> convert(Tuple row) {

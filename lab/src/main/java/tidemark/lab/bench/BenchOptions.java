@@ -169,7 +169,7 @@ final class BenchOptions {
       description = "A setting for the PostgreSQL source. Repeatable.")
   Map<String, String> sourceSettings = new LinkedHashMap<>();
 
-  @Option(names = "--postgres", paramLabel = "MAJOR", description = "15 or 18 (default).")
+  @Option(names = "--postgres", paramLabel = "MAJOR", description = "15 to 19; 18 by default.")
   int postgres = 18;
 
   @Option(names = "--json", description = "End with one line of JSON.")

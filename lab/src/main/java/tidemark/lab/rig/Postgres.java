@@ -19,17 +19,35 @@ import java.util.function.Consumer;
  * every local connection, so it is for made-up data only.
  */
 public final class Postgres implements AutoCloseable {
-  /** The oldest and the newest major version that the lab has; {@code lab/pom.xml} fetches them. */
+  /** The major versions that Tidemark supports; {@code lab/pom.xml} fetches them. */
   public enum Version {
     V15("15.14.0"),
-    V18("18.1.0");
+    V16("16.16.0"),
+    V17("17.12.0"),
+    V18("18.1.0"),
+    V19("19.0.0");
 
-    public static final Version NEWEST = V18;
+    /** For tests that span the supported versions. {@code -Dpostgres=MAJOR} replaces all three. */
+    public static final Version OLDEST = chosenOr(V15);
+
+    public static final Version NEWEST = chosenOr(V19);
+
+    /** For everything else. The published figures were measured on it. */
+    public static final Version DEFAULT = chosenOr(V18);
 
     private final String artifact;
 
     Version(String artifact) {
       this.artifact = artifact;
+    }
+
+    public int major() {
+      return Integer.parseInt(name().substring(1));
+    }
+
+    private static Version chosenOr(Version usual) {
+      Integer major = Integer.getInteger("postgres");
+      return major == null ? usual : valueOf("V" + major);
     }
   }
 
@@ -65,7 +83,7 @@ public final class Postgres implements AutoCloseable {
   }
 
   public static Postgres start(Map<String, String> settings) {
-    return start(Version.NEWEST, settings);
+    return start(Version.DEFAULT, settings);
   }
 
   /** Starts a new, empty server. {@code settings} go into its {@code postgresql.conf}. */

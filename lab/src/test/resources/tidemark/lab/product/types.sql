@@ -66,7 +66,8 @@ CALL add_column('polygon', '((0,0),(1,1),(1,0))');
 CALL add_column('box[]', '{(1,1),(0,0);(2,2),(1,1)}');
 CALL add_column('tsvector', $$'it''s':1A 'b\\c'$$);
 CALL add_column('tsquery', 'a & !b');
-CALL add_column('pg_lsn', 'FFFFFFFF/0');
+-- Tests compare rows as text, and only from 19 on is the second half padded to eight digits.
+CALL add_column('pg_lsn', 'FFFFFFFF/10000000');
 CALL add_column('hstore', '"a"=>NULL, "\""=>"\\"', '');
 CALL add_column('int[]', '{}', '{NULL}', '[-1:0][2:3]={{1,2},{3,NULL}}');
 CALL add_column('text[]', '{""}', '{"NULL",NULL}', '{"a,b","\"","\\"," "}');
@@ -112,6 +113,12 @@ CREATE SCHEMA unused;
 CALL add_column('regclass', '"A sequence"', '4000000000');
 CALL add_column('regclass[]', '{"\"A sequence\"",everything}');
 CALL add_column('regcollation', '"POSIX"');
+DO $$ BEGIN
+  IF current_setting('server_version_num')::int >= 190000 THEN
+    CALL add_column('regdatabase', 'template1');
+    CALL add_column('oid8', '18446744073709551615');
+  END IF;
+END $$;
 CALL add_column('regnamespace', 'unused');
 CALL add_column('regoper', '||/');
 CALL add_column('regoperator', '=(citext,citext)');
@@ -129,4 +136,4 @@ CALL add_column('lo', '12345');
 CALL add_column('ltree', 'a.b', '');
 CALL add_column('lquery', '*.b{1,2}');
 CALL add_column('ltxtquery', 'a & !b*');
-CALL add_column('seg', '<1.50 .. ~2.000');
+CALL add_column('seg', '<1.50 .. >2.000');

@@ -14,7 +14,7 @@ import tidemark.node.source.footprint.Delegation;
 
 @Command(
     name = "grants",
-    description = "Print the SQL by which a superuser lets a plain role replicate the source.",
+    description = "Print the SQL by which an administrator lets a plain role replicate the source.",
     footer = {"%nExample:", "  tidemark grants --config cluster.toml | psql -U postgres ledger"})
 final class GrantsCommand implements Callable<Integer> {
   @Option(names = "--source", paramLabel = "URI", description = "With the role as its user.")

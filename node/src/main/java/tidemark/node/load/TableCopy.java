@@ -22,6 +22,7 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Closure;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
+import tidemark.node.postgres.CopyDataReader;
 import tidemark.node.postgres.Database;
 import tidemark.node.source.AlteredException;
 import tidemark.node.source.Source;
@@ -139,6 +140,8 @@ final class TableCopy {
           throw e;
         }
         leaveOut(Closure.Cause.NOT_COPIED, "It was altered during the copy.");
+      } catch (CopyDataReader.RowTooLargeException e) {
+        leaveOut(Closure.Cause.ROW_TOO_LARGE, e.getMessage());
       } catch (SQLException e) {
         if (!Database.isUndecodable(e)) {
           throw e;

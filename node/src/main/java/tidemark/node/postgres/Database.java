@@ -89,6 +89,11 @@ public final class Database {
     return (state.startsWith("08") && !state.equals("08004")) || state.startsWith("57P");
   }
 
+  /** Whether a statement failed for want of a privilege. */
+  public static boolean isDenied(SQLException failure) {
+    return "42501".equals(failure.getSQLState());
+  }
+
   /** Whether a statement gave up waiting for a lock, or was chosen to end a deadlock. */
   public static boolean isLockWait(SQLException failure) {
     return "55P03".equals(failure.getSQLState()) || "40P01".equals(failure.getSQLState());

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
 import org.postgresql.copy.CopyIn;
@@ -127,20 +128,18 @@ public record Session(Connection connection) {
     copy.endCopy();
   }
 
-  /** Runs a {@code COPY ... TO STDOUT}. */
+  /** Runs a {@code COPY ... TO STDOUT}. A row that is too large for the heap ends the session. */
   public void copyOut(String statement, RowTaker taker) throws IOException, SQLException {
+    CopyDataReader rows = new CopyDataReader(this);
     CopyOut copy = copy().copyOut(statement);
-    while (passRow(copy, taker)) {
-      // A call for each, so that a huge row is let go before the next is read.
+    for (OptionalInt length = rows.nextLength(); length.isPresent(); length = rows.nextLength()) {
+      if (length.getAsInt() > CopyDataReader.LARGEST_ROW_BYTES) {
+        connection.abort(Runnable::run);
+        throw new CopyDataReader.RowTooLargeException(length.getAsInt());
+      }
+      taker.take(rows.read(length.getAsInt()));
     }
-  }
-
-  private static boolean passRow(CopyOut copy, RowTaker taker) throws IOException, SQLException {
-    byte[] row = copy.readFromCopy();
-    if (row != null) {
-      taker.take(row);
-    }
-    return row != null;
+    copy.readFromCopy(); // Reads the end of the COPY, or throws the server's error.
   }
 
   public int backendPid() throws SQLException {

@@ -44,12 +44,28 @@ final class OldSource {
   }
 
   void checkCanStop() throws SQLException {
-    if (!session.holds("SELECT current_setting('is_superuser')::bool")
-        && !(isReadOnly() && session.texts(EARLIER, stoppedAt).isEmpty())) {
+    if (!mayStopWriters() && !(isReadOnly() && session.texts(EARLIER, stoppedAt).isEmpty())) {
       throw new ProblemException(
-          "only a superuser can stop the source's writers",
-          "",
-          "Have one run this, disconnect all clients, and try again: " + setting("SET", " = on"));
+          "Tidemark's role may not stop the source's writers",
+          "It has to own the database, and to be a member of pg_signal_backend and pg_read_all_stats.",
+          "Have an administrator run this, disconnect all clients, and try again: "
+              + setting("SET", " = on"));
+    }
+  }
+
+  /** Tries the setting, and takes it back. */
+  private boolean mayStopWriters() throws SQLException {
+    try {
+      session.execute("BEGIN; " + setting("SET", " = on"));
+      return session.holds(
+          "SELECT pg_has_role('pg_signal_backend', 'USAGE') AND pg_has_role('pg_read_all_stats', 'USAGE')");
+    } catch (SQLException e) {
+      if (!Database.isDenied(e)) {
+        throw e;
+      }
+      return false;
+    } finally {
+      session.execute("ROLLBACK");
     }
   }
 

@@ -20,6 +20,7 @@ import tidemark.node.postgres.Sql;
 import tidemark.node.postgres.TableAccess;
 import tidemark.node.source.footprint.Footprint;
 import tidemark.node.source.footprint.SourceCatalog;
+import tidemark.node.source.footprint.SourceRights;
 import tidemark.node.task.Scope;
 
 /** A PostgreSQL database, read through one logical slot. */
@@ -59,7 +60,7 @@ final class PostgresSource implements Source {
     Session session = database.open(scope, "check");
     List<Problem> problems =
         new ArrayList<>(session.problems(Sql.load(getClass(), "check-server.sql"), mayHaveSlot));
-    problems.addAll(Footprint.missingRights(session, catalog));
+    problems.addAll(SourceRights.missing(session, catalog));
     if (problems.isEmpty()) {
       database.open(scope, "check", REPLICATION);
     }

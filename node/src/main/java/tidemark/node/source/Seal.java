@@ -2,6 +2,7 @@ package tidemark.node.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import java.sql.SQLException;
@@ -13,6 +14,8 @@ import tidemark.node.postgres.Session;
  * the source at each connection, and is kept neither in the queues nor on the replica.
  */
 final class Seal {
+  private static final int SIGNATURE_DIGITS = 64;
+
   private final String prefix;
   private final byte[] secret;
 
@@ -28,21 +31,33 @@ final class Seal {
         .orElseThrow(() -> SlotProblems.lost("the secret in " + footprint + ".signing_secret"));
   }
 
-  /** The hash is nested, as in HMAC, so that a signed notice cannot be extended. */
   boolean isOn(Event.Notice notice) {
-    if (!notice.prefix().startsWith(prefix)) {
-      return false;
-    }
-    byte[] inner =
-        Hashing.sha256()
-            .newHasher()
-            .putBytes(secret)
-            .putBytes(Longs.toByteArray(Integer.toUnsignedLong(notice.context().xid())))
-            .putString(notice.content(), UTF_8)
-            .hash()
-            .asBytes();
-    return notice
-        .prefix()
-        .equals(prefix + Hashing.sha256().newHasher().putBytes(secret).putBytes(inner).hash());
+    return isClaimedBy(notice.prefix())
+        && matches(
+            notice.prefix(), begin(notice.context().xid()).putString(notice.content(), UTF_8));
+  }
+
+  /** The length of every signed prefix. */
+  int prefixLength() {
+    return prefix.length() + SIGNATURE_DIGITS;
+  }
+
+  /** Whether a message with this prefix claims to be one of Tidemark's notices. */
+  boolean isClaimedBy(String messagePrefix) {
+    return messagePrefix.startsWith(prefix);
+  }
+
+  /** To be given the content of a message of this transaction, and then to {@link #matches}. */
+  Hasher begin(int xid) {
+    return Hashing.sha256()
+        .newHasher()
+        .putBytes(secret)
+        .putBytes(Longs.toByteArray(Integer.toUnsignedLong(xid)));
+  }
+
+  /** The hash is nested, as in HMAC, so that a signed notice cannot be extended. */
+  boolean matches(String messagePrefix, Hasher content) {
+    Hasher outer = Hashing.sha256().newHasher().putBytes(secret);
+    return messagePrefix.equals(prefix + outer.putBytes(content.hash().asBytes()).hash());
   }
 }

@@ -2,13 +2,16 @@ package tidemark.node.source;
 
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.postgresql.copy.CopyDual;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.Event;
 import tidemark.core.source.PgOutput;
+import tidemark.node.postgres.CopyDataReader;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.source.footprint.Footprint;
@@ -23,15 +26,21 @@ final class Walsender implements Source.Stream {
   private static final String SETTINGS =
       "SET wal_sender_timeout = '10s'; SET logical_decoding_work_mem = '4MB'";
 
+  private static final long HEARTBEAT_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final CopyDual copy;
   private final Seal seal;
+  private final BoundedMessageReader messages;
+  private Lsn released = Lsn.ZERO;
+  private long reportedNanos = System.nanoTime();
 
   /** The LSN of a keepalive that has not been answered yet; zero if there is none. */
   private long asked;
 
-  private Walsender(Seal seal, CopyDual copy) {
+  private Walsender(Seal seal, CopyDataReader in, CopyDual copy) {
     this.seal = seal;
     this.copy = copy;
+    messages = new BoundedMessageReader(in, seal, this::heartbeat);
   }
 
   /** A connection that takes SQL and replication commands until it is {@link #start}ed. */
@@ -48,6 +57,7 @@ final class Walsender implements Source.Stream {
   static Walsender start(Session session, String slot, Lsn from) throws SQLException {
     return new Walsender(
         Seal.read(session, slot),
+        new CopyDataReader(session),
         session
             .copy()
             .copyDual(
@@ -58,10 +68,12 @@ final class Walsender implements Source.Stream {
 
   @Override
   public byte[] next() throws SQLException {
-    byte[] message = copy.readFromCopy();
-    if (message == null) {
+    Optional<byte[]> next = messages.next();
+    if (next.isEmpty()) {
+      copy.readFromCopy(); // Throws the source's error, if it sent one.
       throw new SQLException("the source ended the stream", "08006");
     }
+    byte[] message = next.get();
     if (PgOutput.wantsReply(message)) {
       asked = ByteBuffer.wrap(message).getLong(1);
     }
@@ -86,6 +98,14 @@ final class Walsender implements Source.Stream {
     }
     asked = 0;
     copy.flushCopy();
+    released = lsn;
+    reportedNanos = System.nanoTime();
+  }
+
+  private void heartbeat() throws SQLException {
+    if (System.nanoTime() - reportedNanos > HEARTBEAT_NANOS) {
+      release(released);
+    }
   }
 
   private void report(long received, long flushed) throws SQLException {

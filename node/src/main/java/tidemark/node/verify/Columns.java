@@ -11,14 +11,29 @@ import tidemark.node.postgres.Sql;
  *
  * @param all every column that a reader sees, generated ones too
  * @param key those that name a row; all that the log carries if the table has no key
+ * @param lsns those of type {@code pg_lsn}
  */
-record Columns(List<String> all, List<String> key, Hash hash) {
+record Columns(List<String> all, List<String> key, List<String> lsns, Hash hash) {
+  private static final int PG_LSN_OID = 3220;
   private static final int CHARACTERS_SHOWN = 200;
 
   static Columns of(Table table, Hash hash) {
 
     List<String> key = table.identity().stream().map(i -> table.columns().get(i).name()).toList();
-    return new Columns(table.visibleColumns(), key, hash);
+    List<String> lsns =
+        table.columns().stream()
+            .filter(column -> column.typeOid() == PG_LSN_OID)
+            .map(Table.Column::name)
+            .toList();
+    return new Columns(table.visibleColumns(), key, lsns, hash);
+  }
+
+  /** From PostgreSQL 19 on an LSN is written with leading zeros, so it is hashed as a number. */
+  private String hashOf(List<String> names) {
+    return hash.ofValues(
+        names.stream()
+            .map(name -> Sql.name(name) + (lsns.contains(name) ? " - '0/0'::pg_lsn" : ""))
+            .toList());
   }
 
   String list() {
@@ -26,16 +41,18 @@ record Columns(List<String> all, List<String> key, Hash hash) {
   }
 
   String keyHash() {
-    return hash.ofValues(key.stream().map(Sql::name).toList());
+    return hashOf(key);
   }
 
   String rowHash() {
-    return hash.ofValues(all.stream().map(Sql::name).toList());
+    return hashOf(all);
   }
 
   /** An array of each value's hash. */
   String hashes() {
-    return "ARRAY[" + each(all, name -> hash.ofValues(List.of(name))) + "]::int8[]";
+    return all.stream()
+        .map(name -> hashOf(List.of(name)))
+        .collect(Collectors.joining(", ", "ARRAY[", "]::int8[]"));
   }
 
   /** An array of the key's values, each cut short. */

@@ -28,7 +28,6 @@ import tidemark.lab.product.fixture.Schemas;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.rig.Database;
-import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.collect.PastSnapshot;
@@ -40,6 +39,7 @@ class VerifyTest {
       CREATE TABLE items (k int PRIMARY KEY, v int DEFAULT 0, note text DEFAULT '', twice int GENERATED ALWAYS AS (v * 2) STORED);
       INSERT INTO items SELECT generate_series(1, 3000);
       CREATE TABLE tally (v int, w text);
+      CREATE TABLE positions AS SELECT '0/1'::pg_lsn AS lsn;
       INSERT INTO tally SELECT n % 5, nullif(n % 2, 0) FROM generate_series(1, 100) n;
       CREATE TABLE events (day int, name text, PRIMARY KEY (day, name)) PARTITION BY RANGE (day);
       CREATE TABLE early PARTITION OF events FOR VALUES FROM (0) TO (100);
@@ -62,7 +62,7 @@ class VerifyTest {
   void serversThatSpellAndSortDifferentlyAreTheSameUntilRowsAreTamperedWith(Pairing pairing) {
     Database source = Servers.newDatabase(pairing.from);
     source.execute(SCHEMA, Schemas.script("types.sql"));
-    if (pairing.from == Postgres.Version.V18) {
+    if (pairing.from.major() >= 18) {
       source.execute("ALTER TABLE items ADD half int GENERATED ALWAYS AS (v / 2) VIRTUAL");
     }
     Database replica = newDatabaseThatDiffers(pairing);
@@ -76,7 +76,7 @@ class VerifyTest {
 
       tamper(replica, "items", "UPDATE %s SET v = 2 WHERE k = 1");
       // From 18 on the log carries stored columns, and the replica works out only virtual ones.
-      String computed = pairing.from == Postgres.Version.V18 ? "half" : "twice";
+      String computed = pairing.from.major() >= 18 ? "half" : "twice";
       tamper(replica, "items", "UPDATE %s SET note = NULL WHERE k = 2");
       tamper(replica, "items", "UPDATE %s SET k = -3 WHERE k = 3");
       tamper(replica, "tally", "INSERT INTO %s (v, w) VALUES (1, NULL), (1, NULL)");

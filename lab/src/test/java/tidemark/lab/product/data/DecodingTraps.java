@@ -48,7 +48,7 @@ final class DecodingTraps {
 
   static void springAll(Pairing pairing) throws SQLException {
     Map<String, String> streaming =
-        pairing.from == Postgres.Version.V15
+        pairing.from.major() < 16
             ? Map.of()
             : Map.of("debug_logical_replication_streaming", "immediate");
     try (Postgres server = Postgres.start(pairing.from, streaming)) {

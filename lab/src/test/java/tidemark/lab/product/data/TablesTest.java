@@ -63,7 +63,7 @@ class TablesTest {
   @SideBySide
   @Test
   void replicaIdentitiesAreGivenBackWhenTheLastReplicatorIsDestroyed() {
-    Database source = Servers.newDatabase(Postgres.Version.V15);
+    Database source = Servers.newDatabase(Postgres.Version.OLDEST);
     source.execute(
         """
         CREATE TABLE bag (v int); CREATE TABLE dropped (v int);

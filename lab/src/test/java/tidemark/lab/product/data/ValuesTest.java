@@ -7,10 +7,12 @@ import static tidemark.lab.product.fixture.Schemas.setDefaults;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Schemas;
 import tidemark.lab.product.fixture.Servers;
@@ -32,11 +34,10 @@ class ValuesTest {
 
   @SideBySide
   @ParameterizedTest
-  @CsvSource({"V15, V18", "V18, V15"})
-  void everyTypeSurvivesServersThatSpellValuesDifferently(
-      Postgres.Version from, Postgres.Version to) {
-    Database source = Servers.newDatabase(from);
-    Database replica = Servers.newDatabase(to);
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
+  void everyTypeSurvivesServersThatSpellValuesDifferently(Pairing pairing) {
+    Database source = Servers.newDatabase(pairing.from);
+    Database replica = Servers.newDatabase(pairing.to);
     source.execute(Schemas.script("types.sql"));
     assertThat(source.rows(UNTRIED_TYPES)).isEmpty();
     source.execute("CREATE TABLE keyless AS TABLE everything UNION ALL TABLE everything");
@@ -66,6 +67,12 @@ class ValuesTest {
   }
 
   private static void giveOddSettings(Database source, Database replica) {
+    for (Database database : List.of(source, replica)) {
+      // From 19 on it cannot be turned off.
+      if (Integer.parseInt(database.value("SHOW server_version_num")) < 190000) {
+        setDefaults(database, "standard_conforming_strings = off");
+      }
+    }
     setDefaults(
         source,
         "DateStyle = 'SQL, DMY'",
@@ -75,7 +82,6 @@ class ValuesTest {
         "bytea_output = escape",
         "search_path = 'Own Types'",
         "quote_all_identifiers = on",
-        "standard_conforming_strings = off",
         "default_transaction_isolation = serializable");
     setDefaults(
         replica,
@@ -85,7 +91,6 @@ class ValuesTest {
         "array_nulls = off",
         "xmloption = document",
         "search_path = nowhere",
-        "standard_conforming_strings = off",
         "default_transaction_read_only = on");
   }
 

@@ -50,7 +50,7 @@ final class Trading implements AutoCloseable {
     version =
         source.value("SHOW server_version").startsWith("15")
             ? Postgres.Version.V15
-            : Postgres.Version.NEWEST;
+            : Postgres.Version.DEFAULT;
     writer = CompletableFuture.runAsync(() -> write(source), OWN_THREAD);
     auditor = CompletableFuture.runAsync(() -> audit(fronts), OWN_THREAD);
   }

@@ -64,7 +64,7 @@ class LongTransactionTest {
 
   @SideBySide
   @ParameterizedTest
-  @EnumSource(Postgres.Version.class)
+  @EnumSource(names = {"V15", "V19"})
   void aJoinProbesUndoByKeyThoughVacuumFoundItEmpty(Postgres.Version version) {
     Database source = Servers.newDatabase();
     source.execute(

@@ -62,7 +62,7 @@ class OldSnapshotsTest {
   @SideBySide
   @Test
   void aPartitionLeavesWhenItsDetachingBeginsAndAnOldSnapshotCannotHideDdl() throws SQLException {
-    try (Postgres server = Servers.small(Postgres.Version.V15)) {
+    try (Postgres server = Servers.small(Postgres.Version.OLDEST)) {
       Database source = server.createDatabase("source");
       source.execute(
           SCHEMA,

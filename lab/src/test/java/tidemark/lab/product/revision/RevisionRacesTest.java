@@ -44,7 +44,7 @@ class RevisionRacesTest {
   @SideBySide
   @Test
   void renamesReachTheTablesOfOverlappingTransactions() throws SQLException {
-    try (Postgres server = Servers.small(Postgres.Version.V15)) {
+    try (Postgres server = Servers.small(Postgres.Version.OLDEST)) {
       Database source = server.createDatabase("source");
       source.execute(
           "CREATE TYPE used AS ENUM ('a', 'b'); CREATE TYPE unused AS ENUM ('a', 'b'); CREATE SCHEMA one",

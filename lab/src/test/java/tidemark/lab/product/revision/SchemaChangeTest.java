@@ -160,7 +160,8 @@ class SchemaChangeTest {
   void commandsFromSeveralSessionsAtOnceAreFollowed() {
     try (Postgres server =
         Postgres.start(
-            Postgres.Version.V15, Map.of("shared_buffers", "32MB", "deadlock_timeout", "50ms"))) {
+            Postgres.Version.OLDEST,
+            Map.of("shared_buffers", "32MB", "deadlock_timeout", "50ms"))) {
       Database source = server.createDatabase("source");
       source.execute(
           "CREATE TYPE mood AS ENUM ('good'); CREATE TABLE whole (k int PRIMARY KEY, m mood) PARTITION BY LIST (k)");

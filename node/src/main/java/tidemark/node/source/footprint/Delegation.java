@@ -6,14 +6,15 @@ import com.google.common.hash.Hashing;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import tidemark.node.config.Selection;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 
 /**
- * How a role that is no superuser gets a {@link Footprint}, whose event triggers need one. A
- * superuser creates three functions once, which install and remove a footprint in the superuser's
- * name, remove themselves, and can do nothing else.
+ * How a role that may not create event triggers gets a {@link Footprint}. An administrator (a
+ * superuser, or a hosted service's nearest equivalent) creates three functions once, which install
+ * and remove a footprint in the administrator's name, remove themselves, and can do nothing else.
  */
 public final class Delegation {
   /** Stand-ins for the functions' arguments, with no character that quoting would change. */
@@ -21,36 +22,55 @@ public final class Delegation {
 
   private static final String PURPOSE = "@purpose@";
 
+  /**
+   * Anyone could create a schema of such a name, to have us call their code. An owner who can take
+   * on our role anyway gains nothing by that.
+   */
+  private static final String USABLE =
+      "SELECT nspname FROM pg_namespace n WHERE nspname ~ '^tidemark_grants_[0-9a-f]+$'"
+          + " AND pg_has_role(nspowner, current_user, 'MEMBER') AND has_schema_privilege(n.oid, 'USAGE')";
+
   private final String role;
-  private final SourceCatalog catalog;
   private final String installation;
 
-  Delegation(String role, SourceCatalog catalog) {
+  private Delegation(String role) {
     this.role = role;
-    this.catalog = catalog;
     installation = Footprint.script(NAME, PURPOSE);
   }
 
-  /** What the superuser runs. */
-  public static String script(String role, Selection selection) {
-    return new Delegation(role, new SourceCatalog(selection)).script();
+  /** The delegation to this session's role, if an administrator has made one. */
+  static Optional<Delegation> find(Session session) throws SQLException {
+    Delegation wanted = new Delegation(session.text("SELECT current_user"));
+    return usable(session).contains(wanted.schema()) ? Optional.of(wanted) : Optional.empty();
   }
 
-  private String script() {
-    String reading = catalog.query("grant-tables.sql", Map.of("role", Sql.literal(role)));
-    String sandbox = catalog.query("grant-sandbox.sql", Map.of("role", Sql.literal(role)));
+  /** What the administrator runs. */
+  public static String script(String role, Selection selection) {
+    return new Delegation(role).script(new SourceCatalog(selection));
+  }
+
+  private String script(SourceCatalog catalog) {
+    Map<String, String> named = Map.of("role", Sql.literal(role));
     return catalog.query(
         "grants.sql",
         Map.of(
-            "schema", schema(),
-            "role", Sql.name(role),
-            "role_name", Sql.literal(role),
-            "installation", Sql.literal(installation),
-            "sandbox", Sql.literal(sandbox),
-            "reading", Sql.literal(reading)));
+            "name",
+            schema(),
+            "role",
+            Sql.name(role),
+            "role_name",
+            Sql.literal(role),
+            "installation",
+            Sql.literal(installation),
+            "replicating",
+            Sql.literal(catalog.query("grant-role.sql", named)),
+            "sandbox",
+            Sql.literal(catalog.query("grant-sandbox.sql", named)),
+            "reading",
+            Sql.literal(catalog.query("grant-tables.sql", named))));
   }
 
-  /** Named for its contents, so that one made for other tables or another version is not used. */
+  /** Named for its contents, so that one made for another role or version is not used. */
   String schema() {
     String digest = Hashing.sha256().hashString(role + installation, UTF_8).toString();
     return "tidemark_grants_" + digest.substring(0, 12);
@@ -60,21 +80,27 @@ public final class Delegation {
     session.call("SELECT " + schema() + ".install(?, ?)", name, purpose);
   }
 
-  /** Any delegation to this role will do: all remove alike. */
-  static void remove(Session session, String name) throws SQLException {
-    List<String> schemas = usable(session);
-    if (schemas.isEmpty()) {
-      throw new SQLException("only a superuser can remove " + name, "42501");
+  /**
+   * Removes a footprint through a delegation of its owner, and returns false if there is none. All
+   * delegations remove alike.
+   */
+  static boolean remove(Session session, String name) throws SQLException {
+    Optional<String> schema =
+        session.first(
+            USABLE
+                + " AND NOT EXISTS (SELECT FROM pg_namespace footprint WHERE footprint.nspname = ?"
+                + " AND NOT pg_has_role(n.nspowner, footprint.nspowner, 'USAGE'))",
+            row -> row.getString(1),
+            name);
+    if (schema.isPresent()) {
+      session.call("SELECT " + schema.get() + ".remove(?)", name);
     }
-    session.call("SELECT " + schemas.get(0) + ".remove(?)", name);
+    return schema.isPresent();
   }
 
-  /** The schemas of the delegations that this session's role may use; for a superuser, all. */
+  /** The schemas of the delegations that this session's role may use. */
   public static List<String> usable(Session session) throws SQLException {
-    return session.texts(
-        "SELECT nspname FROM pg_namespace n JOIN pg_roles r ON r.oid = nspowner"
-            + " WHERE nspname ~ '^tidemark_grants_[0-9a-f]+$' AND rolsuper"
-            + " AND has_schema_privilege(n.oid, 'USAGE')");
+    return session.texts(USABLE);
   }
 
   /** Drops one of those. The role keeps its {@code REPLICATION} and {@code SELECT}. */

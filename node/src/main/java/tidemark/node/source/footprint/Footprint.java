@@ -5,11 +5,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
-import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.core.revision.Notice;
 import tidemark.node.Complaint;
@@ -86,10 +86,11 @@ public final class Footprint {
   /** Installs all but the slot, which must come last so that its snapshot sees the rest. */
   public static void install(Session session, String name, Selection selection, DatabaseUri replica)
       throws SQLException {
-    if (isSuperuser(session)) {
-      session.execute("BEGIN;\n" + script(name, purpose(replica)) + "\nCOMMIT");
+    Optional<Delegation> delegation = Delegation.find(session);
+    if (delegation.isPresent()) {
+      delegation.get().install(session, name, purpose(replica));
     } else {
-      delegation(session, new SourceCatalog(selection)).install(session, name, purpose(replica));
+      session.execute("BEGIN;\n" + script(name, purpose(replica)) + "\nCOMMIT");
     }
     select(session, name, selection);
     publishAll(session, name);
@@ -180,23 +181,6 @@ public final class Footprint {
         session.execute("SELECT pg_sleep(1)");
       }
     }
-  }
-
-  /** Why this session could not install a footprint and read the tables. */
-  public static List<Problem> missingRights(Session session, SourceCatalog catalog)
-      throws SQLException {
-    return isSuperuser(session)
-        ? List.of()
-        : session.problems(
-            catalog.query("check-role.sql", Map.of()), delegation(session, catalog).schema());
-  }
-
-  private static Delegation delegation(Session session, SourceCatalog catalog) throws SQLException {
-    return new Delegation(session.text("SELECT current_user"), catalog);
-  }
-
-  private static boolean isSuperuser(Session session) throws SQLException {
-    return session.holds("SELECT current_setting('is_superuser')::bool");
   }
 
   /** It does not depend on the selection of tables. */
@@ -297,25 +281,24 @@ public final class Footprint {
     session.call(
         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
         name);
-    // Anyone could make a schema of this name, so only a superuser's function is trusted.
+    // Anyone could make a schema of this name, so we call it only if the owner is a member of our
+    // role.
     boolean more =
         session.holds(
-            "SELECT rolsuper FROM pg_proc f JOIN pg_roles r ON r.oid = proowner"
+            "SELECT pg_has_role(proowner, current_user, 'MEMBER') FROM pg_proc f"
                 + " JOIN pg_namespace n ON n.oid = pronamespace AND nspowner = proowner"
                 + " WHERE nspname = ? AND proname = 'withdraw' AND has_function_privilege(f.oid, 'EXECUTE')",
             name);
     while (more) {
       more = persist(session, "SELECT " + name + ".withdraw()");
     }
-    if (isSuperuser(session)) {
+    if (!Delegation.remove(session, name)) {
       session.execute(
           "BEGIN; %s DROP SCHEMA IF EXISTS %s CASCADE; DROP PUBLICATION IF EXISTS %s; COMMIT"
               .formatted(
                   Sql.load(Footprint.class, "silence-triggers.sql"),
                   name,
                   String.join(", ", publications(name))));
-    } else {
-      Delegation.remove(session, name);
     }
   }
 

@@ -9,6 +9,7 @@ jsonb_build_object('number', attnum, 'name', attname, 'type_oid', atttypid::int4
         WHEN CASE WHEN element.typtype = 'c' THEN (SELECT relkind <> 'c' FROM pg_class WHERE pg_class.oid = element.typrelid)
                   ELSE element.oid < 16384 AND (element.typcategory = 'Z' AND element.typname <> 'char'
                     OR element.typname IN ('aclitem', 'gtsvector')
+                    OR element.typname = 'oid8' -- New in PostgreSQL 19, so an older replica lacks it.
                     OR element.typname ^@ 'reg' AND element.typname NOT IN ('regconfig', 'regdictionary')) END
           THEN CASE WHEN element.oid = atttypid THEN 'text' ELSE 'text[]' END
         WHEN element.oid < 16384 OR element.typtype <> 'b' OR (

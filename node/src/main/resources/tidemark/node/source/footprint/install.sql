@@ -104,7 +104,7 @@ BEGIN
   END IF;
 END $body$;
 
-REVOKE ALL ON ALL FUNCTIONS IN SCHEMA {name} FROM PUBLIC;
+{revoke_default_privileges}
 
 -- Tables are added by name, and not FOR ALL TABLES: a table without a replica identity could otherwise not be updated.
 DO $publications$

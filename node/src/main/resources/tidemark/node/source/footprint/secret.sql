@@ -25,20 +25,5 @@ CREATE MATERIALIZED VIEW {name}.signing_secret AS
   WITH NO DATA;
 CREATE UNIQUE INDEX ON {name}.signing_secret (secret);
 
--- ALTER DEFAULT PRIVILEGES may have opened the two objects to other roles.
-DO $revoke$
-DECLARE
-  role text;
-BEGIN
-  FOR role IN
-    SELECT DISTINCT grantee::regrole::text FROM pg_catalog.pg_default_acl, pg_catalog.aclexplode(defaclacl)
-    WHERE grantee <> 0 AND pg_catalog.pg_get_userbyid(grantee) <> current_user AND pg_catalog.pg_get_userbyid(defaclrole) = current_user
-    UNION ALL SELECT 'PUBLIC'
-  LOOP
-    EXECUTE 'REVOKE ALL ON {name}.signing_secret FROM ' || role;
-    EXECUTE 'REVOKE ALL ON FUNCTION {name}.secret() FROM ' || role;
-  END LOOP;
-END $revoke$;
-
 -- REFRESH writes its row frozen, so a transaction whose snapshot is older than the installation sees it too.
 REFRESH MATERIALIZED VIEW {name}.signing_secret;

@@ -14,6 +14,6 @@ BEGIN
   END;
   IF EXISTS (SELECT FROM pg_catalog.pg_event_trigger WHERE evtname !~ '^tidemark_[0-9a-f]{12}_'
              AND evtenabled IN ('A', CASE pg_catalog.current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END)) THEN
-    PERFORM pg_catalog.set_config('search_path', '"$user", public', true); -- What those triggers were probably written for.
+    PERFORM pg_catalog.set_config('search_path', '"$user", public, pg_temp', true); -- What those triggers were probably written for.
   END IF;
 END $silence$;

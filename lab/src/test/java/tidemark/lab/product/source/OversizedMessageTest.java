@@ -1,0 +1,105 @@
+package tidemark.lab.product.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.fixture.Replication.refusal;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Servers;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+
+/** Nothing that a user of the source writes is too large for capture to get past it. */
+class OversizedMessageTest {
+  /** The heap is small to keep the test short: {@code huge()} is as large as all of it. */
+  private static final String HEAP = "-Xmx160m";
+
+  private static final String SCHEMA =
+      """
+      CREATE FUNCTION huge() RETURNS text LANGUAGE sql AS $$ SELECT repeat(repeat('x', 1024), 160 * 1024) $$;
+      CREATE TABLE bystander (k serial PRIMARY KEY);
+      CREATE TABLE copied (k int PRIMARY KEY, v text); INSERT INTO copied VALUES (1, huge());
+      CREATE TABLE streamed (k int PRIMARY KEY, v text)
+      """;
+
+  @Test
+  void aMessageIsDroppedAndARowClosesItsTable() {
+    // A server of its own: others' slots would have to decode all this too.
+    try (Postgres server = Postgres.start(Map.of("fsync", "off"))) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      try (Replication replication =
+          Replication.between(source, Servers.newDatabase(), node -> node.jvmOption(HEAP))) {
+        replication.catchUp();
+        sendHugeMessages(replication);
+        sendAHugeMessageIntoABacklog(replication);
+        sendALargeNotice(replication);
+        sendAHugeRow(replication);
+      }
+    }
+  }
+
+  private static void sendHugeMessages(Replication replication) {
+    String forged =
+        "(SELECT min(slot_name::text) FROM pg_replication_slots) || '_' || repeat('0', 64)";
+    replication
+        .source()
+        .execute(
+            "SELECT pg_logical_emit_message(false, huge(), '')",
+            "SELECT pg_logical_emit_message(true, %s, huge()); INSERT INTO bystander DEFAULT VALUES"
+                .formatted(forged),
+            "SELECT pg_logical_emit_message(true, %s, repeat('x', 1 << 20))".formatted(forged));
+    assertGoesOn(replication);
+  }
+
+  private static void sendAHugeMessageIntoABacklog(Replication replication) {
+    replication.run().kill();
+    replication.source().execute("SELECT pg_logical_emit_message(false, 'other', huge())");
+    replication.run().restart();
+    assertGoesOn(replication);
+    assertThat(replication.run().log()).contains("decoding a backlog");
+  }
+
+  /** Tidemark's own notices can be large too, and must not be dropped. */
+  private static void sendALargeNotice(Replication replication) {
+    replication
+        .source()
+        .execute(
+            """
+            DO $$ BEGIN
+              EXECUTE format('CREATE TYPE label AS ENUM (%s)',
+                (SELECT string_agg(quote_literal(lpad(n::text, 60, '0')), ', ') FROM generate_series(1, 5000) n));
+            END $$;
+            CREATE TABLE labelled (v label PRIMARY KEY); INSERT INTO labelled VALUES (enum_last(NULL::label))
+            """);
+    replication.catchUp();
+    assertThat(replication.replica().rows("SELECT v::text::int FROM labelled"))
+        .containsExactly("5000");
+  }
+
+  private static void sendAHugeRow(Replication replication) {
+    replication.source().execute("INSERT INTO streamed VALUES (1, 'fine'), (2, huge())");
+    assertGoesOn(replication);
+    assertThat(refusal(replication.replica(), "TABLE copied")).isEqualTo("40001");
+    assertThat(refusal(replication.replica(), "TABLE streamed")).isEqualTo("40001");
+    eventually(
+        () ->
+            assertThat(replication.cluster().status().toString())
+                .contains("public.copied", "public.streamed", "A row takes 160 MB"));
+
+    replication
+        .source()
+        .execute("UPDATE copied SET v = 'short'", "DELETE FROM streamed WHERE k = 2");
+    replication.awaitOpen();
+    replication.assertSame();
+  }
+
+  private static void assertGoesOn(Replication replication) {
+    replication.source().execute("INSERT INTO bystander DEFAULT VALUES");
+    replication.catchUp();
+    String rows = "TABLE bystander ORDER BY k";
+    assertThat(replication.replica().rows(rows)).isEqualTo(replication.source().rows(rows));
+  }
+}
