@@ -1,12 +1,13 @@
 -- The JSON of a Table.Column, from attnum, attname, atttypid, atttypmod and attcollation. Its "type" is the replica's.
 -- It runs inside users' DDL, so it is only index probes: no join to plan, and no table lock.
+-- A transaction with an old snapshot can see two versions of a catalog row, hence LIMIT 1.
 jsonb_build_object('number', attnum, 'name', attname, 'type_oid', atttypid::int4, 'type_modifier', atttypmod,
   'collation_oid', CASE WHEN attcollation >= 16384 THEN attcollation::int4 ELSE 0 END,
   'type', coalesce((
     SELECT (
       SELECT CASE
         -- Row types of tables and views, and built-in types that name the source's objects or accept no input.
-        WHEN CASE WHEN element.typtype = 'c' THEN (SELECT relkind <> 'c' FROM pg_class WHERE pg_class.oid = element.typrelid)
+        WHEN CASE WHEN element.typtype = 'c' THEN (SELECT relkind <> 'c' FROM pg_class WHERE pg_class.oid = element.typrelid LIMIT 1)
                   ELSE element.oid < 16384 AND (element.typcategory = 'Z' AND element.typname <> 'char'
                     OR element.typname IN ('aclitem', 'gtsvector')
                     OR element.typname = 'oid8' -- New in PostgreSQL 19, so an older replica lacks it.
@@ -20,6 +21,7 @@ jsonb_build_object('number', attnum, 'name', attname, 'type_oid', atttypid::int4
         ELSE format_type(atttypid, NULL) END
       FROM pg_type element
       WHERE element.oid = CASE WHEN declared.typsubscript = 'array_subscript_handler'::regproc THEN declared.typelem ELSE declared.oid END
+      LIMIT 1
     ) || CASE WHEN attcollation IN (0, declared.typcollation) THEN '' ELSE ' COLLATE ' || attcollation::regcollation END
-    FROM pg_type declared WHERE declared.oid = atttypid
+    FROM pg_type declared WHERE declared.oid = atttypid LIMIT 1
   ), format_type(atttypid, atttypmod)))

@@ -1,6 +1,7 @@
 -- Some types and collations and all that they are built from, each after its parts, as the JSON of a Type record.
 -- A domain comes without its constraints: the source has checked the values, and partial rows hold nulls.
 -- A type that the replica cannot have gets a stand-in there: a domain over text, under the type's own name.
+-- A transaction with an old snapshot can see two versions of a catalog row, hence LIMIT 1.
 WITH RECURSIVE used(oid, whole, depth) AS (
   SELECT oid, 0::oid, 0 FROM ({roots}) roots(oid) WHERE oid >= 16384
   UNION
@@ -27,11 +28,11 @@ WITH RECURSIVE used(oid, whole, depth) AS (
   FROM entries, LATERAL (
     SELECT oid, typtype, typnamespace, typrelid, typbasetype, typtypmod, typcollation,
            typsubscript = 'array_subscript_handler'::regproc AND typtype = 'b' AS is_array,
-           typtype = 'c' AND (SELECT relkind <> 'c' FROM pg_class WHERE pg_class.oid = typrelid) AS is_row_type
-    FROM pg_type WHERE pg_type.oid = entries.oid OFFSET 0) y
+           typtype = 'c' AND (SELECT relkind <> 'c' FROM pg_class WHERE pg_class.oid = typrelid LIMIT 1) AS is_row_type
+    FROM pg_type WHERE pg_type.oid = entries.oid LIMIT 1) y
   LEFT JOIN LATERAL (
     SELECT extname, extnamespace FROM pg_extension WHERE pg_extension.oid = (
-      SELECT refobjid FROM pg_depend WHERE classid = 'pg_type'::regclass AND objid = y.oid AND deptype = 'e' LIMIT 1) OFFSET 0) e ON true,
+      SELECT refobjid FROM pg_depend WHERE classid = 'pg_type'::regclass AND objid = y.oid AND deptype = 'e' LIMIT 1) LIMIT 1) e ON true,
   LATERAL (
     -- The fields of a composite or a row type, or the one type that a domain or a range is over.
     SELECT string_agg(concat(quote_ident(attname) || ' ', spelled), ', ' ORDER BY attnum) AS fields,
@@ -80,7 +81,7 @@ WITH RECURSIVE used(oid, whole, depth) AS (
       SELECT format('CREATE TYPE %s AS RANGE (SUBTYPE = %s, MULTIRANGE_TYPE_NAME = %s%s%s)', name, rngsubtype::regtype,
         rngmultitypid::regtype, ', COLLATION = ' || nullif(rngcollation, 0)::regcollation,
         (SELECT format(', SUBTYPE_OPCLASS = %s.%I', opcnamespace::regnamespace, opcname)
-         FROM pg_opclass WHERE pg_opclass.oid = rngsubopc AND NOT opcdefault))
+         FROM pg_opclass WHERE pg_opclass.oid = rngsubopc AND NOT opcdefault LIMIT 1))
       FROM pg_range WHERE rngtypid = y.oid)
     END AS statement OFFSET 0) made
   UNION ALL
@@ -97,8 +98,8 @@ WITH RECURSIVE used(oid, whole, depth) AS (
         'RULES = ' || quote_literal(to_jsonb(k) ->> 'collicurules'), 'DETERMINISTIC = ' || collisdeterministic) AS options,
       (SELECT format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace)
        FROM pg_extension WHERE pg_extension.oid = (
-         SELECT refobjid FROM pg_depend WHERE classid = k.tableoid AND objid = k.oid AND deptype = 'e' LIMIT 1)) AS extension
-    FROM pg_collation k WHERE k.oid = entries.oid OFFSET 0) c,
+         SELECT refobjid FROM pg_depend WHERE classid = k.tableoid AND objid = k.oid AND deptype = 'e' LIMIT 1) LIMIT 1) AS extension
+    FROM pg_collation k WHERE k.oid = entries.oid LIMIT 1) c,
   LATERAL (SELECT extension IS NULL AND collnamespace <> 'pg_catalog'::regnamespace AS own) ownership
   WHERE c.oid <> ALL (ARRAY(SELECT oid FROM types))
 )
