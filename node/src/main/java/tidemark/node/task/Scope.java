@@ -119,6 +119,9 @@ public final class Scope implements AutoCloseable {
 
   /** Runs the tasks on some threads of this scope, and returns when all are done. */
   public void runAll(String name, int parallelism, List<Task> tasks) throws Exception {
+    if (tasks.isEmpty()) {
+      return;
+    }
     ConcurrentLinkedQueue<Task> waiting = new ConcurrentLinkedQueue<>(tasks);
     AtomicInteger running = new AtomicInteger(parallelism);
     CompletableFuture<Void> done = new CompletableFuture<>();

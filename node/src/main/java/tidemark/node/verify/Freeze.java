@@ -2,9 +2,13 @@ package tidemark.node.verify;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import tidemark.core.ProblemException;
@@ -13,6 +17,7 @@ import tidemark.core.routing.Plan;
 import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
+import tidemark.node.config.Site;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.Installation;
@@ -23,7 +28,10 @@ import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Task;
 
-/** The source in a snapshot, and as many copies as can be read at that snapshot's LSN. */
+/**
+ * The source in a snapshot, and as many copies as can be read at that snapshot's LSN. The heads are
+ * in snapshots at later LSNs, which their copies can be read at too.
+ */
 final class Freeze {
   /** A copy that can be read at the LSN. */
   record Frozen(Copy copy, Side side, PastSnapshot.Taken snapshot, Plan plan) {}
@@ -40,6 +48,9 @@ final class Freeze {
   private final Map<Copy, Frozen> frozen = new ConcurrentHashMap<>();
   private final Map<Copy, SQLException> failures =
       new ConcurrentSkipListMap<>(Comparator.comparing(Copy::name));
+  private final Map<String, HeadSnapshot> heads = new HashMap<>();
+  private final Map<String, SQLException> headFailures = new TreeMap<>();
+  private final Map<Integer, SourceRelation> relations;
   private final Lsn lsn;
   private final Side source;
 
@@ -64,8 +75,21 @@ final class Freeze {
     }
     lsn = export.lsn();
     source = new Side(scope, "the source", database, export.begin(), request.jobs());
+    relations = source.inSnapshot(session -> SourceRelation.readAll(session, config.selection()));
+    forEachCopy(copy -> waiting.get(copy).snapshot().await(lsn, request.patience()));
+    for (Site site : request.sitesWithHeadsIn(config)) {
+      try {
+        if (!failures.keySet().containsAll(site.copies())) {
+          heads.put(site.name(), HeadSnapshot.take(scope, site, lsn, request.patience()));
+        }
+      } catch (SQLException e) {
+        headFailures.put(site.name(), e);
+      }
+    }
     forEachCopy(
         copy -> {
+          Lsn shown = head(copy.site()).map(HeadSnapshot::lsn).orElse(lsn);
+          waiting.get(copy).snapshot().await(shown, request.patience());
           PastSnapshot.Taken taken = waiting.get(copy).snapshot().takeAt(lsn, request.patience());
           Side side = new Side(scope, copy.name(), database(copy), taken.begin(), request.jobs());
           frozen.put(copy, new Frozen(copy, side, taken, waiting.get(copy).setup().plan()));
@@ -80,21 +104,35 @@ final class Freeze {
     return source;
   }
 
+  /** What the source has at the LSN, by id. */
+  Map<Integer, SourceRelation> relations() {
+    return relations;
+  }
+
+  /** Empty if the site has none, or if it was not asked for or cannot be read. */
+  Optional<HeadSnapshot> head(String site) {
+    return Optional.ofNullable(heads.get(site));
+  }
+
   /** In the order of the configuration. */
   List<Frozen> copies() {
     return wanted.stream().filter(frozen::containsKey).map(frozen::get).toList();
   }
 
-  /** Why each of the other copies cannot be read. */
+  /** Why each of the other copies and heads cannot be read. */
   List<String> absences() {
-    return failures.entrySet().stream()
-        .map(each -> "copy " + each.getKey().name() + ": " + Database.firstLine(each.getValue()))
-        .toList();
+    List<String> absences = new ArrayList<>();
+    failures.forEach(
+        (copy, e) -> absences.add("copy " + copy.name() + ": " + Database.firstLine(e)));
+    headFailures.forEach(
+        (site, e) -> absences.add("the head of site " + site + ": " + Database.firstLine(e)));
+    return absences;
   }
 
-  /** Whether a copy is absent that a later LSN may well suit. */
+  /** Whether a copy or a head is absent that a later LSN may well suit. */
   boolean isUnlucky() {
-    return failures.values().stream().anyMatch(failure -> "40001".equals(failure.getSQLState()));
+    return !headFailures.isEmpty()
+        || failures.values().stream().anyMatch(failure -> "40001".equals(failure.getSQLState()));
   }
 
   ProblemException noCopy() {

@@ -1,29 +1,35 @@
 package tidemark.node.verify;
 
+import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tidemark.core.log.Tuple;
 import tidemark.core.routing.PartitionHash;
 import tidemark.core.routing.Router;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Closure;
 import tidemark.core.schema.Table;
+import tidemark.node.config.Copy;
+import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Sql;
-import tidemark.node.replica.collect.PastSnapshot;
 import tidemark.node.verify.Freeze.Frozen;
 import tidemark.node.verify.Report.Outcome;
 import tidemark.node.verify.Report.Verdict;
 
-/** Compares tables at one LSN. */
+/** Compares tables and parents at one LSN. */
 final class Pass {
   private static final String ALTERED = "it was altered, truncated or copied again meanwhile";
 
@@ -38,6 +44,8 @@ final class Pass {
   /** Each has one copy of every shard of a site. Together they have every copy. */
   private final List<List<Frozen>> teams = new ArrayList<>();
 
+  private final List<ViewCheck> viewChecks = new ArrayList<>();
+
   Pass(Freeze freeze, int limit) throws SQLException {
     this.freeze = freeze;
     this.limit = limit;
@@ -49,20 +57,25 @@ final class Pass {
           .computeIfAbsent(each.copy().shard().number(), shard -> new ArrayList<>())
           .add(each);
     }
-    sites.values().forEach(site -> formTeams(List.copyOf(site.values())));
     hash =
         Hash.commonTo(
             Stream.concat(Stream.of(freeze.source()), freeze.copies().stream().map(Frozen::side))
                 .toList());
+    sites.forEach((name, site) -> addSite(freeze.head(name), List.copyOf(site.values())));
   }
 
-  private void formTeams(List<List<Frozen>> shards) {
-    if (shards.size() == shards.get(0).get(0).copy().shard().count()) {
-      int most = shards.stream().mapToInt(List::size).max().orElseThrow();
-      for (int i = 0; i < most; i++) {
-        int index = i;
-        teams.add(shards.stream().map(copies -> copies.get(index % copies.size())).toList());
-      }
+  private void addSite(Optional<HeadSnapshot> head, List<List<Frozen>> shards) {
+    Copy first = shards.get(0).get(0).copy();
+    if (shards.size() < first.shard().count()) {
+      return;
+    }
+    List<List<Frozen>> own =
+        IntStream.range(0, shards.stream().mapToInt(List::size).max().orElseThrow())
+            .mapToObj(i -> shards.stream().map(copies -> copies.get(i % copies.size())).toList())
+            .toList();
+    teams.addAll(own);
+    if (head.isPresent() || !first.behindHead()) {
+      viewChecks.add(new ViewCheck(head, own, hash));
     }
   }
 
@@ -70,30 +83,90 @@ final class Pass {
     return !teams.isEmpty();
   }
 
-  Catalog catalog() {
+  private Catalog catalog() {
     return teams.get(0).get(0).snapshot().catalog();
   }
 
-  Result compare(int id) throws Exception {
-    List<PastSnapshot.Taken> snapshots =
-        teams.stream().flatMap(List::stream).map(Frozen::snapshot).toList();
-    if (snapshots.stream().anyMatch(snapshot -> snapshot.catalog().isClosed(id))) {
-      return again(id, "it is closed to readers until it has been copied again");
-    } else if (snapshots.stream().anyMatch(snapshot -> snapshot.overtaken().contains(id))) {
-      return again(id, ALTERED);
+  /** The names of all relations that the source or the replica has, by id. */
+  Map<Integer, String> names() {
+    Map<Integer, String> names = new HashMap<>();
+    catalog().tables().forEach(table -> names.put(table.id(), table.qualifiedName()));
+    catalog().parents().forEach(each -> names.put(each.id(), each.schema() + "." + each.name()));
+    catalog().closed().keySet().forEach(id -> names.computeIfAbsent(id, catalog()::nameOf));
+    freeze.relations().forEach((id, relation) -> names.put(id, relation.qualifiedName()));
+    return names;
+  }
+
+  Set<Integer> membersOf(int id) {
+    return Optional.ofNullable(freeze.relations().get(id))
+        .map(SourceRelation::members)
+        .orElse(Set.of());
+  }
+
+  /** First its definition, then its stored rows, then what readers get. */
+  Result compare(int id, String name) throws Exception {
+    Set<Integer> involved = Sets.union(membersOf(id), Set.of(id));
+    for (Frozen each : teams.stream().flatMap(List::stream).toList()) {
+      Catalog catalog = each.snapshot().catalog();
+      Optional<Closure> closure =
+          involved.stream().map(catalog.closed()::get).filter(Objects::nonNull).findFirst();
+      if (closure.isPresent()) {
+        String reason = "it is closed to readers. " + closure.get().reason();
+        return new Result(Outcome.notCompared(name, Verdict.CLOSED, reason), false);
+      } else if (!Collections.disjoint(each.snapshot().overtaken(), involved)) {
+        return again(name, ALTERED);
+      }
     }
-    return compare(catalog().table(id).orElseThrow());
+    SourceRelation relation = freeze.relations().get(id);
+    List<String> mismatches =
+        relation == null
+            ? List.of("the source does not have it, or it is not selected")
+            : relation.mismatchesWith(catalog());
+    if (!mismatches.isEmpty()) {
+      return new Result(withoutRows(name).with(mismatches), false);
+    }
+    Optional<Table> table = catalog().table(id);
+    Result stored =
+        table.isPresent()
+            ? compare(table.get())
+            : new Result(withoutRows(name), !freeze.isUnlucky());
+    boolean isAlike = stored.outcome().lsn() != null && stored.outcome().differences().isEmpty();
+    return isAlike ? checkViews(relation, stored) : stored;
+  }
+
+  private Result checkViews(SourceRelation relation, Result stored) throws Exception {
+    List<String> mismatches = new ArrayList<>();
+    try {
+      for (ViewCheck check : viewChecks) {
+        check.mismatch(relation, catalog()).ifPresent(mismatches::add);
+      }
+    } catch (SQLException e) {
+      return again(relation.qualifiedName(), Database.firstLine(e));
+    }
+    return mismatches.isEmpty() ? stored : new Result(stored.outcome().with(mismatches), false);
+  }
+
+  private Outcome withoutRows(String name) {
+    return new Outcome(
+        name,
+        unlessDifferent(),
+        freeze.lsn().toString(),
+        null,
+        List.of(),
+        List.of(),
+        false,
+        absences);
+  }
+
+  private Verdict unlessDifferent() {
+    return absences.isEmpty() ? Verdict.SAME : Verdict.INCOMPLETE;
   }
 
   private Result compare(Table table) throws Exception {
     Columns columns = Columns.of(table, hash);
     Scan.Place original = new Scan.Place(List.of(Sql.name(table)), columns.list(), "true");
     Scan source = new Scan(freeze.source(), original, columns);
-    Scan.Place copied =
-        new Scan.Place(
-            PastSnapshot.relations(table),
-            PastSnapshot.columns(table, columns.all()),
-            PastSnapshot.currentAt(freeze.lsn()));
+    Scan.Place copied = Scan.Place.onCopy(table, columns, freeze.lsn());
     Map<Frozen, Scan> copies = new LinkedHashMap<>();
     for (Frozen each : teams.stream().flatMap(List::stream).toList()) {
       copies.put(each, new Scan(each.side(), copied, columns));
@@ -101,35 +174,22 @@ final class Pass {
     List<Scan> all = Stream.concat(Stream.of(source), copies.values().stream()).toList();
     Result result;
     try {
-      checkColumns(table, columns);
       Comparison.sideBySide(all, scan -> scan.sums(Buckets.ALL));
       result = new Result(outcome(table, columns, source, copies), !freeze.isUnlucky());
     } catch (SQLException e) {
-      result = again(table.id(), e.getMessage());
+      result = again(table.qualifiedName(), e.getMessage());
     }
     // Judged last, and after an error too: what was read may be from after the change.
     try {
       boolean unaltered = !Comparison.sideBySide(all, Scan::isUnaltered).containsValue(false);
-      return unaltered ? result : again(table.id(), ALTERED);
+      return unaltered ? result : again(table.qualifiedName(), ALTERED);
     } catch (SQLException e) {
-      return again(table.id(), e.getMessage());
+      return again(table.qualifiedName(), e.getMessage());
     }
   }
 
-  private Result again(int id, String reason) {
-    return new Result(Outcome.notCompared(catalog().nameOf(id), reason), false);
-  }
-
-  /** A column that the replica has never heard of would otherwise go unnoticed. */
-  private void checkColumns(Table table, Columns columns) throws SQLException {
-    String query =
-        "SELECT attname FROM pg_attribute WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
-    List<String> names = freeze.source().inSnapshot(each -> each.texts(query, table.oid()));
-    if (!names.equals(columns.all())) {
-      throw new SQLException(
-          "its columns are %s on the source, but %s on the replica"
-              .formatted(names, columns.all()));
-    }
+  private static Result again(String name, String reason) {
+    return new Result(Outcome.notCompared(name, Verdict.INCOMPLETE, reason), false);
   }
 
   private Outcome outcome(Table table, Columns columns, Scan source, Map<Frozen, Scan> copies)
@@ -143,13 +203,13 @@ final class Pass {
       differences.addAll(found.differences());
       more |= found.more();
     }
-    Verdict otherwise = absences.isEmpty() ? Verdict.SAME : Verdict.INCOMPLETE;
     return new Outcome(
         table.qualifiedName(),
-        differences.isEmpty() ? otherwise : Verdict.DIFFERENT,
+        differences.isEmpty() ? unlessDifferent() : Verdict.DIFFERENT,
         freeze.lsn().toString(),
-        source.sums(Buckets.ALL).values().stream().mapToLong(Scan.Sum::rows).sum(),
+        source.total().rows(),
         List.copyOf(differences),
+        List.of(),
         more,
         absences);
   }

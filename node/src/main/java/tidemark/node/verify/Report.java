@@ -15,6 +15,8 @@ public record Report(Verdict verdict, List<String> copies, List<Outcome> tables,
   /** In the order of their weight. */
   public enum Verdict {
     SAME,
+    /** Only of a table: it refuses readers, so there is nothing to compare. */
+    CLOSED,
     INCOMPLETE,
     DIFFERENT;
 
@@ -25,9 +27,11 @@ public record Report(Verdict verdict, List<String> copies, List<Outcome> tables,
   }
 
   /**
-   * One table.
+   * One table or parent.
    *
-   * @param rows on the source
+   * @param rows on the source; null for a parent without rows of its own
+   * @param mismatches what differs other than single rows: its presence, name, columns or members,
+   *     or what its readers get
    * @param more whether more rows may differ than are named
    * @param unchecked why it was not compared, or not on all copies
    */
@@ -37,10 +41,17 @@ public record Report(Verdict verdict, List<String> copies, List<Outcome> tables,
       String lsn,
       Long rows,
       List<Difference> differences,
+      List<String> mismatches,
       boolean more,
       List<String> unchecked) {
-    static Outcome notCompared(String table, String reason) {
-      return new Outcome(table, Verdict.INCOMPLETE, null, null, List.of(), false, List.of(reason));
+    static Outcome notCompared(String table, Verdict verdict, String reason) {
+      return new Outcome(table, verdict, null, null, List.of(), List.of(), false, List.of(reason));
+    }
+
+    /** The same, with these mismatches. */
+    Outcome with(List<String> found) {
+      Verdict worst = found.isEmpty() ? verdict : Verdict.DIFFERENT;
+      return new Outcome(table, worst, lsn, rows, differences, found, more, unchecked);
     }
   }
 
@@ -68,6 +79,6 @@ public record Report(Verdict verdict, List<String> copies, List<Outcome> tables,
   static Report of(List<String> copies, List<Outcome> tables, long millis) {
     Verdict worst =
         tables.stream().map(Outcome::verdict).max(Comparator.naturalOrder()).orElse(Verdict.SAME);
-    return new Report(worst, copies, tables, millis);
+    return new Report(worst == Verdict.CLOSED ? Verdict.INCOMPLETE : worst, copies, tables, millis);
   }
 }

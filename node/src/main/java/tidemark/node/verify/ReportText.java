@@ -17,6 +17,7 @@ public final class ReportText {
     for (Report.Outcome table : report.tables()) {
       if (table.verdict() == Report.Verdict.DIFFERENT) {
         text.append("%s differs at %s:%n".formatted(table.table(), table.lsn()));
+        table.mismatches().forEach(found -> text.append("  ").append(found).append('\n'));
         table.differences().forEach(row -> text.append("  ").append(line(row)).append('\n'));
         text.append(table.more() ? "  and there may be more\n" : "");
       }
@@ -55,7 +56,7 @@ public final class ReportText {
     String verdict =
         switch (report.verdict()) {
           case SAME -> "No difference.";
-          case INCOMPLETE -> "No difference was found, but not all could be checked.";
+          case CLOSED, INCOMPLETE -> "No difference was found, but not all could be checked.";
           case DIFFERENT -> "The replica differs from the source.";
         };
     return compared.isEmpty()
@@ -63,7 +64,9 @@ public final class ReportText {
         : "%s Compared %,d rows in %d tables at %s with %s, in %.1f s.%n"
             .formatted(
                 verdict,
-                compared.stream().mapToLong(Report.Outcome::rows).sum(),
+                compared.stream()
+                    .mapToLong(table -> Objects.requireNonNullElse(table.rows(), 0L))
+                    .sum(),
                 compared.size(),
                 lsns,
                 String.join(", ", report.copies()),

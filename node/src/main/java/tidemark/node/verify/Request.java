@@ -2,17 +2,14 @@ package tidemark.node.verify;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
-import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Parent;
-import tidemark.core.schema.Table;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.Copy;
+import tidemark.node.config.Site;
 
 /**
  * What is to be verified, and how.
@@ -51,20 +48,21 @@ public record Request(
     return config.copies().stream().filter(chosen::contains).toList();
   }
 
-  /** The tables' ids. The name of a parent stands for all its members. */
-  Set<Integer> tablesIn(Catalog catalog) {
-    Set<Integer> ids = new HashSet<>();
-    if (tables.isEmpty()) {
-      ids.addAll(all(catalog));
-    }
+  /** A head is left out if only some copies of its site are asked for. */
+  List<Site> sitesWithHeadsIn(Config config) {
+    return config.sites().stream()
+        .filter(site -> !site.heads().isEmpty())
+        .filter(site -> copies.isEmpty() || copies.contains(site.name()))
+        .toList();
+  }
+
+  /** The ids of those asked for. The name of a parent stands for itself and all its members. */
+  Set<Integer> relationsIn(Pass pass) {
+    Map<Integer, String> known = pass.names();
+    Set<Integer> ids = new HashSet<>(tables.isEmpty() ? known.keySet() : Set.of());
     for (String name : tables) {
-      List<Integer> named = new ArrayList<>();
-      for (Table table : catalog.tables()) {
-        named.addAll(names(name, table.schema(), table.name()) ? List.of(table.id()) : List.of());
-      }
-      for (Parent parent : catalog.parents()) {
-        named.addAll(names(name, parent.schema(), parent.name()) ? parent.members() : List.of());
-      }
+      List<Integer> named =
+          known.keySet().stream().filter(id -> names(name, known.get(id))).toList();
       if (named.isEmpty()) {
         throw new ConfigException(
             "no replicated table is named " + name,
@@ -72,22 +70,12 @@ public record Request(
             "Write it as schema.table, without quotes.");
       }
       ids.addAll(named);
+      named.forEach(id -> ids.addAll(pass.membersOf(id)));
     }
     return ids;
   }
 
-  /** In the order of their names. A table that cannot be replicated as it is has only its id. */
-  static List<Integer> all(Catalog catalog) {
-    return Stream.concat(
-            catalog.tables().stream()
-                .sorted(Comparator.comparing(Table::qualifiedName))
-                .map(Table::id),
-            catalog.closed().keySet().stream())
-        .distinct()
-        .toList();
-  }
-
-  private static boolean names(String given, String schema, String table) {
-    return given.equals(table) || given.equals(schema + "." + table);
+  private static boolean names(String given, String qualified) {
+    return qualified.equals(given) || qualified.substring(qualified.indexOf('.') + 1).equals(given);
   }
 }

@@ -8,9 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Table;
 import tidemark.node.postgres.Pages;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.replica.collect.PastSnapshot;
 import tidemark.node.task.Task;
 
 /** One table on one side, read in pieces of its files, several at a time. */
@@ -25,7 +28,15 @@ final class Scan {
    * @param columns a select list that gives the columns under their names
    * @param condition picks the rows that count
    */
-  record Place(List<String> relations, String columns, String condition) {}
+  record Place(List<String> relations, String columns, String condition) {
+    /** A copy's rows as they were at an LSN. */
+    static Place onCopy(Table table, Columns columns, Lsn lsn) {
+      return new Place(
+          PastSnapshot.relations(table),
+          PastSnapshot.columns(table, columns.all()),
+          PastSnapshot.currentAt(lsn));
+    }
+  }
 
   /** How many rows there are, and the sum of their hashes, which wraps around. */
   record Sum(long rows, long hashes) {
@@ -72,6 +83,10 @@ final class Scan {
                 Sum::plus));
     sumsOfAll = buckets.equals(Buckets.ALL) ? sums : sumsOfAll;
     return sums;
+  }
+
+  Sum total() throws Exception {
+    return sums(Buckets.ALL).values().stream().reduce(Sum.NONE, Sum::plus);
   }
 
   /** The rows in these buckets, and how often each is there. */

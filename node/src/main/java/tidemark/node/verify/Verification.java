@@ -27,6 +27,9 @@ public final class Verification {
   private final Consumer<String> progress;
   private final Map<Integer, Report.Outcome> outcomes = new HashMap<>();
 
+  /** What the last pass found wrong with a relation, other than single rows. */
+  private final Map<Integer, List<String>> suspicions = new HashMap<>();
+
   /** The ids of the tables without a final outcome; not known until a catalog has been read. */
   private Optional<Set<Integer>> pending = Optional.empty();
 
@@ -68,22 +71,41 @@ public final class Verification {
   }
 
   private void compare(Pass pass) throws Exception {
-    Set<Integer> ids = pending.orElseGet(() -> request.tablesIn(pass.catalog()));
+    Set<Integer> ids = pending.orElseGet(() -> request.relationsIn(pass));
     pending = Optional.of(ids);
-    List<Integer> tables = Request.all(pass.catalog()).stream().filter(ids::contains).toList();
+    Map<Integer, String> names = pass.names();
     // Any others have been dropped since the last pass.
     ids.forEach(outcomes::remove);
-    ids.retainAll(Set.copyOf(tables));
+    ids.retainAll(names.keySet());
+    List<Integer> relations = ids.stream().sorted(Comparator.comparing(names::get)).toList();
     try (ProgressBar bar = new ProgressBar(progress)) {
-      for (int done = 0; done < tables.size(); done++) {
-        int table = tables.get(done);
-        bar.step((double) done / tables.size(), "comparing " + pass.catalog().nameOf(table));
-        Pass.Result result = pass.compare(table);
-        outcomes.put(table, result.outcome());
+      for (int done = 0; done < relations.size(); done++) {
+        int id = relations.get(done);
+        bar.step((double) done / relations.size(), "comparing " + names.get(id));
+        Pass.Result result = confirmed(id, pass.compare(id, names.get(id)));
+        outcomes.put(id, result.outcome());
         if (result.isFinal()) {
-          ids.remove(table);
+          ids.remove(id);
         }
       }
     }
+  }
+
+  /**
+   * A view is looked up by its present name and definition, whatever the snapshot. So DDL during a
+   * pass can fake a mismatch, and one counts only if the next pass finds it too.
+   */
+  private Pass.Result confirmed(int id, Pass.Result result) {
+    Report.Outcome outcome = result.outcome();
+    List<String> earlier = suspicions.put(id, outcome.mismatches());
+    if (outcome.mismatches().isEmpty()) {
+      return result;
+    }
+    if (outcome.mismatches().equals(earlier)) {
+      return new Pass.Result(outcome, true);
+    }
+    String reason = "seen once, and not confirmed: " + String.join("; ", outcome.mismatches());
+    return new Pass.Result(
+        Report.Outcome.notCompared(outcome.table(), Report.Verdict.INCOMPLETE, reason), false);
   }
 }

@@ -16,6 +16,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,44 @@ class VerifyTest {
       assertThat(outcome(replication.cluster().command("verify", "--table", "public.events"), 1))
           .contains("public.late differs", "missing from replica: (day, name)=(150, ")
           .doesNotContain("items");
+    }
+  }
+
+  /** The stored rows are right all along. */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
+  void missingTablesAndWrongViewsAreFoundAndClosedTablesNamed(Pairing pairing) {
+    Database source = Servers.newDatabase(pairing.from);
+    source.execute(
+        SCHEMA,
+        "CREATE TABLE ledger (k int PRIMARY KEY); CREATE TABLE child (k int PRIMARY KEY, v int) INHERITS (ledger)",
+        "CREATE TABLE gone (k int); CREATE TABLE renamed (k int); CREATE TABLE unfit (k int)",
+        "INSERT INTO ledger VALUES (1); INSERT INTO child VALUES (2, 2)");
+    try (Pairing.Running running = pairing.start(source);
+        Traffic traffic = new Traffic(source)) {
+      Replication replication = running.replication();
+      replication.catchUp();
+      source.execute("ALTER TABLE unfit ADD _tm_ours int");
+      replication
+          .replica()
+          .execute(
+              "CREATE OR REPLACE VIEW events AS TABLE early",
+              "CREATE OR REPLACE VIEW ledger AS SELECT 1 AS k UNION ALL SELECT 3",
+              "DROP VIEW gone; ALTER VIEW renamed RENAME k TO other");
+
+      Map<String, String> found = new TreeMap<>();
+      for (JsonNode table : verify(replication, 1).path("tables")) {
+        found.put(
+            table.path("table").asText(),
+            table.path("verdict").asText() + " " + table.path("mismatches"));
+      }
+      assertThat(found.remove("public.events")).contains("different", "get other rows");
+      assertThat(found.remove("public.ledger")).contains("different", "get other rows");
+      assertThat(found.remove("public.gone")).contains("different", "is missing from");
+      assertThat(found.remove("public.renamed")).contains("different", "[other integer]");
+      assertThat(found.remove("public.unfit")).isEqualTo("closed []");
+      assertThat(found.values()).hasSize(5).containsOnly("same []");
     }
   }
 

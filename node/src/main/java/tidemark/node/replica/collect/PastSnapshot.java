@@ -1,7 +1,9 @@
 package tidemark.node.replica.collect;
 
+import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import tidemark.core.log.Lsn;
@@ -31,9 +33,10 @@ public final class PastSnapshot {
    *
    * @param begin starts a transaction in it
    * @param catalog as it was at the LSN
-   * @param overtaken the tables whose storage is no longer as that describes it
+   * @param overtaken the tables and parents that are no longer as that describes them
+   * @param consistent the copy's consistent LSN in the snapshot
    */
-  public record Taken(String begin, Catalog catalog, Set<Integer> overtaken) {}
+  public record Taken(String begin, Catalog catalog, Set<Integer> overtaken, Lsn consistent) {}
 
   private record Window(Lsn collected, Lsn consistent) {}
 
@@ -55,7 +58,7 @@ public final class PastSnapshot {
   }
 
   /** Waits for the LSN for as long as the copy moves towards it. */
-  public Taken takeAt(Lsn lsn, Duration patience) throws SQLException, InterruptedException {
+  public void await(Lsn lsn, Duration patience) throws SQLException, InterruptedException {
     long movedNanos = System.nanoTime();
     for (Lsn last = Lsn.ZERO; !last.covers(lsn); Thread.sleep(POLL_MILLIS)) {
       Lsn now = window().consistent();
@@ -66,6 +69,11 @@ public final class PastSnapshot {
             "it stands at %s, short of %s; see \"tidemark status\"".formatted(now, lsn), "55000");
       }
     }
+  }
+
+  /** Waits for the LSN as {@link #await} does. */
+  public Taken takeAt(Lsn lsn, Duration patience) throws SQLException, InterruptedException {
+    await(lsn, patience);
     holder.execute(Sql.BEGIN_SNAPSHOT);
     Window window = window();
     holder.call("SELECT pg_advisory_unlock_shared(?)", LOCK);
@@ -75,7 +83,13 @@ public final class PastSnapshot {
     String name = holder.text("SELECT pg_export_snapshot()");
     Revisions revisions = new Revisions(holder);
     Revisions.Entry then = revisions.at(lsn);
-    return new Taken(Sql.beginIn(name), revisions.readableAt(lsn), revisions.touchedSince(then));
+    Set<Integer> overtaken = new HashSet<>(revisions.touchedSince(then));
+    for (Revisions.Entry later : List.of(revisions.at(window.consistent()), revisions.latest())) {
+      Sets.symmetricDifference(
+              Set.copyOf(then.catalog().parents()), Set.copyOf(later.catalog().parents()))
+          .forEach(parent -> overtaken.add(parent.id()));
+    }
+    return new Taken(Sql.beginIn(name), revisions.readableAt(lsn), overtaken, window.consistent());
   }
 
   /** The relations that hold the versions of a table's rows. */

@@ -151,6 +151,11 @@ public final class SourceCatalog {
     }
   }
 
+  /** A query for the relations that "include" and "exclude" select, as in {@code selected.sql}. */
+  public String selectedRelations() {
+    return query("selected.sql");
+  }
+
   /** Every replicated relation. The session must be in a transaction with one snapshot. */
   public Revision.Ddl describeAll(Session session) throws SQLException {
     List<Integer> all =
