@@ -45,3 +45,17 @@ One run of each, on 14 cores of a machine that other work kept at a load near 10
 | One bit flipped, named with its key and column | 36.5 s | 10 s, 427 MB | 173 ms, 295 ms | 140 ms, 173 ms |
 
 In the 30 s before the first, without `verify`, p99 was 3.1 s. The effect at the bank's full load has not been measured.
+
+## What readers get
+
+`verify` said "No difference" when a parent's view was wrong or a table was missing: it took the list of tables from the replica's own
+catalog, and read only storage. It now reads the list, the columns and the inheritance tree from the source, by a query that shares
+nothing with schema tracking but the selection.
+
+A view cannot be read at the source's LSN, because it shows the site's consistent LSN, which moves on under load. Pausing the replica
+would do, but `verify` must not hold it. So the view is compared at its own LSN with the storage of the members that the *source* names,
+in a snapshot that can look back to both LSNs. The price is two more scans of each table on the replica; it was not measured.
+
+A head's snapshot cannot be exported, since the shards' snapshots belong to its session. One transaction therefore reads all views,
+and gives up its locks by rolling back to a savepoint. Views are resolved by their present definition whatever the snapshot, so a mismatch
+counts only if two passes find the same.

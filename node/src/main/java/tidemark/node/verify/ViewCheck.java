@@ -11,6 +11,7 @@ import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.core.schema.TypeOid;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.verify.Freeze.Frozen;
@@ -44,7 +45,7 @@ final class ViewCheck {
   Optional<String> mismatch(SourceRelation relation, Catalog catalog) throws Exception {
     List<String> expected =
         relation.columnsIn(catalog).stream()
-            .map(column -> column.name() + " " + column.type().replaceFirst(" COLLATE .*", ""))
+            .map(column -> column.name() + " " + asPrinted(column))
             .toList();
     Optional<List<String>> shown = asReader(session -> columnsOf(relation, session));
     if (shown.isEmpty()) {
@@ -63,6 +64,14 @@ final class ViewCheck {
       }
     }
     return Optional.of("readers of %s get other rows than its tables hold".formatted(place()));
+  }
+
+  /** A stand-in for an extension's type does not keep its modifier. */
+  private static String asPrinted(Table.Column column) {
+    String type = column.type().replaceFirst(" COLLATE .*", "");
+    return TypeOid.isBuiltIn(column.typeOid())
+        ? type
+        : type.replaceFirst("\\([^()]*\\)(\\[])?$", "$1");
   }
 
   private String place() {

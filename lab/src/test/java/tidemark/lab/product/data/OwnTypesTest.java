@@ -52,8 +52,10 @@ class OwnTypesTest {
                   .contains(WARNINGS));
       assertThat(finish(replication.cluster().command("check"), 0)).contains(WARNINGS);
 
+      finish(replication.cluster().command("verify"), 0);
+
       // The text of a row type follows its table, and a collation's name may come to mean another.
-      assertSameAfter(replication, "ALTER TABLE shape ADD c int");
+      assertSameAfter(replication, "ALTER TABLE shape ADD c int; ALTER TABLE levels ADD w int");
       assertSameAfter(
           replication,
           "ALTER COLLATION other.caseless RENAME TO folded",

@@ -7,7 +7,7 @@ import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 
 /**
- * The domains over text that a server has in place of types that it cannot have. Only the server
+ * The types that hold text on a server, in place of those that it cannot have. Only the server
  * knows them all, since it decides by itself whether it can install an extension.
  */
 public final class StandInTypes {

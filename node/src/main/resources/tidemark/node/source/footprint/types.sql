@@ -15,7 +15,7 @@ WITH RECURSIVE used(oid, whole, depth) AS (
 ), entries AS (
   SELECT oid, max(depth) AS depth FROM used GROUP BY oid
 ), types AS MATERIALIZED (
-  SELECT y.oid, y.oid::regtype::text AS name, typtype, typnamespace, extname, extnamespace, is_array, is_row_type, fields.*,
+  SELECT y.oid, y.oid::regtype::text AS name, typtype, typnamespace, has_modifier, typdelim, extname, extnamespace, is_array, is_row_type, fields.*,
     CASE WHEN is_array THEN NULL
          WHEN is_row_type THEN 'it is the row type of a table or view'
          WHEN extname IS NOT NULL THEN NULL
@@ -26,7 +26,7 @@ WITH RECURSIVE used(oid, whole, depth) AS (
              SELECT true FROM pg_depend WHERE classid = 'pg_opclass'::regclass AND objid = rngsubopc AND deptype = 'e' LIMIT 1) IS NULL))
     END AS obstacle
   FROM entries, LATERAL (
-    SELECT oid, typtype, typnamespace, typrelid, typbasetype, typtypmod, typcollation,
+    SELECT oid, typtype, typnamespace, typrelid, typbasetype, typtypmod, typcollation, typmodin::oid <> 0 AS has_modifier, typdelim,
            typsubscript = 'array_subscript_handler'::regproc AND typtype = 'b' AS is_array,
            typtype = 'c' AND (SELECT relkind <> 'c' FROM pg_class WHERE pg_class.oid = typrelid LIMIT 1) AS is_row_type
     FROM pg_type WHERE pg_type.oid = entries.oid LIMIT 1) y
@@ -56,23 +56,33 @@ WITH RECURSIVE used(oid, whole, depth) AS (
     SELECT coalesce(obstacle, CASE WHEN typtype IN ('r', 'm') AND extname IS NULL AND y.oid = ANY (ARRAY(TABLE with_text))
                                    THEN 'its bounds cannot be ordered as on the source' END) AS reason OFFSET 0) judged,
   LATERAL (
-    -- Rows are found by the "=" in the schema of their key's operator class.
-    SELECT format('CREATE DOMAIN %1$s AS text; COMMENT ON DOMAIN %1$s IS %3$L;'
-                  ' CREATE FUNCTION %2$s.tidemark_text_equal(%1$s, %1$s) RETURNS bool LANGUAGE sql IMMUTABLE STRICT PARALLEL SAFE'
-                  ' RETURN $1::text = $2::text;'
-                  ' CREATE OPERATOR %2$s.= (LEFTARG = %1$s, RIGHTARG = %1$s, FUNCTION = %2$s.tidemark_text_equal)',
-      name, typnamespace::regnamespace,
-      'Kept as text by Tidemark: ' || coalesce(reason, 'the extension ' || extname || ' cannot be installed on the replica')) AS stand_in
-    OFFSET 0) substitute,
+    SELECT format('CREATE DOMAIN %s AS text;', name) AS as_domain,
+      -- Columns of an extension's type keep their modifier, as in vector(3), which a domain would refuse. So a superuser
+      -- makes a base type that works like text, and that takes any modifier to mean 1.
+      format('CREATE TYPE %1$s;'
+        ' CREATE FUNCTION %2$s.tidemark_%4$s_in(cstring) RETURNS %1$s LANGUAGE internal IMMUTABLE STRICT PARALLEL SAFE AS ''textin'';'
+        ' CREATE FUNCTION %2$s.tidemark_%4$s_out(%1$s) RETURNS cstring LANGUAGE internal IMMUTABLE STRICT PARALLEL SAFE AS ''textout'';'
+        ' CREATE FUNCTION %2$s.tidemark_%4$s_modifier(cstring[]) RETURNS int LANGUAGE internal IMMUTABLE STRICT PARALLEL SAFE AS ''array_ndims'';'
+        ' CREATE TYPE %1$s (LIKE = text, INPUT = %2$s.tidemark_%4$s_in, OUTPUT = %2$s.tidemark_%4$s_out,'
+        ' TYPMOD_IN = %2$s.tidemark_%4$s_modifier, DELIMITER = %3$L, CATEGORY = ''S'', COLLATABLE = true);'
+        ' CREATE CAST (%1$s AS text) WITHOUT FUNCTION AS IMPLICIT;', name, typnamespace::regnamespace, typdelim, y.oid) AS as_base_type,
+      -- Rows are found by the "=" in the schema of their key's operator class.
+      format(' COMMENT ON TYPE %1$s IS %3$L;'
+        ' CREATE FUNCTION %2$s.tidemark_text_equal(%1$s, %1$s) RETURNS bool LANGUAGE sql IMMUTABLE STRICT PARALLEL SAFE RETURN $1::text = $2::text;'
+        ' CREATE OPERATOR %2$s.= (LEFTARG = %1$s, RIGHTARG = %1$s, FUNCTION = %2$s.tidemark_text_equal)', name, typnamespace::regnamespace,
+        'Kept as text by Tidemark: ' || coalesce(reason, 'the extension ' || extname || ' cannot be installed on the replica')) AS with_equality
+    OFFSET 0) stand_in,
   LATERAL (SELECT CASE
     WHEN is_array OR is_row_type OR typnamespace::regnamespace::text = 'information_schema' THEN NULL
-    WHEN reason IS NOT NULL THEN stand_in
+    WHEN reason IS NOT NULL THEN as_domain || with_equality
     WHEN extname IS NOT NULL THEN format('DO %L', format(
       'BEGIN BEGIN CREATE EXTENSION IF NOT EXISTS %1$I SCHEMA %2$s CASCADE;'
       ' IF to_regtype(%3$L) IS NULL THEN ALTER EXTENSION %1$I SET SCHEMA %2$s; END IF;'
       ' EXCEPTION WHEN feature_not_supported OR undefined_file OR insufficient_privilege OR object_not_in_prerequisite_state'
       ' OR duplicate_object THEN NULL; END;'
-      ' IF to_regtype(%3$L) IS NULL THEN %4$s; END IF; END', extname, extnamespace::regnamespace, name, stand_in))
+      ' IF to_regtype(%3$L) IS NULL THEN %4$s; END IF; END', extname, extnamespace::regnamespace, name,
+      CASE WHEN has_modifier THEN format('IF current_setting(''is_superuser'')::bool THEN %s ELSE %s END IF;', as_base_type, as_domain)
+           ELSE as_domain END || with_equality))
     WHEN typtype = 'e' THEN format('CREATE TYPE %s AS ENUM (%s)', name,
       (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = y.oid))
     WHEN typtype = 'd' THEN format('CREATE DOMAIN %s AS %s', name, fields)

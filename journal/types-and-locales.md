@@ -1,0 +1,30 @@
+# Types that the replica cannot have, locales and encodings
+
+A user's collation, a base type or a single byte without a UTF-8 form stopped the whole replica. A generated column under another locale,
+and a head with another locale than its shards, gave wrong answers. `OwnTypesTest`, `LocaleTest` and `EncodingTest` have these cases.
+
+## A stand-in under the type's own name
+
+Rewriting every use of such a type to `text` needs a recursive walk for each column, inside users' DDL. And only the replica knows whether
+it can install an extension. So the type keeps its name and is a domain over `text` on the replica: columns, arrays, domains and composites
+that use it need no change. Only row types, whose names belong to the views, and built-in types such as `regclass` are spelled `text`.
+
+A domain takes no modifier, which would have left out `vector(3)` and `geometry(Point, 4326)`. Telling the source which extensions the
+replicas have was rejected: the answer differs between servers and over time. A superuser makes a base type from `text`'s own functions instead.
+
+One mistake: a transaction with an old snapshot can see two versions of a catalog row, so a scalar subquery on `pg_class` failed in the
+event trigger. `SchemaChangeTest` found it. All such subqueries have `LIMIT 1`.
+
+## Generated columns are judged on the replica
+
+Demanding the source's locale of every replica would be simplest, but would refuse replicas that are right today, such as UTF8 for a LATIN1
+source. Giving columns the source's collation explicitly would change how keys are hashed. So each server parses the expression before it creates
+the column, and refuses it if the parse tree uses the default collation or the encoding and those differ. Functions count as dependent unless they
+are on a short list: a wrong refusal has a message and a fix, and a wrong value has neither.
+
+## Capture converts text
+
+The walsender converted text to the client's encoding, and ended the stream at a byte that has no UTF-8 form. It could be in any row, or in the
+prefix of any user's logical message. Decoding sessions now ask for no conversion. Java's charsets are not defined by PostgreSQL's tables,
+and the first copy is converted by the server, so the two could disagree about a key. Capture therefore asks the source for its whole table when
+it connects. A source in UTF8 takes none of these steps.
