@@ -72,13 +72,14 @@ class LocaleTest {
         sites.main.shards = [["%s"], ["%s"]]
         [nodes.one]
         roles = ["coordination", "queue", "capture", "gate", "apply"]
+        port = 7400
         """
             .formatted(
                 source.uri(),
                 Servers.newDatabase().uri(),
                 newIcuDatabase().uri(),
                 newIcuDatabase().uri()));
-    try (Scratch scratch = Scratch.create()) {
+    try (Scratch scratch = Scratch.create("locale")) {
       List<String> arguments = List.of("check", "--config", config.toString());
       assertThat(finish(Commands.start(scratch, "check", arguments), 2))
           .contains("g of public.folded depends on the locale", "Name a collation")
