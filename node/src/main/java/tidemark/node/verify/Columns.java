@@ -28,6 +28,16 @@ record Columns(List<String> all, List<String> key, List<String> lsns, Hash hash)
     return new Columns(table.visibleColumns(), key, lsns, hash);
   }
 
+  /** For a sum over all rows, which names none of them. */
+  static Columns of(SourceRelation relation, Hash hash) {
+    List<String> lsns =
+        relation.columns().stream()
+            .filter(column -> column.typeOid() == PG_LSN_OID)
+            .map(SourceRelation.Attribute::name)
+            .toList();
+    return new Columns(relation.columnNames(), List.of(), lsns, hash);
+  }
+
   /** From PostgreSQL 19 on an LSN is written with leading zeros, so it is hashed as a number. */
   private String hashOf(List<String> names) {
     return hash.ofValues(
