@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.lab.product.fixture.Schemas;
@@ -16,6 +17,8 @@ import tidemark.node.config.Selection;
 import tidemark.node.postgres.Sandbox;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.TableAccess;
+import tidemark.node.promote.sequence.SequenceReader;
+import tidemark.node.promote.sequence.SequenceReading;
 import tidemark.node.source.footprint.Delegation;
 import tidemark.node.task.Scope;
 
@@ -59,6 +62,7 @@ class SandboxTest {
 
       assertThat(TableAccess.of(open(scope, source, "helpless"), "public.raced").refusal())
           .hasValueSatisfying(problem -> assertThat(problem.hint()).contains("tidemark grants"));
+      checkSequences(open(scope, source, "postgres"), source);
       assertThat(source.value("SELECT is_called FROM audited")).isEqualTo("f");
       // The sessions that have read her table are still there.
       source.execute(
@@ -68,6 +72,39 @@ class SandboxTest {
       assertThat(source.rows("SELECT rolname FROM pg_roles WHERE rolname ~ 'sandbox'"))
           .containsExactly("granted_sandbox");
     }
+  }
+
+  /** She keeps putting a view in the place of her sequences while they are being read. */
+  private static void checkSequences(Session session, Database source) throws SQLException {
+    source.execute(
+        """
+        SET ROLE mallory; CREATE SEQUENCE used; SELECT setval('used', 70); CREATE SEQUENCE unused; ALTER SEQUENCE unused RESTART 80;
+        CREATE VIEW bait AS SELECT 1::int8 AS last_value, spring() AS is_called
+        """);
+    assertThat(new SequenceReader(session).next().values().values())
+        .contains(new SequenceReading.Value(70, true, 0), new SequenceReading.Value(80, false, 0));
+    CompletableFuture<Void> swapping =
+        CompletableFuture.runAsync(
+            () ->
+                source.execute(
+                    """
+                    DO $$ DECLARE name text; BEGIN FOR i IN 0..999 LOOP
+                      name := (ARRAY['used', 'unused'])[i / 2 % 2 + 1];
+                      PERFORM set_config('synchronous_commit', 'off', true);
+                      EXECUTE format('ALTER TABLE %1$s RENAME TO aside; ALTER TABLE bait RENAME TO %1$s; ALTER TABLE aside RENAME TO bait', name);
+                      COMMIT; PERFORM pg_sleep(0.001);
+                    END LOOP; END $$
+                    """));
+    session.execute("SET lock_timeout = '10ms'");
+    while (!swapping.isDone()) {
+      try {
+        new SequenceReader(session).next();
+      } catch (SQLException e) {
+        assertThat(e.getSQLState()).as(e.getMessage()).isIn("40001", "55P03", "42P01");
+        session.execute("ROLLBACK");
+      }
+    }
+    swapping.join();
   }
 
   /** The index is committed after every check, and before the query is planned. */

@@ -19,15 +19,6 @@ import tidemark.core.Problem;
  */
 record ConfinedSandbox(Session session, String relation, Map<String, String> types)
     implements Sandbox {
-  /** As far as our role may. Before PostgreSQL 17, an {@code ENABLE ALWAYS} trigger still fires. */
-  private static final String SILENCE_EVENT_TRIGGERS =
-      """
-      DO $$ BEGIN SET LOCAL event_triggers = off;
-      EXCEPTION WHEN undefined_object OR insufficient_privilege THEN
-        BEGIN SET LOCAL session_replication_role = replica; EXCEPTION WHEN insufficient_privilege THEN NULL; END;
-      END $$;
-      """;
-
   /** Its result is kept whole before the first row is sent, and a piece should fit into memory. */
   private static final String FUNCTION =
       """

@@ -10,6 +10,18 @@ import java.util.List;
  * such an index at any moment. So a sandbox goes by who owns the table, and never by its indexes.
  */
 public sealed interface Sandbox permits Sandbox.Direct, ConfinedSandbox {
+  /**
+   * Keeps this transaction's DDL from setting off event triggers, as far as our role may. Before
+   * PostgreSQL 17, an {@code ENABLE ALWAYS} trigger still fires.
+   */
+  String SILENCE_EVENT_TRIGGERS =
+      """
+      DO $$ BEGIN SET LOCAL event_triggers = off;
+      EXCEPTION WHEN undefined_object OR insufficient_privilege THEN
+        BEGIN SET LOCAL session_replication_role = replica; EXCEPTION WHEN insufficient_privilege THEN NULL; END;
+      END $$;
+      """;
+
   /** Sends a query, and takes its result. */
   @FunctionalInterface
   interface Asking<T> {

@@ -11,6 +11,7 @@ import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.promote.definitions.DefinitionReader;
 import tidemark.node.promote.definitions.DefinitionReading;
+import tidemark.node.promote.sequence.SequenceReader;
 import tidemark.node.promote.sequence.SequenceReading;
 import tidemark.node.task.Scope;
 
@@ -132,7 +133,7 @@ final class OldSource {
   }
 
   SequenceReading sequences() throws SQLException {
-    return SequenceReading.NONE.next(session);
+    return new SequenceReader(session).next();
   }
 
   private boolean isReadOnly() throws SQLException {

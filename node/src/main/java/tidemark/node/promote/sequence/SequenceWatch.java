@@ -68,8 +68,9 @@ public final class SequenceWatch {
   }
 
   private void read(Session source) throws SQLException, InterruptedException {
+    SequenceReader reader = new SequenceReader(source);
     while (true) {
-      latest = latest.next(source);
+      latest = reader.next();
       Thread.sleep(READ_MILLIS);
     }
   }
