@@ -17,7 +17,7 @@ BEGIN
   END IF;
   wanted := t.selected AND t.publishable AND (t.published OR $2);
 
-  IF NOT fresh AND NOT (wanted AND NOT t.published) THEN
+  IF NOT fresh AND (wanted AND NOT t.published) IS NOT TRUE THEN
     -- An old snapshot may not show whether the table is published or has a key. This function reads the latest catalog.
     IF t.published AND NOT t.publishable THEN
       PERFORM {name}.unpublish($1);

@@ -1,0 +1,256 @@
+package tidemark.lab.product.revision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Replication.eventually;
+import static tidemark.lab.product.fixture.Replication.refusal;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import tidemark.lab.product.fixture.OpenTransaction;
+import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Servers;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+
+/**
+ * DDL that hides what it does, or overlaps with other DDL, never gives a wrong answer (rule 12).
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class SchemaTrackingTest {
+  private static final String OLD_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+
+  private Postgres server;
+  private Database source;
+  private Replication replication;
+
+  @BeforeAll
+  void start() {
+    server = Servers.small(Postgres.Version.V15);
+    source = server.createDatabase("source");
+    replication = Replication.between(source, Servers.newDatabase());
+    replication.catchUp();
+  }
+
+  @AfterAll
+  void stop() {
+    replication.close();
+    server.close();
+  }
+
+  @Test
+  void aNewPartitionIsReadableAtOnceBesideOpenTransactionsThatCreateTables() throws SQLException {
+    source.execute(
+        "CREATE TABLE postings (id int, day int, PRIMARY KEY (id, day)) PARTITION BY RANGE (day)",
+        "CREATE TABLE rest PARTITION OF postings DEFAULT; CREATE TABLE holds (id int PRIMARY KEY)");
+    try (OpenTransaction job = OpenTransaction.on(source, "BEGIN; CREATE TABLE report (x int)")) {
+      source.execute(
+          "SET lock_timeout = '1s'; CREATE TABLE postings_2 PARTITION OF postings FOR VALUES FROM (2) TO (3)",
+          "CREATE TABLE postings_3 (LIKE postings INCLUDING ALL); ALTER TABLE postings ATTACH PARTITION postings_3 FOR VALUES FROM (3) TO (4)",
+          "INSERT INTO postings VALUES (1, 2), (2, 3); INSERT INTO holds VALUES (1), (2)");
+      assertFollowed("SELECT (SELECT count(*) FROM postings), (SELECT count(*) FROM holds)");
+      job.execute("INSERT INTO report VALUES (1); COMMIT");
+    }
+    assertFollowed("TABLE report");
+    assertThat(copiesOf("postings_2") + copiesOf("postings_3") + copiesOf("report")).isZero();
+  }
+
+  @Test
+  void grandchildrenComeAndGoWithTheirParent() {
+    source.execute(
+        "CREATE TABLE ledger (id int PRIMARY KEY); CREATE TABLE y2026 (id int PRIMARY KEY)",
+        "CREATE TABLE january (PRIMARY KEY (id)) INHERITS (y2026); INSERT INTO january VALUES (2)");
+    for (String verb : List.of("INHERIT", "NO INHERIT")) {
+      source.execute("ALTER TABLE y2026 " + verb + " ledger");
+      assertFollowed("TABLE ledger");
+    }
+  }
+
+  @Test
+  void aRewriteIsNoticedWhateverDdlRunsInsideIt() {
+    source.execute(
+        "CREATE TABLE money (id int PRIMARY KEY, balance int); INSERT INTO money VALUES (1, 5)",
+        """
+        CREATE FUNCTION cents(x int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+          CREATE TEMP TABLE IF NOT EXISTS rates (r int);
+          CREATE TABLE scratch (k int); CREATE INDEX by_k ON scratch (k); DROP INDEX by_k; DROP TABLE scratch;
+          RETURN x * 100;
+        END $$""");
+    for (String type : List.of("int", "bigint")) {
+      source.execute(
+          "ALTER TABLE money ALTER balance TYPE %s USING cents(balance)".formatted(type));
+      assertNeverWrong("TABLE money");
+    }
+  }
+
+  @Test
+  void aChangeOfTypeWithoutARewriteCanRespellTheValues() {
+    source.execute(
+        "CREATE TABLE docs (id int PRIMARY KEY, d xml, o oid)",
+        "INSERT INTO docs VALUES (1, '<?xml version=\"1.0\"?><a/>', 'pg_class'::regclass)",
+        "ALTER TABLE docs ALTER d TYPE text, ALTER o TYPE regclass");
+    assertNeverWrong("TABLE docs");
+  }
+
+  @Test
+  void aCommentThatLooksLikeACommandLosesNoRow() {
+    source.execute(
+        "CREATE TABLE noted (id int PRIMARY KEY); INSERT INTO noted VALUES (1); CREATE TABLE log (id serial PRIMARY KEY)",
+        "CREATE FUNCTION logged() RETURNS int LANGUAGE sql AS 'INSERT INTO public.log DEFAULT VALUES RETURNING id'",
+        "ALTER TABLE noted ADD c int DEFAULT logged() /* some day: alter table log set unlogged */");
+    assertFollowed("TABLE log");
+    source.execute(
+        "ALTER TABLE noted ADD d int DEFAULT logged() + length('alter table log set unlogged')");
+    assertNeverWrong("TABLE log");
+  }
+
+  @Test
+  void anOldSnapshotNeedNotKnowWhatOthersDidMeanwhile() throws SQLException {
+    source.execute(
+        "CREATE TABLE root (k int) PARTITION BY LIST (k); CREATE TABLE middle (k int) PARTITION BY LIST (k)",
+        "CREATE TABLE shaped (id int PRIMARY KEY); INSERT INTO shaped VALUES (1)");
+    try (OpenTransaction old = OpenTransaction.on(source, OLD_SNAPSHOT)) {
+      source.execute(
+          "ALTER TABLE root ATTACH PARTITION middle FOR VALUES IN (1, 2); CREATE SCHEMA later",
+          "CREATE TYPE state AS ENUM ('open'); CREATE TABLE states (id int PRIMARY KEY, s state); INSERT INTO states VALUES (1, 'open')",
+          "ALTER TABLE shaped ADD a int DEFAULT 1",
+          "CREATE TABLE unseen (k int PRIMARY KEY); INSERT INTO unseen VALUES (1)");
+      old.execute(
+          "CREATE TABLE later.leaf PARTITION OF middle FOR VALUES IN (2); ALTER TYPE state RENAME VALUE 'open' TO 'closed';"
+              + " ALTER TABLE shaped ADD b int DEFAULT 2; ALTER TABLE shaped RENAME TO reshaped;"
+              + " ALTER TABLE unseen DROP CONSTRAINT unseen_pkey; COMMIT");
+    }
+    source.execute("INSERT INTO root VALUES (2); UPDATE unseen SET k = 2");
+    assertFollowed("TABLE root");
+    assertNeverWrong("TABLE states");
+    assertNeverWrong("SELECT id FROM reshaped");
+    assertNeverWrong("TABLE reshaped");
+    assertNeverWrong("TABLE unseen");
+  }
+
+  @Test
+  void aRenamedSchemaTakesItsTypesFromOtherSchemasTablesToo() {
+    source.execute(
+        "CREATE SCHEMA core; CREATE TYPE core.currency AS ENUM ('EUR')",
+        "CREATE TABLE core.a (id int PRIMARY KEY, c core.currency); CREATE TABLE prices (id int PRIMARY KEY, c core.currency)",
+        "ALTER SCHEMA core RENAME TO banking; INSERT INTO prices VALUES (1, 'EUR')");
+    assertNeverWrong("TABLE prices");
+  }
+
+  @Test
+  void anotherEventTriggerMayRunDdlAndWriteToTheAlteredTable() {
+    source.execute(
+        "CREATE TABLE ddl_log (id serial PRIMARY KEY, tag text); CREATE TABLE numbered (id int PRIMARY KEY); INSERT INTO numbered VALUES (1)",
+        """
+        CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+          CREATE TABLE IF NOT EXISTS ddl_log (tag text); INSERT INTO ddl_log (tag) VALUES (tg_tag);
+        END $$""",
+        "CREATE EVENT TRIGGER audit ON ddl_command_end WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION audit()",
+        "ALTER TABLE numbered ADD number bigserial",
+        "ALTER TABLE ddl_log ADD who text",
+        "DROP EVENT TRIGGER audit");
+    assertNeverWrong("TABLE numbered");
+    assertNeverWrong("TABLE ddl_log ORDER BY id");
+  }
+
+  @Test
+  void tablesWithoutColumnsAreFollowed() {
+    source.execute(
+        "CREATE TABLE p ()", "CREATE TABLE c () INHERITS (p)", "INSERT INTO c DEFAULT VALUES");
+    assertFollowed("SELECT count(*) FROM p");
+    source.execute("ALTER TABLE p ADD i int", "INSERT INTO c VALUES (1)");
+    assertFollowed("TABLE p ORDER BY i");
+  }
+
+  @Test
+  void aTableThatIsCreatedUnfitIsClosedAndNotMissing() {
+    source.execute("CREATE TABLE unfit (k int, _tm_from int); INSERT INTO unfit VALUES (1, 2)");
+    replication.catchUp();
+    assertThat(refusal(replication.replica(), "SELECT k FROM unfit")).isEqualTo("40001");
+    source.execute("ALTER TABLE unfit RENAME _tm_from TO since");
+    assertNeverWrong("TABLE unfit");
+  }
+
+  @Test
+  void theComparisonFindsWhatNoTriggerReported() {
+    String triggers =
+        "DO $$ DECLARE t name; BEGIN FOR t IN SELECT evtname FROM pg_event_trigger LOOP EXECUTE format('ALTER EVENT TRIGGER %%I %s', t); END LOOP; END $$";
+    source.execute(
+        "CREATE TYPE tone AS ENUM ('a'); CREATE TABLE hidden (id int PRIMARY KEY, v int); CREATE TABLE toned (t tone)",
+        "CREATE TABLE packed (id int PRIMARY KEY); CREATE TABLE doomed (id int PRIMARY KEY)",
+        "INSERT INTO hidden VALUES (1, 1); INSERT INTO toned VALUES ('a'); INSERT INTO packed VALUES (1)",
+        "ALTER TABLE packed ADD filled int DEFAULT 7",
+        "VACUUM FULL packed",
+        "EXPLAIN ANALYZE CREATE TABLE year_end AS SELECT 1 AS id",
+        "UPDATE year_end SET id = 2",
+        triggers.formatted("DISABLE"),
+        "ALTER TABLE hidden ALTER v TYPE int USING v * 2; ALTER TYPE tone RENAME VALUE 'a' TO 'b'; DROP TABLE doomed");
+    try {
+      eventually(
+          () ->
+              assertThat(replication.cluster().status().path("warnings").toString())
+                  .contains("trigger is disabled"));
+    } finally {
+      source.execute(triggers.formatted("ENABLE ALWAYS"));
+    }
+    for (String query : List.of("TABLE year_end", "TABLE hidden", "TABLE toned", "TABLE packed")) {
+      eventually(() -> assertThat(answer(query)).isEqualTo(source.rows(query)));
+    }
+    eventually(() -> assertThat(refusal(replication.replica(), "TABLE doomed")).isEqualTo("42P01"));
+    assertThat(copiesOf("packed")).as("VACUUM FULL changes no value").isZero();
+  }
+
+  @Test
+  void aTableTakenOutOfThePublicationIsCopiedAgain() {
+    source.execute(
+        "CREATE TABLE strayed (id int PRIMARY KEY)",
+        """
+        DO $$ BEGIN EXECUTE (SELECT format('ALTER PUBLICATION %I DROP TABLE strayed', pubname)
+                             FROM pg_publication_tables WHERE tablename = 'strayed'); END $$;
+        INSERT INTO strayed VALUES (1)""");
+    assertNeverWrong("TABLE strayed");
+  }
+
+  /** The replica answers as the source does as soon as it has caught up. */
+  private void assertFollowed(String query) {
+    replication.catchUp();
+    assertThat(answer(query)).as(query).isEqualTo(source.rows(query));
+  }
+
+  /** Once caught up, the replica's first answer other than 40001 is the source's. */
+  private void assertNeverWrong(String query) {
+    replication.catchUp();
+    List<List<String>> answers = new ArrayList<>();
+    eventually(
+        () -> {
+          answers.add(0, answer(query));
+          assertThat(answers.get(0))
+              .as(replication.cluster()::logTails)
+              .isNotEqualTo(List.of("40001"));
+        });
+    assertThat(answers.get(0)).as(query).isEqualTo(source.rows(query));
+  }
+
+  /** The replica's rows, or the SQLSTATE of its refusal. */
+  private List<String> answer(String query) {
+    try {
+      return replication.replica().rows(query);
+    } catch (RuntimeException e) {
+      return List.of(
+          String.valueOf(e.getMessage()).replaceFirst("(?s).*SQLSTATE (\\w{5}).*", "$1"));
+    }
+  }
+
+  private long copiesOf(String table) {
+    return replication
+        .run()
+        .log()
+        .lines()
+        .filter(line -> line.contains("copying table public." + table + " again"))
+        .count();
+  }
+}
