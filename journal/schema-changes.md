@@ -1,5 +1,7 @@
 # Schema changes are barriers in the channels
 
+How changes are learned of and judged has since been [redesigned](schema-tracking.md). This entry tells of the first design.
+
 ## The problem
 DDL must take effect at its own LSN, together with the rest of its transaction, on channels that are applied by different machines.
 `pgoutput` says nothing of it: `USING`, a volatile default and a renamed enum label change values in silence, and a new table is simply

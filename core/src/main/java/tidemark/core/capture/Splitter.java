@@ -74,10 +74,10 @@ final class Splitter {
    */
   private boolean admits(Event.Row event, Transaction into) {
     Optional<Router.Route> route = schema.routerOf(into).route(event.table());
-    if (route.isEmpty() || into.dropped().contains(event.table())) {
+    if (into.dropped().contains(event.table())) {
       return false;
     }
-    int columns = route.get().table().columns().size();
+    int columns = route.map(known -> known.table().columns().size()).orElse(-1);
     boolean fits =
         event.row().columns() == columns
             && (!(event instanceof Event.Update update)
@@ -94,8 +94,7 @@ final class Splitter {
 
   /** A table that awaits a copy needs no closing: that copy will wait for this transaction. */
   private void drop(int table, Event.Content event, Closure.Cause cause, Transaction into) {
-    Router router = schema.routerOf(into);
-    if (router.route(table).isPresent() && !router.catalog().isStale(table)) {
+    if (!schema.routerOf(into).catalog().isStale(table)) {
       into.dropped().add(table, event.context().savepoint(), cause);
     }
   }

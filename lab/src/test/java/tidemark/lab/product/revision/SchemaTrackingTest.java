@@ -59,6 +59,16 @@ class SchemaTrackingTest {
     assertThat(copiesOf("postings_2") + copiesOf("postings_3") + copiesOf("report")).isZero();
   }
 
+  /** In the decoded WAL, a message ties with the row after it, and savepoints are merged by LSN. */
+  @Test
+  void aRowDoesNotOvertakeTheNoticeOfAnEarlierSavepoint() {
+    source.execute(
+        "BEGIN; SAVEPOINT s; CREATE TABLE tied (k int); RELEASE s; SAVEPOINT s; INSERT INTO tied VALUES (1), (2); RELEASE s;"
+            + " SAVEPOINT s; ALTER TABLE tied ADD v int; RELEASE s; SAVEPOINT s; INSERT INTO tied VALUES (3, 3); COMMIT");
+    assertFollowed("TABLE tied ORDER BY k");
+    assertThat(copiesOf("tied")).isZero();
+  }
+
   @Test
   void grandchildrenComeAndGoWithTheirParent() {
     source.execute(
@@ -125,7 +135,7 @@ class SchemaTrackingTest {
               + " ALTER TABLE unseen DROP CONSTRAINT unseen_pkey; COMMIT");
     }
     source.execute("INSERT INTO root VALUES (2); UPDATE unseen SET k = 2");
-    assertFollowed("TABLE root");
+    assertNeverWrong("TABLE root");
     assertNeverWrong("TABLE states");
     assertNeverWrong("SELECT id FROM reshaped");
     assertNeverWrong("TABLE reshaped");

@@ -16,7 +16,10 @@ DECLARE
   notice bytea := convert_to(format('%s %s %s', $1, $2, $3), 'UTF8');
   xid bytea := int8send(pg_current_xact_id()::text::int8 & 4294967295);
 BEGIN
-  RETURN pg_logical_emit_message(true, '{name}_' || encode(sha256(secret || sha256(secret || xid || notice)), 'hex'), notice);
+  PERFORM pg_logical_emit_message(true, '{name}_' || encode(sha256(secret || sha256(secret || xid || notice)), 'hex'), notice);
+  -- Logical decoding orders a message by where it ends, and a row by where it begins. If the next record is a row of another
+  -- savepoint, the two tie and can change places. This empty message takes the notice's place in that tie.
+  RETURN pg_logical_emit_message(true, '{name}', '');
 END $body$;
 
 -- The same for a caller that does not know its savepoint, which is the highest transaction id that it has locked.
@@ -66,7 +69,7 @@ CREATE FUNCTION {name}.lock_briefly(oid, text) RETURNS void LANGUAGE plpgsql
 CREATE FUNCTION {name}.set_identity(oid, text, text, boolean) RETURNS void LANGUAGE plpgsql
   SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS {set_identity};
 CREATE FUNCTION {name}.restore_identity(oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {restore_identity};
-CREATE FUNCTION {name}.unpublish(oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {unpublish};
+CREATE FUNCTION {name}.unpublish(oid, boolean DEFAULT false) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {unpublish};
 CREATE FUNCTION {name}.prepare(oid, boolean, boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {prepare};
 CREATE FUNCTION {name}.withdraw() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER {settings} SET lock_timeout = '200ms' AS {withdraw};
 

@@ -35,7 +35,7 @@ BEGIN
     PERFORM {name}.set_identity($1, 'DEFAULT', nullif(t.note, 'DEFAULT'), $3);
     wanted := t.published OR $2;
   ELSIF t.published AND NOT wanted AND ($3 OR NOT t.publishable) THEN
-    PERFORM {name}.unpublish($1);
+    PERFORM {name}.unpublish($1, $3);
     IF $3 AND t.note IS NOT NULL THEN
       PERFORM {name}.restore_identity($1);
     END IF;
@@ -53,7 +53,7 @@ BEGIN
     IF EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND (classid, objid, objsubid) = ({request_lock}, $1, 2)) THEN
       RAISE 'its replica identity index is being dropped' USING ERRCODE = '55P03';
     END IF;
-    PERFORM {name}.unpublish($1); -- Someone may have given its entry a row filter or a column list.
+    PERFORM {name}.unpublish($1, true); -- Someone may have given its entry a row filter or a column list.
   END IF;
   -- ALTER PUBLICATION locks the publication until the transaction ends, so users' transactions each take one that is free.
   first := pg_current_xact_id()::text::int8 % ({publications} - 1);

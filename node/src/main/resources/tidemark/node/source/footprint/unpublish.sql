@@ -1,4 +1,5 @@
 -- Takes the table $1 out of Tidemark's publications, and closes it on the replica, since the WAL no longer has its changes.
+-- $2 says that it can be tried again later, and so may fail.
 DECLARE
   publication name;
   statement text;
@@ -11,11 +12,14 @@ BEGIN
     statement := format('ALTER PUBLICATION %I DROP TABLE ONLY %s', publication, $1::regclass);
     BEGIN
       PERFORM set_config('lock_timeout', '1ms', true);
-      PERFORM {name}.run_own_ddl(statement, guessing);
+      PERFORM {name}.run_own_ddl(statement, guessing OR $2);
     EXCEPTION WHEN undefined_object THEN
       CONTINUE;
     WHEN lock_not_available OR deadlock_detected OR SQLSTATE 'TM004' THEN
       CONTINUE WHEN guessing;
+      IF $2 THEN
+        RAISE;
+      END IF;
       PERFORM set_config('lock_timeout', '0', true);
       IF has_table_privilege('pg_publication_rel', 'DELETE') THEN
         -- The last resort of a superuser, who must neither wait for another transaction nor set off the user's trigger.

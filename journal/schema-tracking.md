@@ -1,0 +1,66 @@
+# Tracking the schema by its state
+
+This replaces how [schema changes](schema-changes.md) were learned of at `995185f`. The barriers at which a replica makes them are unchanged.
+
+## The problem
+Tried with the DDL of real databases, Tidemark showed a hold without its posting, kept wrong values behind a green status, deadlocked
+transactions on the source, and stopped for good on legal statements. Thirty-two cases failed, from four causes:
+
+| Cause | Example |
+|---|---|
+| The trigger ran `ALTER PUBLICATION` on one publication, whose lock lasts until commit | Two transactions that create tables deadlock. Under a `lock_timeout` the new partition is silently left out |
+| It guessed from a command's text, and kept notes in a setting between events | `USING` inside a function, or DDL nested in a rewrite, left old values on the replica |
+| One relation's description made claims about others | `INHERIT` did not lock the grandchildren, so they were missing from the new parent |
+| What it did not expect stopped capture | A row that another trigger wrote before ours had described its table |
+
+## Publishing a new table
+The options were weighed from PostgreSQL's source code. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| `FOR ALL TABLES` or `FOR TABLES IN SCHEMA` | No lock and no gap, but it fails dangerously: every table without a replica identity refuses updates, also one that no trigger saw (`EXPLAIN ANALYZE CREATE TABLE AS`), an excluded one, and on 18 a keyless one with a virtual column, which no identity can cure |
+| `FOR ALL TABLES` for inserts only, and the rest added later | An update in between leaves no trace, so the table would have to be closed all the same |
+| Add the table from Tidemark's own connection after the commit | Safe, but every new partition closes its parent for a moment. Kept as the fallback |
+| Always write `pg_publication_rel` directly | No lock and no trigger, but only for a superuser, and no administrator wants it as the rule. Kept as the last resort |
+| **A pool of 32 publications, each tried with a lock timeout of 1 ms** | Chosen. A table that cannot be published is closed, and never makes a statement fail |
+
+Users' event triggers are kept from firing by `event_triggers` from 17 on, and by `session_replication_role` before. The second resets the
+session's plan cache, so it is set only if there is such a trigger.
+
+A replica identity's former value was noted on an empty type, and each dropped table left two types behind. It is now the comment on the table's array
+type, which goes with the table.
+
+## Judging a change
+The trigger sends state, and `CatalogUpdater` judges it. Four rules replace the special cases.
+
+1. **A relation speaks only of itself:** its columns, its direct parents and the OID of its schema. Members and names are derived in the core.
+2. **A description counts only if its snapshot saw the relation's last change.** That one check covers `REPEATABLE READ`, and lets the comparison from
+   outside work without locks. It replaces `outdated.sql`, which could not see a row that was inserted after the snapshot.
+3. **A new filenode closes the table unless no column was touched.** The catalogs do not record `USING`, so `int` to `bigint` is now a new copy. Before,
+   it held up all tables for 12.3 s on 5 million rows; now it closes one.
+4. **A row that does not fit closes its table** at its commit.
+
+The trigger still reads `pg_locks`, but only to know where to look when a command may have gone through partitions or dropped an index. Walking
+`pg_inherits` instead finds neither a partition that was just detached nor one that is newer than the snapshot, and costs time for each partition at each `ATTACH`.
+
+Three commands need something done at their *start*, when a trigger knows only their text: `SET UNLOGGED` (and `SET EXPRESSION` on 18), `DETACH CONCURRENTLY` and
+`DROP INDEX CONCURRENTLY`. A match only ever closes a table, so a false one costs a copy.
+
+## Wrong guesses
+- That the trigger could unpublish a table at the start of `DROP INDEX CONCURRENTLY`. That command refuses to run in a transaction that has written anything.
+  Setting `FULL` on such tables beforehand would make every update write more WAL, and change the outcome of `DROP NOT NULL`. So the trigger asks Tidemark's
+  own connection through an advisory lock, and waits.
+- That a column's `xmin` and `cmin` together prove it untouched. DDL nested in a rewrite describes the table halfway, with the new column and the old file;
+  the final description then differs only in the file. So a column that the transaction itself wrote proves nothing.
+- That `VACUUM FULL` touches no column. It clears `atthasmissing`. Where a column has a default, the OID of that stands in for its `xmin`.
+- That capture may drop the rows of a closed table. In a streamed transaction, whether the table is closed can differ between the row and the commit.
+  Rows that fit are now passed on, and the workers drop them.
+- That a misfit row could raise its barrier on the spot. Two capture attempts must raise the same barriers, and only one may see the transaction streamed.
+  Hence the closing at the commit, and the wait for a table's writers *before* its copy begins.
+- That a notice stays ahead of the rows written after it. PostgreSQL's own regression suite lost a row: logical decoding files a message under the LSN at which it
+  *ends*, which is where the next row begins, and merges savepoints by LSN. An empty message now follows each notice. A row of an unknown table also closes it, should it become known in that transaction.
+- That the old `lock_briefly` was harmless. It waited for `ACCESS EXCLUSIVE` while it held `SHARE UPDATE EXCLUSIVE`, so a reader that went on to alter the table
+  closed a cycle with it. It now waits holding nothing.
+
+## What it costs
+FIGURES
