@@ -39,8 +39,8 @@ public final class Installation {
    */
   public record Stored(String id, int attempt, Optional<String> setup) {}
 
-  /** About two seconds. */
-  private static final int GRACE_LOOKS = 100;
+  /** About five seconds. */
+  private static final int GRACE_LOOKS = 250;
 
   private final Session session;
 
@@ -136,15 +136,16 @@ public final class Installation {
         """);
     if (found.isPresent()) {
       // An older snapshot would still see the consistent LSN, and the new tables empty.
-      endOldSnapshots();
+      endSessions(awaitPresentReaders(session));
     }
     return begun;
   }
 
   /**
-   * Readers get a moment to finish. Those that begin from now on are refused, and need no ending.
+   * Gives the readers that hold a snapshot now some time to finish. Returns the condition on {@code
+   * pg_stat_activity} that picks the sessions which still do.
    */
-  private void endOldSnapshots() throws SQLException {
+  public static String awaitPresentReaders(Session session) throws SQLException {
     String old =
         "backend_xmin IS NOT NULL AND xact_start <= "
             + Sql.literal(session.text("SELECT clock_timestamp()"));
@@ -156,7 +157,7 @@ public final class Installation {
     for (int look = 0; look < GRACE_LOOKS && session.holds(readers); look++) {
       session.execute("SELECT pg_sleep(0.02)");
     }
-    endSessions(old);
+    return old;
   }
 
   /**

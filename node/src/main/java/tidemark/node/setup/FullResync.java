@@ -2,8 +2,10 @@ package tidemark.node.setup;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,8 +17,10 @@ import tidemark.node.cluster.Leadership;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.Copy;
+import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
+import tidemark.node.postgres.Sql;
 import tidemark.node.replica.Extent;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.Promoted;
@@ -33,6 +37,7 @@ import tidemark.node.task.Scope;
  */
 public final class FullResync {
   private static final Logger LOG = LoggerFactory.getLogger(FullResync.class);
+  private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(5);
 
   private final Config config;
   private final Source source;
@@ -88,6 +93,26 @@ public final class FullResync {
       throw new ProblemException(e.problems());
     } catch (IOException | SQLException e) {
       throw new ProblemException(List.of(source.cannotUse(e)));
+    }
+  }
+
+  /**
+   * A shard that is being filled refuses its head's connections. Readers are to get 40001 and not
+   * that, so the heads of the first copies are closed beforehand.
+   */
+  void closeHeads(Setup previous) {
+    String script =
+        Sql.template(
+            FullResync.class, "close-head.sql", Map.of("queues", Long.toString(previous.queues())));
+    for (DatabaseUri head : config.sites().get(0).heads()) {
+      try (Scope scope = new Scope()) {
+        Session session = new Database("head", head).open(scope, "setup").impatient(HEAD_TIMEOUT);
+        session.execute(script);
+        Installation.awaitPresentReaders(session);
+      } catch (SQLException e) {
+        // No answer can be wrong: a shard that has been filled anew refuses this head's LSN.
+        LOG.info("could not close the head at {}: {}", head, Database.firstLine(e));
+      }
     }
   }
 

@@ -119,6 +119,7 @@ public final class Preparation {
   private Setup copy(Scope scope, Installation installation, Optional<FullResyncRequest> resync)
       throws Exception {
     Optional<Setup> previous = resync.flatMap(FullResyncRequest::previous);
+    previous.ifPresent(new FullResync(config)::closeHeads);
     Optional<Installation.Stored> earlier = earlierAttempt(scope, installation);
     String id = earlier.map(Installation.Stored::id).orElseGet(Preparation::newId);
     int attempt =

@@ -132,8 +132,7 @@ class FullResyncTest {
         Copies.awaitFollowing(replication.cluster());
         replication.assertSameAfter("ALTER TABLE moods ADD late int");
         replication.replica().execute(OWN_OBJECTS);
-        try (Books books =
-            new Books(replication, List.of(replication.replica()), "40001|57P01|08.*")) {
+        try (Books books = new Books(replication, List.of(replication.replica()), "40001")) {
           AUDITS.forEach(books::awaitProgress);
           source.execute("DROP PUBLICATION " + source.value(SLOTS), UNSEEN_CHANGES);
           finish(replication.cluster().command("resync", "--all", "--yes"), 0);
