@@ -19,6 +19,15 @@ Both were reasoned through; the second was built.
 - **Nothing is emptied until the source has passed the checks.** Otherwise a request that was left waiting would empty the replica just as
   `promote --source-lost` started the nodes.
 - A restored source can stand below the replica. The command refuses then, since the consistent LSN must not move backward.
+- **Types that still fit are kept, and views are replaced in place.** Filling a copy used to drop every view with `CASCADE` and every type in the
+  database, also those of its users. A view is matched by its name, since the stored catalog does not describe a database whose filling was interrupted.
+
+## Wrong guesses
+- That a head needs no attention, since a new shard refuses its old LSN. While the shard is filled it refuses the head's connections, which is not
+  40001. So the heads are closed first.
 
 ## Measured
 200 tables of one row, with both servers and Tidemark on 3 cores, one run: the command took 6.2 s, of which 2.5 s were the copy.
+
+With 300,000 rows and a writer: a slot invalidated by `max_slot_wal_keep_size`, then three requests, and up to three `kill -9` during each copy. On
+one server 249 reads were answered and 493 got 40001; on two shards, 83 and 786. None was wrong, went backward or got another error (one run each).

@@ -33,6 +33,7 @@ piece for 30 s. Giving way to every `CREATE INDEX CONCURRENTLY` was rejected: a 
 ## Measured
 One run, with both servers (PostgreSQL 15, no fsync) and Tidemark on 3 cores of a busy machine, and 200 tables of one row. One table took 398
 to 608 ms from its token to its opening notice. `resync` of all 200 at once took 26.9 s; each table costs two transactions with barriers.
+With the replica killed in the middle of a copy, a `CREATE INDEX CONCURRENTLY` that began a second later took 0.9 s.
 
 ## Wrong guesses
 - That a transaction keeps its identity in `pg_locks`. `PREPARE TRANSACTION` moves its locks to another entry, so when an awaited writer
