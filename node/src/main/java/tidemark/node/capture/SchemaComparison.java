@@ -43,6 +43,9 @@ final class SchemaComparison {
   /** A definition can change with no change of version, as when a function in it is renamed. */
   private static final Duration FULL_COMPARISON = Duration.ofMinutes(10);
 
+  /** Each try can hold up a busy table's statements for a moment. */
+  private static final Duration TIDY_RETRY = Duration.ofSeconds(10);
+
   private final Source source;
   private final Source.Slot slot;
   private final Pacer pacer;
@@ -51,6 +54,10 @@ final class SchemaComparison {
   /** The versions at which relations were found to be as capture has them. */
   private final Map<Integer, Long> agreed = new HashMap<>();
 
+  /** The tables that were locked when their publication or identity was to be changed. */
+  private final Set<Integer> untidy = new TreeSet<>();
+
+  private long tidiedNanos = System.nanoTime();
   private long agreedSinceNanos = System.nanoTime();
   private Optional<Selection> selected = Optional.empty();
   private Selection lastConfigured;
@@ -72,6 +79,7 @@ final class SchemaComparison {
         }
         for (long opened = System.nanoTime(); isWithin(SESSION_LIFE, opened); ) {
           select(probe.get());
+          tidyAgain(probe.get());
           Duration pause = compare(probe.get()).multipliedBy(PAUSE_FACTOR);
           for (long since = System.nanoTime();
               isWithin(SHORTEST_INTERVAL, since) || isWithin(pause, since); ) {
@@ -93,6 +101,13 @@ final class SchemaComparison {
       selected = Optional.of(now);
     }
     lastConfigured = now;
+  }
+
+  private void tidyAgain(SchemaProbe probe) throws SQLException {
+    if (!isWithin(TIDY_RETRY, tidiedNanos)) {
+      untidy.retainAll(probe.tidy(untidy));
+      tidiedNanos = System.nanoTime();
+    }
   }
 
   /** Returns how long the part took that every comparison has. */
@@ -128,16 +143,16 @@ final class SchemaComparison {
       // A table may be unsupported only for the name of a schema.
       relations.addAll(pacer.catalog().closed().keySet());
     }
-    boolean tidy = probe.tidy(relations);
+    untidy.addAll(probe.tidy(relations.stream().filter(id -> !untidy.contains(id)).toList()));
     Revision.Ddl present = probe.describe(relations, withTypes ? types : List.of());
     awaitRead(probe, probe.flush());
     Catalog catalog = pacer.catalog();
     Optional<Revision.Ddl> news = present.newsFor(catalog);
     if (news.isPresent()) {
-      LOG.debug("the comparison of the catalogs found {}", news.get());
+      LOG.debug("the comparison of the catalogs found news of {}", news.get().examined());
       awaitRead(probe, probe.announce(news.get()));
     }
-    return tidy && news.isEmpty() && present.isCurrentFor(catalog);
+    return news.isEmpty() && present.isCurrentFor(catalog);
   }
 
   private void awaitRead(SchemaProbe probe, Lsn lsn) throws SQLException, InterruptedException {

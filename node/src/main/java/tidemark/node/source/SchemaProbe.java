@@ -2,7 +2,9 @@ package tidemark.node.source;
 
 import java.sql.SQLException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
 import tidemark.core.revision.Notice;
@@ -52,19 +54,19 @@ public final class SchemaProbe {
 
   /**
    * Unpublishes those of the tables that are no longer replicated, and gives an identity to those
-   * that lack one. Returns false if some of that has to be tried again.
+   * that lack one. Returns those for which that has to be tried again.
    */
-  public boolean tidy(Collection<Integer> tables) throws SQLException {
-    boolean done = true;
+  public Set<Integer> tidy(Collection<Integer> tables) throws SQLException {
+    Set<Integer> failed = new HashSet<>();
     for (int table : tables) {
       try {
         Footprint.prepare(session, footprint, table, false);
       } catch (SQLException e) {
         skip(e);
-        done = false;
+        failed.add(table);
       }
     }
-    return done;
+    return failed;
   }
 
   /** See {@link SourceCatalog#unpublishRequested}. */
