@@ -22,6 +22,8 @@ public record Closure(Cause cause, String detail, Moment since, long token) {
     CONCURRENT_DDL("It was altered by a transaction whose snapshot had missed other DDL.", WAIT),
     UNSEEN_DDL("It was altered without Tidemark's event trigger noticing.", WAIT),
     DETACHING("A partition is being detached from it.", "Nothing to do: it opens in a moment."),
+    CHANGING(
+        "A large schema change is being made in steps.", "Nothing to do: it opens after the last."),
     UNPUBLISHED("It was not in Tidemark's publications, so changes may have been missed.", WAIT),
     UNSUPPORTED(
         "It cannot be replicated as it is.",

@@ -69,7 +69,7 @@ final class StorageBuilder {
     loader.fenced(
         session -> {
           views().reattachAfterReplacing(session);
-          return Retirement.sweep(session, Catalog.EMPTY, Lsn.MAX);
+          return Retirement.sweep(session, Catalog.EMPTY, Lsn.MAX, Integer.MAX_VALUE);
         });
     loader.execute(TypeBuilder.FINISH + "; " + Revisions.begin(catalog, since));
     loader.execute(Installation.OPEN_DOOR);

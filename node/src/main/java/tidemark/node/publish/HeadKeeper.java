@@ -186,7 +186,9 @@ public final class HeadKeeper {
     Moment next = site.publishable(reached);
     Revisions.Entry revision = site.catalogs().at(next.lsn());
     boolean hasTables =
-        session.follow(revision) && spares.have(revision, next, publisher.consistent());
+        session.prepare(revision)
+            && spares.have(revision, next, publisher.consistent())
+            && session.follow(revision);
     site.setQuarantinedOnHead(session.quarantined());
     if (!site.canShow(next) || !next.covers(reached)) {
       site.closingIn(reached);

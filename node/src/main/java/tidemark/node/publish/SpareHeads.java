@@ -19,7 +19,7 @@ import tidemark.node.task.Signal;
  *
  * <p>A head can refuse a query only once it has parsed it. One that lacked a published table or
  * column would deny that it exists, which no client retries. So a revision is published only when
- * every head that the gate reaches has it.
+ * every head that the gate reaches has it, and a spare drops a table only once that is published.
  */
 final class SpareHeads {
   private static final long STAND_BY_NANOS = Duration.ofMillis(100).toNanos();
@@ -99,8 +99,10 @@ final class SpareHeads {
         session.ping();
         Revisions.Entry asked = wanted;
         Revisions.Entry published = site.catalogs().at(site.consistent().lsn());
-        Revisions.Entry next = published.since().covers(asked.since()) ? published : asked;
-        if (session.follow(next) && !has.covers(next.since())) {
+        boolean isPublished = published.since().covers(asked.since());
+        Revisions.Entry next = isPublished ? published : asked;
+        if ((isPublished ? session.follow(next) : session.prepare(next))
+            && !has.covers(next.since())) {
           has = next.since();
           site.due().raise();
         }

@@ -82,10 +82,12 @@ CREATE TABLE tidemark_data.sequences (one bool PRIMARY KEY DEFAULT true, lsn int
 -- back to the one before; "renewed" names the tables that got new storage, and "touched" the views that
 -- have to be made again. The views have the names and columns of the last catalog that is "shown".
 -- "source" is empty, unless this copy could not create all of the source's catalog and holds a reduced one.
+-- "catalog" is empty if applying "revision" to the row before gives it; see CatalogStore. A large revision takes
+-- several transactions and rows: in all but the last, "advanced" counts the tables that it has changed so far.
 CREATE TABLE tidemark_data.catalog (
   number int8 PRIMARY KEY, lsn int8 NOT NULL, catalog text NOT NULL,
   revert text NOT NULL DEFAULT '', renewed int4[] NOT NULL DEFAULT '{}', touched int4[] NOT NULL DEFAULT '{}', shown bool NOT NULL DEFAULT true,
-  source text NOT NULL DEFAULT '');
+  source text NOT NULL DEFAULT '', revision text NOT NULL DEFAULT '', stamp int8 NOT NULL DEFAULT 0, advanced int NOT NULL DEFAULT 0);
 
 -- The last barrier that each channel has come to; as channel -1, the last that all may pass.
 CREATE TABLE tidemark_data.arrival (channel int PRIMARY KEY, barrier int8 NOT NULL);

@@ -47,6 +47,18 @@ class KnownTablesTest {
         }
       }
 
+      // A reader holds up the drop on the active head. Until it is published, the table exists.
+      try (Connection reader = active.connect()) {
+        assertThat(state(reader, "BEGIN; LOCK new3 IN ACCESS SHARE MODE")).isEmpty();
+        replication.source().execute("DROP TABLE new3; CREATE TABLE heir (k int PRIMARY KEY)");
+        eventually(() -> assertThat(refusal(spare.database(), "TABLE heir")).isEqualTo("40001"));
+        String denial = refusal(spare.database(), "TABLE new3");
+        if (state(reader, "SELECT").isEmpty()) {
+          assertThat(denial).as("the reader has not been ended yet").isEqualTo("40001");
+        }
+      }
+      eventually(() -> assertThat(refusal(spare.database(), "TABLE new3")).isEqualTo("42P01"));
+
       spare.postgres().halt();
       spare.wipe();
       spare.postgres().restart();

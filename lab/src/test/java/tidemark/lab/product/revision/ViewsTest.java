@@ -1,6 +1,7 @@
 package tidemark.lab.product.revision;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.lab.product.fixture.Commands.finish;
 import static tidemark.lab.product.fixture.Replication.eventually;
 import static tidemark.lab.product.fixture.Replication.refusal;
 
@@ -31,6 +32,7 @@ class ViewsTest {
       INSERT INTO a VALUES (1, 'one', 1, 'up', 'k');
       CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (PRIMARY KEY (id)) INHERITS (p);
       INSERT INTO p VALUES (1); INSERT INTO c VALUES (2);
+      CREATE TABLE bare (); INSERT INTO bare SELECT FROM generate_series(1, 3);
       CREATE TABLE wide (%s); INSERT INTO wide (c599) VALUES ('a'), ('b')
       """
           .formatted(
@@ -51,6 +53,7 @@ class ViewsTest {
       rowLocksAreRefused(replication);
       conditionsDoNotMeetUnpublishedRows(running);
       aWideTableWithoutAKeyIsFollowed(replication);
+      tablesWithoutColumnsAreFollowed(replication);
       aParentWithRowsOfItsOwnOpensAgain(replication);
       ownViewsSurviveChangesToOtherColumns(replication);
       readersCannotStarveAChange(replication);
@@ -86,6 +89,19 @@ class ViewsTest {
         "UPDATE wide SET c598 = 'x' WHERE c599 = 'b'",
         "ALTER TABLE wide DROP c0; DELETE FROM wide WHERE c599 = 'b'",
         "CREATE TABLE wider (LIKE wide); INSERT INTO wider DEFAULT VALUES");
+  }
+
+  private static void tablesWithoutColumnsAreFollowed(Replication replication) throws Exception {
+    replication.assertSameAfter(
+        "INSERT INTO bare SELECT FROM generate_series(1, 1000)",
+        "DELETE FROM bare WHERE ctid IN (SELECT ctid FROM bare LIMIT 500)",
+        "CREATE TABLE top (); CREATE TABLE under () INHERITS (top); INSERT INTO under DEFAULT VALUES");
+    replication.assertSameAfter("ALTER TABLE top ADD i int", "INSERT INTO under VALUES (1), (2)");
+    replication.assertSameAfter("ALTER TABLE top DROP i", "INSERT INTO top DEFAULT VALUES");
+    finish(replication.cluster().command("resync", "bare"), 0);
+    replication.awaitOpen();
+    replication.assertSame();
+    finish(replication.cluster().command("verify"), 0);
   }
 
   private static void aParentWithRowsOfItsOwnOpensAgain(Replication replication) {

@@ -170,7 +170,7 @@ final class Script {
       flush();
       BulkUndo.write(session, writes, arguments.toString(), List.of(lists));
     } else {
-      String function = barriers.current().applyFunctions().get(writes.table().id());
+      String function = barriers.current().applyFunction(writes.table());
       add("SELECT " + function + "(" + arguments + ")", (Object[]) lists);
     }
   }

@@ -81,7 +81,7 @@ public final class Collector {
       Lsn consistent = new Installation(session).consistent().orElse(Lsn.ZERO);
       Bounds bounds = allowed.get();
       Lsn versions = bounds.versions().min(unwanted(consistent));
-      statistics = TableStatistics.byName(session);
+      readStatistics();
       pin.look(session, statistics);
       List<?> state = List.of(consistent, versions, bounds.handovers(), pin.holds());
       if (!state.equals(last)) {
@@ -92,13 +92,7 @@ public final class Collector {
             "VACUUM (SKIP_LOCKED) tidemark.consistent"
                 + (pin.holds() ? "" : ", tidemark_data.channel"));
       }
-      Optional<Revisions.Entry> newer = revisions.latestAfter(revision.number());
-      if (newer.isPresent()) {
-        revision = newer.get();
-        emptyAt.clear();
-        firstLive.clear();
-        analyzedAt.keySet().removeIf(name -> !statistics.containsKey(name));
-      }
+      revision = revisions.latestAfter(revision.number()).orElse(revision);
       sweep(versions, bounds.handovers());
       collect("inserted", versions);
       collect("handover", bounds.handovers().min(consistent));
@@ -111,6 +105,20 @@ public final class Collector {
       long worked = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started);
       Thread.sleep(Math.min(LONGEST_PAUSE_MILLIS, Math.max(PAUSE_MILLIS, worked)));
     }
+  }
+
+  /** Forgets what is known of the tables that are gone, or that have been made anew. */
+  private void readStatistics() throws SQLException {
+    Map<String, TableStatistics> earlier = statistics;
+    statistics = TableStatistics.byName(session);
+    earlier.forEach(
+        (name, then) -> {
+          if (!statistics.containsKey(name) || statistics.get(name).oid() != then.oid()) {
+            emptyAt.remove(name);
+            firstLive.remove(name);
+            analyzedAt.remove(name);
+          }
+        });
   }
 
   private void tend(Layout layout, Lsn bound) throws SQLException, InterruptedException {

@@ -7,6 +7,7 @@ import tidemark.node.postgres.Session;
 
 /** What the server has counted of one table of the storage, a second or so ago. */
 record TableStatistics(
+    long oid,
     long inserts,
     long updates,
     long deletes,
@@ -20,7 +21,7 @@ record TableStatistics(
       """
       SELECT relname, pg_stat_get_tuples_inserted(oid), pg_stat_get_tuples_updated(oid), pg_stat_get_tuples_deleted(oid),
              pg_stat_get_live_tuples(oid), relpages * 8192::int8, substring(reloptions::text FROM 'fillfactor=(\\d+)')::int,
-             pg_stat_get_numscans(oid), relpages > 1 AND reltuples < relpages
+             pg_stat_get_numscans(oid), relpages > 1 AND reltuples < relpages, oid
       FROM pg_class WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r'
       """;
 
@@ -32,6 +33,7 @@ record TableStatistics(
             all.put(
                 row.getString(1),
                 new TableStatistics(
+                    row.getLong(10),
                     row.getLong(2),
                     row.getLong(3),
                     row.getLong(4),

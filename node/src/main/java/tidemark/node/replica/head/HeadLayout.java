@@ -84,7 +84,7 @@ public record HeadLayout(
     views.vacate(session);
     session.execute(steps(difference, views, since).forward());
     views.reattachDependents(session);
-    Retirement.sweep(session, Catalog.EMPTY, Lsn.MAX);
+    Retirement.sweep(session, Catalog.EMPTY, Lsn.MAX, Integer.MAX_VALUE);
   }
 
   public ReversibleScript steps(Difference difference, Views views, Lsn since) {

@@ -1,17 +1,20 @@
 package tidemark.node.replica.head;
 
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.revision.CatalogSteps;
 import tidemark.core.schema.Catalog;
 import tidemark.node.Json;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.layout.Difference;
 import tidemark.node.replica.quarantine.ContainedChange;
 import tidemark.node.replica.quarantine.QuarantineTable;
+import tidemark.node.replica.revision.LockBudget;
 import tidemark.node.replica.revision.Revisions;
 
 /**
@@ -19,6 +22,14 @@ import tidemark.node.replica.revision.Revisions;
  * head cannot create.
  */
 final class HeadMigrator {
+  /** How far a head has got with a catalog, in ascending order. */
+  enum Reached {
+    /** The change is too large for one transaction, and goes on in the next. */
+    SOME_TABLES,
+    ALL_BUT_DROPS,
+    ALL
+  }
+
   private record Stored(Catalog held, Catalog source, Lsn since) {}
 
   private final Session session;
@@ -40,31 +51,44 @@ final class HeadMigrator {
   /**
    * Does nothing if the head has a later catalog.
    *
+   * @param goal at least {@link Reached#ALL_BUT_DROPS}
    * @param retry whether to try the quarantined relations again
    */
-  void follow(Revisions.Entry revision, boolean retry) throws SQLException {
+  Reached follow(Revisions.Entry revision, Reached goal, boolean retry) throws SQLException {
     Optional<Stored> older = storedUpTo(revision.since());
     if (older.isEmpty()) {
-      return;
+      return Reached.ALL;
     }
     Stored stored = older.get();
     if (!retry
         && stored.since().equals(revision.since())
         && stored.source().equals(revision.source())) {
-      return;
+      return Reached.ALL;
     }
+    Catalog target =
+        goal == Reached.ALL
+            ? revision.source()
+            : new CatalogSteps(stored.source(), revision.source()).keepingDropped();
+    CatalogSteps steps = new CatalogSteps(stored.source(), target);
+    List<Integer> independent = steps.independentTables(Set.of());
+    int most = LockBudget.tablesOnHead(session, layout.site().shards());
+    boolean last = independent.size() <= most;
+    Catalog next = last ? target : steps.advancing(independent.subList(0, most));
     ReducedCatalog present =
         ReducedCatalog.of(stored.source(), stored.held(), quarantine.inForce());
-    ReducedCatalog wanted =
-        retry ? ReducedCatalog.of(revision.source()) : present.following(revision.source());
+    ReducedCatalog wanted = retry ? ReducedCatalog.of(next) : present.following(next);
     ReducedCatalog made = make(stored.held(), wanted, revision.since());
     quarantine.removeAllBut(made.reductions().keySet());
     quarantine.addReductions(made, revision.since());
     session.call(
         "UPDATE tidemark_data.head SET since = ?, catalog = ?, source = ?",
-        revision.since().bits(),
+        (last ? revision.since() : stored.since()).bits(),
         Json.write(made.held()),
-        Json.write(made.source()));
+        made.source().equals(made.held()) ? "" : Json.write(made.source()));
+    if (!last) {
+      return Reached.SOME_TABLES;
+    }
+    return target.equals(revision.source()) ? Reached.ALL : Reached.ALL_BUT_DROPS;
   }
 
   /** For a promotion, which goes ahead only if the head can have every table that is open. */
@@ -94,11 +118,14 @@ final class HeadMigrator {
   private Optional<Stored> storedUpTo(Lsn lsn) throws SQLException {
     return session.first(
         "SELECT catalog, source, since FROM tidemark_data.head WHERE since <= ? FOR UPDATE",
-        row ->
-            new Stored(
-                Json.read(row.getString(1), Catalog.class),
-                Json.read(row.getString(2), Catalog.class),
-                new Lsn(row.getLong(3))),
+        row -> {
+          Catalog held = Json.read(row.getString(1), Catalog.class);
+          String source = row.getString(2);
+          return new Stored(
+              held,
+              source.isEmpty() ? held : Json.read(source, Catalog.class),
+              new Lsn(row.getLong(3)));
+        },
         lsn.bits());
   }
 }

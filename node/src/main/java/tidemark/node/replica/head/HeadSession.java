@@ -2,9 +2,11 @@ package tidemark.node.replica.head;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
@@ -19,6 +21,7 @@ import tidemark.node.replica.Fitness;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.Promoted;
 import tidemark.node.replica.SiteLocaleCheck;
+import tidemark.node.replica.head.HeadMigrator.Reached;
 import tidemark.node.replica.quarantine.QuarantineTable;
 import tidemark.node.replica.revision.Barriers;
 import tidemark.node.replica.revision.Eviction;
@@ -34,7 +37,10 @@ public final class HeadSession {
   private final HeadLayout layout;
   private final Duration silence;
   private final Eviction eviction;
-  private Optional<Lsn> followed = Optional.empty();
+
+  /** For each extent, the latest catalog that the head is known to have got that far with. */
+  private final Map<Reached, Lsn> reached = new EnumMap<>(Reached.class);
+
   private List<QuarantinedRelation> quarantined = List.of();
 
   /** A head holds no rows, so it opens a quarantined table as soon as it can create it. */
@@ -115,11 +121,24 @@ public final class HeadSession {
 
   /**
    * Gives the head the tables of this catalog, unless it has a later one. They refuse readers until
-   * its LSN is published. Returns false if readers were in the way, and it has to be tried again.
+   * its LSN is published. Returns false if it has to be called again, because readers were in the
+   * way or the change is large.
    */
   public boolean follow(Revisions.Entry revision) throws SQLException {
+    return advance(revision, Reached.ALL);
+  }
+
+  /**
+   * The same, but the tables that the catalog drops keep their names. For as long as its LSN may
+   * not be published they still exist, and a head must not deny them.
+   */
+  public boolean prepare(Revisions.Entry revision) throws SQLException {
+    return advance(revision, Reached.ALL_BUT_DROPS);
+  }
+
+  private boolean advance(Revisions.Entry revision, Reached goal) throws SQLException {
     boolean retry = !quarantined.isEmpty() && retries.isDue(System.nanoTime());
-    boolean has = followed.filter(lsn -> lsn.covers(revision.since())).isPresent();
+    boolean has = has(revision, goal);
     if (has && !retry) {
       return true;
     }
@@ -129,8 +148,9 @@ public final class HeadSession {
     session.impatient(SILENCE).execute("BEGIN; " + Eviction.SHORT_SPELL);
     HeadMigrator migrator = new HeadMigrator(session, layout);
     Scope evicting = eviction.clearWayFor(session);
+    Reached now;
     try (evicting) {
-      migrator.follow(revision, retry);
+      now = migrator.follow(revision, goal, retry);
       quarantined = new QuarantineTable(session).inForce();
       session.impatient(silence).execute("COMMIT");
     } catch (SQLException e) {
@@ -141,10 +161,18 @@ public final class HeadSession {
       eviction.blocked(session, migrator.attempted());
       return has;
     }
-    eviction.succeeded();
-    followed = has ? followed : Optional.of(revision.since());
+    if (now == Reached.ALL) {
+      eviction.succeeded();
+    }
+    reached.merge(now, revision.since(), Lsn::max);
     retries = quarantined.isEmpty() ? newRetries() : retries;
-    return true;
+    return has(revision, goal);
+  }
+
+  private boolean has(Revisions.Entry revision, Reached goal) {
+    return Stream.of(goal, Reached.ALL)
+        .filter(reached::containsKey)
+        .anyMatch(extent -> reached.get(extent).covers(revision.since()));
   }
 
   /** The tables and parents that the head could not create, as of the last {@link #follow}. */
@@ -201,11 +229,11 @@ public final class HeadSession {
         ForeignServer.nameOf(shard));
   }
 
-  public Moment publish(Moment reached) throws SQLException {
+  public Moment publish(Moment next) throws SQLException {
     return update(
         "UPDATE tidemark.consistent SET lsn = greatest(lsn, ?), micros = greatest(micros, ?) WHERE keeper = ?",
-        reached.lsn().bits(),
-        reached.micros(),
+        next.lsn().bits(),
+        next.micros(),
         keeper);
   }
 

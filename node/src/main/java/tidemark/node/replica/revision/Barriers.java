@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
@@ -55,7 +56,13 @@ public final class Barriers {
       Catalog catalog,
       Map<Integer, Table> tables,
       Map<Integer, String> applyFunctions,
-      Map<Integer, Lsn> quarantined) {}
+      Map<Integer, Lsn> quarantined) {
+    /** Worked out when it is first needed: most tables are not written between two revisions. */
+    public String applyFunction(Table table) {
+      return applyFunctions.computeIfAbsent(
+          table.id(), id -> new Layout(tables.get(id)).routines().apply());
+    }
+  }
 
   private final boolean behindHead;
   private final Eviction eviction;
@@ -95,12 +102,13 @@ public final class Barriers {
     }
     if (newer.isPresent()) {
       Catalog catalog = newer.get().source();
-      Map<Integer, String> functions = new HashMap<>();
-      for (Table table : catalog.tables()) {
-        functions.put(table.id(), new Layout(table).routines().apply());
-      }
       current =
-          new Current(newer.get().number(), catalog, catalog.tablesById(), functions, quarantined);
+          new Current(
+              newer.get().number(),
+              catalog,
+              catalog.tablesById(),
+              new ConcurrentHashMap<>(),
+              quarantined);
     } else {
       Current old = current;
       current =
@@ -138,7 +146,9 @@ public final class Barriers {
     session.impatient(Duration.ZERO); // Rewriting a table takes as long as it takes.
     Scope evicting = eviction.clearWayFor(session);
     try (evicting) {
-      migrate(session, revision, step.commit());
+      if (!migrate(session, revision, step.commit())) {
+        return; // The meeting goes on, so the worker asks for the revision again.
+      }
     } finally {
       if (!session.connection().isClosed()) {
         session.impatient(Duration.ofMillis(silence));
@@ -170,10 +180,10 @@ public final class Barriers {
     return (revision.command() + " " + String.join(", ", tables)).strip();
   }
 
-  private void migrate(Session session, Revision revision, Lsn commit) throws SQLException {
+  private boolean migrate(Session session, Revision revision, Lsn commit) throws SQLException {
     CopyMigrator migrator = new CopyMigrator(session, behindHead);
     try {
-      migrator.follow(revision, commit);
+      return migrator.follow(revision, commit);
     } catch (SQLException e) {
       throw explain(session, e, revision, migrator.attempted());
     }

@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import tidemark.core.apply.Stage;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.revision.CatalogSteps;
 import tidemark.core.revision.Revision;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
@@ -48,7 +50,16 @@ public final class CopyMigrator {
       Revision.Outcome outcome,
       Map<Integer, Map<Integer, String>> fills,
       Set<Integer> released,
-      boolean show) {}
+      boolean show,
+      Step step) {}
+
+  /**
+   * How one transaction's change is recorded.
+   *
+   * @param whole the revision, if this is all of it
+   * @param advanced how many tables it will have changed so far; 0 once it is finished
+   */
+  private record Step(Optional<Revision> whole, int advanced) {}
 
   /** The caller holds {@link Revisions#EXCLUSIVELY}. */
   CopyMigrator(Session session, boolean behindHead) throws SQLException {
@@ -75,7 +86,14 @@ public final class CopyMigrator {
     Set<Integer> restorable = new HashSet<>();
     if (migrator.revisions.unshown().isEmpty()) {
       Revision.Outcome unchanged = new Revision.Outcome(migrator.before.source(), Set.of());
-      Request request = new Request(migrator.before.since(), unchanged, Map.of(), relations, true);
+      Request request =
+          new Request(
+              migrator.before.since(),
+              unchanged,
+              Map.of(),
+              relations,
+              true,
+              new Step(Optional.empty(), 0));
       restorable.addAll(relations);
       restorable.removeAll(migrator.make(request).reductions().keySet());
     }
@@ -87,13 +105,46 @@ public final class CopyMigrator {
     return attempted;
   }
 
-  void follow(Revision revision, Lsn commit) throws SQLException {
-    Revision.Outcome outcome = revision.applyTo(before.source());
+  /**
+   * Makes the revision, or as much more of it as fits into one transaction. Returns whether it is
+   * finished; if not, it is to be called again in the next.
+   */
+  boolean follow(Revision revision, Lsn commit) throws SQLException {
+    int done = revisions.tablesAdvanced(commit);
+    Catalog start = (done == 0 ? before : revisions.latestFinished()).source();
+    Revision.Outcome whole = revision.applyTo(start);
+    CatalogSteps steps = new CatalogSteps(start, whole.catalog());
+    List<Integer> independent = steps.independentTables(whole.emptied());
+    int advanced = independent.isEmpty() ? 0 : done + LockBudget.tablesOnCopy(session);
+    Set<Integer> emptied = new TreeSet<>(whole.emptied());
+    independent.subList(0, done).forEach(emptied::remove);
+    if (advanced >= independent.size()) {
+      Step last = new Step(done == 0 ? Optional.of(revision) : Optional.empty(), 0);
+      follow(revision, commit, new Revision.Outcome(whole.catalog(), emptied), last);
+      return true;
+    }
+    emptied.retainAll(Set.copyOf(independent.subList(done, advanced)));
+    Catalog between = steps.advancing(independent.subList(0, advanced));
+    follow(
+        revision,
+        commit,
+        new Revision.Outcome(between, emptied),
+        new Step(Optional.empty(), advanced));
+    return false;
+  }
+
+  private void follow(Revision revision, Lsn commit, Revision.Outcome outcome, Step step)
+      throws SQLException {
     Set<Integer> released = released(revision, outcome);
     ReducedCatalog made =
         make(
             new Request(
-                commit, outcome, revision.fills(), released, revision instanceof Revision.End));
+                commit,
+                outcome,
+                revision.fills(),
+                released,
+                revision instanceof Revision.End,
+                step));
     Set<Integer> failedAgain = made.reductions().keySet();
     quarantine.end(released.stream().filter(id -> !failedAgain.contains(id)).toList(), commit);
     quarantine.addReductions(made, commit);
@@ -170,10 +221,17 @@ public final class CopyMigrator {
     if (behindHead) {
       session.execute(ShardView.createStandIns(present, target));
     }
-    if (!revert.isEmpty()
+    Step step = request.step();
+    if (step.whole().isEmpty()
+        || !revert.isEmpty()
         || !held.equals(before.catalog())
         || !target.source().equals(before.source())) {
-      revisions.add(new Revisions.Entry(number, commit, held, target.source()), revert, difference);
+      revisions.add(
+          new Revisions.Entry(number, commit, held, target.source()),
+          step.whole(),
+          step.advanced(),
+          revert,
+          difference);
     }
     if (request.show()) {
       show(commit);

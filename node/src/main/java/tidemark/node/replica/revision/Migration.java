@@ -84,7 +84,7 @@ final class Migration {
           !difference.renewed().contains(table.id())
               && before.containsKey(table.id())
               && before.get(table.id()).indexes().equals(table.indexes());
-      if (!sameIndexes && isSmall(new Layout(table))) {
+      if (!sameIndexes && !table.indexes().isEmpty() && isSmall(new Layout(table))) {
         new Indexes(session, table).createMissing();
       }
     }
@@ -105,7 +105,7 @@ final class Migration {
   void withoutViews(Difference difference, Catalog shown, String script) throws SQLException {
     Lsn since = retirement.since();
     if (!behindHead) {
-      new Views(new Difference(shown, difference.after(), difference.views())).suspend(session);
+      Views.suspend(session, shown, difference.views());
       session.execute(script);
       return;
     }

@@ -57,6 +57,17 @@ public record Retirement(Lsn since, long number) {
     return "DO " + Sql.literal(Sql.template(Retirement.class, "move-type.sql", values));
   }
 
+  /** What a sweep has left undone. */
+  public enum Left {
+    NOTHING,
+    MORE,
+    /**
+     * They have only now been taken out of their tables' functions. A worker that is already in one
+     * would fail if they went at once, so they have to wait for a later sweep.
+     */
+    COLUMNS_IN_USE
+  }
+
   /** Moves the broken types out of the way, and creates or extends the others. */
   public void changeTypes(Difference difference, ReversibleScript steps) {
     Set<Integer> broken = difference.brokenTypes();
@@ -109,16 +120,17 @@ public record Retirement(Lsn since, long number) {
   /**
    * Destroys all that was retired at or below the bound. The caller holds off barriers.
    *
-   * @return false if it has only taken columns out of their tables' functions. A worker that is
-   *     already in such a function would fail if they went now, so they are left to the next sweep.
+   * @param most how many objects to drop at most; each takes a dozen locks or more
    */
-  public static boolean sweep(Session session, Catalog catalog, Lsn bound) throws SQLException {
+  public static Left sweep(Session session, Catalog catalog, Lsn bound, int most)
+      throws SQLException {
     record Drop(int table, String column, String statement) {}
     List<Drop> drops =
         session.list(
             Sql.load(Retirement.class, "retired.sql"),
             row -> new Drop((int) row.getLong(1), row.getString(2), row.getString(3)),
-            bound.bits());
+            bound.bits(),
+            most);
     Set<Integer> inUse = new HashSet<>();
     for (Drop drop : drops) {
       Optional<Layout> layout = catalog.table(drop.table()).map(Layout::new);
@@ -135,6 +147,9 @@ public record Retirement(Lsn since, long number) {
         session.execute(drop.statement());
       }
     }
-    return inUse.isEmpty();
+    if (!inUse.isEmpty()) {
+      return Left.COLUMNS_IN_USE;
+    }
+    return drops.size() < most ? Left.NOTHING : Left.MORE;
   }
 }

@@ -1,7 +1,7 @@
 package tidemark.node.replica.revision;
 
-import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -9,9 +9,9 @@ import java.util.Optional;
 import java.util.Set;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.revision.Revision;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
-import tidemark.node.Json;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.replica.layout.Difference;
@@ -28,9 +28,6 @@ public final class Revisions {
    */
   static final String EXCLUSIVELY = "SELECT FROM tidemark_data.setup FOR NO KEY UPDATE";
 
-  private static final String SELECT =
-      "SELECT number, lsn, catalog, source FROM tidemark_data.catalog ";
-
   /**
    * A catalog, and the commit that made it.
    *
@@ -46,17 +43,14 @@ public final class Revisions {
     public Entry ofSource() {
       return new Entry(number, since, source);
     }
-
-    /** Empty if it is the same as the catalog. */
-    String sourceJson() {
-      return source.equals(catalog) ? "" : Json.write(source);
-    }
   }
 
   private final Session session;
+  private final CatalogStore store;
 
   public Revisions(Session session) {
     this.session = session;
+    store = new CatalogStore(session);
   }
 
   public Entry latest() throws SQLException {
@@ -65,17 +59,13 @@ public final class Revisions {
 
   /** Nothing, at little cost, if there is none with a higher number. */
   public Optional<Entry> latestAfter(long number) throws SQLException {
-    return session.first(
-        SELECT + "WHERE number > ? ORDER BY number DESC LIMIT 1", Revisions::read, number);
+    return store.first("WHERE number > " + number + " ORDER BY number DESC");
   }
 
   /** The catalog in force at an LSN; the oldest that is left, if it lies before them all. */
   public Entry at(Lsn lsn) throws SQLException {
-    return session
-        .first(
-            SELECT + "ORDER BY CASE WHEN lsn <= ? THEN -number ELSE number END LIMIT 1",
-            Revisions::read,
-            lsn.bits())
+    return store
+        .first("ORDER BY CASE WHEN lsn <= " + lsn.bits() + " THEN -number ELSE number END")
         .orElseThrow();
   }
 
@@ -87,7 +77,7 @@ public final class Revisions {
   /** The tables of this entry that a later revision has closed, emptied or described otherwise. */
   public Set<Integer> touchedSince(Entry entry) throws SQLException {
     Set<Integer> touched = new HashSet<>();
-    for (Entry later : session.list(SELECT + "WHERE number > ?", Revisions::read, entry.number())) {
+    for (Entry later : all("number > " + entry.number())) {
       Map<Integer, Table> tables = later.catalog().tablesById();
       touched.addAll(later.catalog().closed().keySet());
       entry.catalog().tables().stream()
@@ -103,7 +93,32 @@ public final class Revisions {
   }
 
   public List<Entry> above(Lsn lsn) throws SQLException {
-    return session.list(SELECT + "WHERE lsn > ?", Revisions::read, lsn.bits());
+    return all("lsn > " + lsn.bits());
+  }
+
+  private List<Entry> all(String condition) throws SQLException {
+    List<Entry> entries = new ArrayList<>();
+    for (String number :
+        session.texts(
+            "SELECT number FROM tidemark_data.catalog WHERE " + condition + " ORDER BY number")) {
+      store.first("WHERE number = " + number).ifPresent(entries::add);
+    }
+    return entries;
+  }
+
+  /**
+   * How many tables the unfinished revision of this commit has changed so far; 0 if there is none.
+   */
+  int tablesAdvanced(Lsn commit) throws SQLException {
+    return (int)
+        session.number(
+            "SELECT CASE lsn WHEN ? THEN advanced ELSE 0 END FROM tidemark_data.catalog ORDER BY number DESC LIMIT 1",
+            commit.bits());
+  }
+
+  /** The entry from which the unfinished revision set out. */
+  Entry latestFinished() throws SQLException {
+    return store.first("WHERE advanced = 0 ORDER BY number DESC").orElseThrow();
   }
 
   /** The statement that makes this the only catalog of a copy that is being built. */
@@ -114,21 +129,36 @@ public final class Revisions {
 
   /** The statement for a copy that is being built, and holds less than its peer. */
   public static String replaceLatest(ReducedCatalog catalog) {
-    Entry entry = new Entry(0, Lsn.ZERO, catalog.held(), catalog.source());
-    return "UPDATE tidemark_data.catalog SET catalog = %s, source = %s WHERE number = (SELECT max(number) FROM tidemark_data.catalog)"
-        .formatted(Sql.literal(Json.write(entry.catalog())), Sql.literal(entry.sourceJson()));
+    CatalogStore.Columns columns =
+        CatalogStore.whole(new Entry(0, Lsn.ZERO, catalog.held(), catalog.source()));
+    return "UPDATE tidemark_data.catalog SET stamp = %d, revision = '', catalog = %s, source = %s WHERE number = (SELECT max(number) FROM tidemark_data.catalog)"
+        .formatted(columns.stamp(), Sql.literal(columns.catalog()), Sql.literal(columns.source()));
   }
 
-  void add(Entry entry, String revert, Difference difference) throws SQLException {
+  /**
+   * Appends an entry, which is not shown yet.
+   *
+   * @param revision present if it alone leads from the latest entry to this one
+   * @param advanced see {@link #tablesAdvanced}
+   */
+  void add(
+      Entry entry, Optional<Revision> revision, int advanced, String revert, Difference difference)
+      throws SQLException {
+    CatalogStore.Columns columns =
+        revision.isPresent() ? store.following(entry, revision.get()) : CatalogStore.whole(entry);
     session.call(
-        "INSERT INTO tidemark_data.catalog VALUES (?, ?, ?, ?, ?, ?, false, ?)",
+        "INSERT INTO tidemark_data.catalog (number, lsn, stamp, revision, catalog, source, advanced, revert, renewed, touched, shown)"
+            + " VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, false)",
         entry.number(),
         entry.since().bits(),
-        Json.write(entry.catalog()),
+        columns.stamp(),
+        columns.revision(),
+        columns.catalog(),
+        columns.source(),
+        advanced,
         revert,
         array(difference.renewed()),
-        array(difference.views()),
-        entry.sourceJson());
+        array(difference.views()));
   }
 
   /**
@@ -136,9 +166,7 @@ public final class Revisions {
    * that changes both.
    */
   Entry shown() throws SQLException {
-    return session
-        .first(SELECT + "WHERE shown ORDER BY number DESC LIMIT 1", Revisions::read)
-        .orElseThrow();
+    return store.first("WHERE shown ORDER BY number DESC").orElseThrow();
   }
 
   /** What lies between the views and the storage. Nothing, if they agree. */
@@ -194,41 +222,39 @@ public final class Revisions {
 
   /**
    * Destroys what the revisions at or below {@code retired} set aside, and forgets the catalogs
-   * that were replaced at or below {@code forgotten}. Those are needed to rebuild lost queues.
+   * that were replaced at or below {@code forgotten}. Those are needed to rebuild lost queues. The
+   * oldest that stays is one that is stored whole.
    */
   public void sweep(Lsn retired, Lsn forgotten) throws SQLException {
     String due = "revert <> '' AND lsn <= " + retired.bits();
     String replaced =
-        "number < (SELECT max(number) FROM tidemark_data.catalog WHERE lsn <= %d)"
+        "number < (SELECT max(number) FROM tidemark_data.catalog WHERE lsn <= %d AND catalog <> '' AND advanced = 0)"
             .formatted(forgotten.min(retired).bits());
     if (!session.holds(
         "SELECT EXISTS (SELECT FROM tidemark_data.catalog WHERE %s OR %s)"
             .formatted(due, replaced))) {
       return;
     }
+    String forget =
+        "UPDATE tidemark_data.catalog SET revert = '' WHERE %s; DELETE FROM tidemark_data.catalog WHERE %s"
+            .formatted(due, replaced);
+    while (sweepSome(retired, forget) == Retirement.Left.MORE) {
+      // Each transaction takes only as many locks as the server has room for.
+    }
+  }
+
+  private Retirement.Left sweepSome(Lsn retired, String afterTheLast) throws SQLException {
     // Readers queue behind a wait for a table's lock, so there is hardly any.
     session.execute("BEGIN; SET LOCAL lock_timeout = '20ms'");
     try {
       session.execute(EXCLUSIVELY);
-      if (Retirement.sweep(session, latest().catalog(), retired)) {
-        session.execute(
-            "UPDATE tidemark_data.catalog SET revert = '' WHERE %s; DELETE FROM tidemark_data.catalog WHERE %s"
-                .formatted(due, replaced));
-      }
-      session.execute("COMMIT");
+      Retirement.Left left =
+          Retirement.sweep(session, latest().catalog(), retired, LockBudget.tablesOnCopy(session));
+      session.execute(left == Retirement.Left.NOTHING ? afterTheLast + "; COMMIT" : "COMMIT");
+      return left;
     } catch (SQLException e) {
       session.execute("ROLLBACK");
       throw e;
     }
-  }
-
-  private static Entry read(ResultSet row) throws SQLException {
-    Catalog catalog = Json.read(row.getString(3), Catalog.class);
-    String source = row.getString(4);
-    return new Entry(
-        row.getLong(1),
-        new Lsn(row.getLong(2)),
-        catalog,
-        source.isEmpty() ? catalog : Json.read(source, Catalog.class));
   }
 }

@@ -66,8 +66,8 @@ public final class Views {
   public Views(Difference difference) {
     this.difference = difference;
     changed = difference.views();
-    before = viewsOf(difference.before());
-    after = viewsOf(difference.after());
+    before = viewsOf(difference.before(), changed);
+    after = viewsOf(difference.after(), changed);
   }
 
   /**
@@ -84,10 +84,15 @@ public final class Views {
             (Object) added.stream().filter(Type::own).map(Type::name).toArray(String[]::new));
   }
 
-  /** Has the old views refuse all readers, under their names and with their columns. */
-  public void suspend(Session session) throws SQLException {
-    if (!before.isEmpty()) {
-      List<String> names = before.values().stream().map(View::qualified).toList();
+  /**
+   * Has the views of these relations refuse all readers, under their names and with their columns.
+   *
+   * @param shown the catalog that the views were made for
+   */
+  public static void suspend(Session session, Catalog shown, Set<Integer> relations)
+      throws SQLException {
+    List<String> names = viewsOf(shown, relations).values().stream().map(View::qualified).toList();
+    if (!names.isEmpty()) {
       session.execute(String.join(";\n", suspensions(session, names)));
     }
   }
@@ -313,7 +318,7 @@ public final class Views {
   }
 
   /** A table that others inherit from is shown by its parent's view. */
-  private Map<Integer, View> viewsOf(Catalog catalog) {
+  private static Map<Integer, View> viewsOf(Catalog catalog, Set<Integer> changed) {
     Map<Integer, View> views = new LinkedHashMap<>();
     for (Table table : catalog.tables()) {
       if (changed.contains(table.id())) {

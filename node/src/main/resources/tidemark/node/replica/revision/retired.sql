@@ -19,4 +19,4 @@ SELECT id, name, statement FROM (
              AND member.refobjid = 'tidemark_retired_views'::regnamespace AND used.objsubid > 0
              AND (pg_identify_object(used.refclassid, used.refobjid, 0)).schema ~ '^tidemark_retired_\d'))
 ) retired(turn, id, name, since, statement)
-WHERE since <= ? ORDER BY turn
+WHERE since <= ? ORDER BY turn, id LIMIT ?
