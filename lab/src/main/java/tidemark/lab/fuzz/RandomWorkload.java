@@ -68,10 +68,10 @@ final class RandomWorkload {
       }
       if (random.percent(50)) {
         sql(1, mix.exclusive(source().committedSchema()));
-      }
-    }
-    endTransactionsAndSettle();
-  }
+      }}
+endTransactionsAndSettle();
+control(Action.VERIFY, "");
+}
 
   private void prepareSource() throws SQLException {
     sql(

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
 import tidemark.lab.fuzz.FindingException.Kind;
 import tidemark.lab.fuzz.SourceState.Promise;
@@ -38,7 +39,7 @@ final class SourceHistory {
    * commit that began before the read ended must have been added.
    */
   void check(ReplicaRead read) {
-    FindingException first = null;
+    List<FindingException> differences = new ArrayList<>();
     for (int i = states.size() - 1; i >= 0; i--) {
       SourceState state = states.get(i);
       if (state.before().covers(read.lsn())) {
@@ -49,12 +50,12 @@ final class SourceHistory {
         count(read, state);
         return;
       }
-      first = first == null ? difference.get() : first;
+      differences.add(0, difference.get());
       if (read.lsn().covers(state.after())) {
         break;
       }
     }
-    throw first;
+    throw new FindingException(differences.get(0).kind(), differences.stream().map(FindingException::getMessage).collect(Collectors.joining("\nNor is it the next state: ")));
   }
 
   private Optional<FindingException> difference(ReplicaRead read, int index) {
