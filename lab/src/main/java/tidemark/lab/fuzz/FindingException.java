@@ -17,8 +17,8 @@ final class FindingException extends RuntimeException {
     /** A table that is fit to replicate did not open again. */
     STAYS_CLOSED,
     CLOSED_FOR_NEW_PARTITION,
-/** {@code tidemark verify} reported a difference that no reader saw. */
-VERIFY_DIFFERS,
+    /** {@code tidemark verify} reported a difference that no reader saw. */
+    VERIFY_DIFFERS,
     /** A statement on the source failed because of Tidemark. */
     SOURCE_ERROR,
     /** A statement on the source waited for a lock because of Tidemark. */

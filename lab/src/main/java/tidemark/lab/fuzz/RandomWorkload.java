@@ -68,10 +68,11 @@ final class RandomWorkload {
       }
       if (random.percent(50)) {
         sql(1, mix.exclusive(source().committedSchema()));
-      }}
-endTransactionsAndSettle();
-control(Action.VERIFY, "");
-}
+      }
+    }
+    endTransactionsAndSettle();
+    control(Action.VERIFY, "");
+  }
 
   private void prepareSource() throws SQLException {
     sql(

@@ -55,7 +55,11 @@ final class SourceHistory {
         break;
       }
     }
-    throw new FindingException(differences.get(0).kind(), differences.stream().map(FindingException::getMessage).collect(Collectors.joining("\nNor is it the next state: ")));
+    throw new FindingException(
+        differences.get(0).kind(),
+        differences.stream()
+            .map(FindingException::getMessage)
+            .collect(Collectors.joining("\nNor is it the next state: ")));
   }
 
   private Optional<FindingException> difference(ReplicaRead read, int index) {

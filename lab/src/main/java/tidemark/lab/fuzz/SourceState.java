@@ -21,7 +21,10 @@ record SourceState(int line, Lsn before, Lsn after, Map<String, SourceTable> tab
   /** A lock timeout; or a cancellation or deadlock, which one can turn into. */
   private static final Set<String> LOCKED = Set.of("55P03", "57014", "40P01");
 
-  /** Whatever is promised, rows that the replica does show must be the source's. */
+  /** A child whose columns do not match its parent's; a failed lookup in the catalog. */
+private static final Set<String> CORRUPT = Set.of("42804", "XX000");
+
+/** Whatever is promised, rows that the replica does show must be the source's. */
   enum Promise {
     MUST_OPEN,
     MAY_STAY_CLOSED,
@@ -54,7 +57,8 @@ record SourceState(int line, Lsn before, Lsn after, Map<String, SourceTable> tab
       if (LOCKED.contains(e.getSQLState())) {
         return Optional.empty();
       }
-      throw e;
+      if (CORRUPT.contains(e.getSQLState())) { throw new CorruptSourceException(table, e); }
+throw e;
     }
   }
 }

@@ -42,8 +42,8 @@ sealed interface Step {
     /** Catches up, and at once reads the named table, which must not be closed. */
     EXPECT_OPEN,
     RESYNC,
-/** Runs {@code tidemark verify}, which must not report a difference. */
-VERIFY,
+    /** Runs {@code tidemark verify}, which must not report a difference. */
+    VERIFY,
     /** Cancels the statement that the numbered session is waiting in. */
     CANCEL,
     KILL_SESSION,

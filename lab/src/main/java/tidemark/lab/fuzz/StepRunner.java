@@ -80,7 +80,7 @@ final class StepRunner implements AutoCloseable {
       case EXPECT_OPEN -> expectOpen(argument);
       case RESYNC -> tidemark.command("resync", "--no-wait", argument).awaitExit(timeout);
       case VERIFY -> verify();
-case CANCEL -> driver.cancel(Integer.parseInt(argument));
+      case CANCEL -> driver.cancel(Integer.parseInt(argument));
       case KILL_SESSION -> driver.kill(Integer.parseInt(argument));
       case KILL_TIDEMARK -> tidemark.nodes().forEach(Child::restart);
       case KILL_TIDEMARK_CONNECTIONS -> driver.killTidemarksConnections();
@@ -190,15 +190,16 @@ case CANCEL -> driver.cancel(Integer.parseInt(argument));
   }
 
   private void verify() throws SQLException {
-// It would wait for that transaction to end.
-driver.kill(UNRELATED_SESSION);
-Child verify = tidemark.command("verify", "--json");
-if (!await(() -> !verify.isAlive()) || verify.log().contains("\"verdict\":\"different\"")) {
-throw new FindingException(Kind.VERIFY_DIFFERS, "verify found a difference, or did not end: " + verify.log());
-}
-}
+    // It would wait for that transaction to end.
+    driver.kill(UNRELATED_SESSION);
+    Child verify = tidemark.command("verify", "--json");
+    if (!await(() -> !verify.isAlive()) || verify.log().contains("\"verdict\":\"different\"")) {
+      throw new FindingException(
+          Kind.VERIFY_DIFFERS, "verify found a difference, or did not end: " + verify.log());
+    }
+  }
 
-private boolean await(BooleanSupplier condition) {
+  private boolean await(BooleanSupplier condition) {
     return Wait.until(
         timeout,
         () -> {

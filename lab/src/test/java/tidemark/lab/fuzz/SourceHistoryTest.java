@@ -67,7 +67,8 @@ class SourceHistoryTest {
     Map<String, TableContent> onlyA = Map.of("a", rows("1", "2"));
     history.check(new ReplicaRead(new Lsn(40), new Lsn(60), onlyA, Set.of(), true));
 
-    assertFinds(Kind.MISSING_TABLE, new ReplicaRead(new Lsn(40), new Lsn(50), onlyA, Set.of(), true));
+    assertFinds(
+        Kind.MISSING_TABLE, new ReplicaRead(new Lsn(40), new Lsn(50), onlyA, Set.of(), true));
   }
 
   @Test
