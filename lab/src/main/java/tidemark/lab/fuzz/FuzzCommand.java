@@ -142,10 +142,10 @@ public final class FuzzCommand implements Callable<Integer> {
       } catch (FindingException finding) {
         report(roundSeed, finding, runner);
       } catch (CorruptSourceException e) {
-counts.add(FuzzCounts.Count.ROUNDS_ABANDONED, 1);
-System.out.printf("Seed %d: abandoned, since %s%n", roundSeed, e.getMessage());
-} catch (SQLException e) {
-throw new ProblemException(
+        counts.add(FuzzCounts.Count.ROUNDS_ABANDONED, 1);
+        System.out.printf("Seed %d: abandoned, since %s%n", roundSeed, e.getMessage());
+      } catch (SQLException e) {
+        throw new ProblemException(
             "the fuzzer could not query the source in the round with seed " + roundSeed,
             "SQLSTATE %s: %s".formatted(e.getSQLState(), e.getMessage()),
             "Its statements are in " + save(roundSeed, e.getMessage(), runner) + ".");

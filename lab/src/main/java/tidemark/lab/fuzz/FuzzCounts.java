@@ -9,8 +9,8 @@ import java.util.Map;
 final class FuzzCounts {
   enum Count {
     ROUNDS,
-/** Concurrent DDL had left the source unable to read one of its own tables. */
-ROUNDS_ABANDONED,
+    /** Concurrent DDL had left the source unable to read one of its own tables. */
+    ROUNDS_ABANDONED,
     STATEMENTS,
     /** Random statements are often invalid, or run into each other. */
     STATEMENTS_FAILED,

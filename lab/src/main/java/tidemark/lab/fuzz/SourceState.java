@@ -22,9 +22,9 @@ record SourceState(int line, Lsn before, Lsn after, Map<String, SourceTable> tab
   private static final Set<String> LOCKED = Set.of("55P03", "57014", "40P01");
 
   /** A child whose columns do not match its parent's; a failed lookup in the catalog. */
-private static final Set<String> CORRUPT = Set.of("42804", "XX000");
+  private static final Set<String> CORRUPT = Set.of("42804", "XX000");
 
-/** Whatever is promised, rows that the replica does show must be the source's. */
+  /** Whatever is promised, rows that the replica does show must be the source's. */
   enum Promise {
     MUST_OPEN,
     MAY_STAY_CLOSED,
@@ -57,8 +57,10 @@ private static final Set<String> CORRUPT = Set.of("42804", "XX000");
       if (LOCKED.contains(e.getSQLState())) {
         return Optional.empty();
       }
-      if (CORRUPT.contains(e.getSQLState())) { throw new CorruptSourceException(table, e); }
-throw e;
+      if (CORRUPT.contains(e.getSQLState())) {
+        throw new CorruptSourceException(table, e);
+      }
+      throw e;
     }
   }
 }
