@@ -36,7 +36,10 @@ final class InterferenceCheck {
   void checkError(SQLException error, String statement) {
     // A session that is killed may be anywhere, also in one of Tidemark's functions.
     boolean killed = "57P01".equals(error.getSQLState());
-    if (enabled && !killed && TIDEMARKS_ERROR.matcher(error.getMessage()).find()) {
+    // A serializable transaction that can no longer commit fails at its next read, whoever makes
+    // it.
+    boolean doomed = error.getMessage().contains("as a pivot, during conflict out checking");
+    if (enabled && !killed && !doomed && TIDEMARKS_ERROR.matcher(error.getMessage()).find()) {
       throw new FindingException(
           Kind.SOURCE_ERROR,
           "%s%nfailed with %s: %s".formatted(statement, error.getSQLState(), error.getMessage()));
