@@ -1,0 +1,31 @@
+package tidemark.lab.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.lab.LabRun;
+import tidemark.lab.StartsEarly;
+
+/** One short round of {@code tidemark fuzz} on a single server, and one on shards. */
+@StartsEarly
+class FuzzTest {
+  private static final Path FINDINGS = Path.of("target", "fuzz-findings").toAbsolutePath();
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 400", "3, 2, 200"})
+  void randomDdlGivesNoFinding(int seed, int shards, int steps) throws IOException {
+    String command =
+        "fuzz --seed %d --shards %d --steps %d --rounds 1 --seconds 200 --timeout 200 --json --findings-dir %s";
+    try (LabRun run = LabRun.of(command.formatted(seed, shards, steps, FINDINGS))) {
+      JsonNode outcome = run.json();
+
+      assertThat(outcome.get("findings")).isEmpty();
+      assertThat(outcome.get("rounds_abandoned").asLong()).isZero();
+      assertThat(outcome.get("reads_compared").asLong()).isPositive();
+    }
+  }
+}
