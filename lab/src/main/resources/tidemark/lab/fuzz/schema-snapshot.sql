@@ -1,4 +1,5 @@
 -- What the workload may name in its next statement, as a SchemaSnapshot. It locks no table of the workload.
+-- An old snapshot can see two versions of a catalog row that its own transaction has changed; hence LIMIT 1.
 WITH own_schema AS (
   SELECT oid, quote_ident(nspname) AS name FROM pg_namespace
   WHERE nspname !~ '^(pg_|tidemark|information_schema|audit)'
@@ -12,7 +13,7 @@ WITH own_schema AS (
   SELECT c.*, s.name AS schema, s.name || '.' || quote_ident(relname) AS name,
          (SELECT coalesce(json_agg(json_build_object(
                    'name', quote_ident(attname),
-                   'type', coalesce((SELECT name FROM type_name WHERE oid = atttypid), translate(format_type(atttypid, atttypmod), '"', '')),
+                   'type', coalesce((SELECT name FROM type_name WHERE oid = atttypid LIMIT 1), translate(format_type(atttypid, atttypmod), '"', '')),
                    'computed', attgenerated <> '' OR attidentity = 'a',
                    'not_null', attnotnull,
                    'inherited', attinhcount > 0,
@@ -30,7 +31,7 @@ SELECT json_build_object(
   'tables', ARRAY(
     SELECT json_build_object(
       'name', name, 'schema', schema, 'columns', columns,
-      'strategy', coalesce((SELECT partstrat::text FROM pg_partitioned_table WHERE partrelid = r.oid), ''),
+      'strategy', coalesce((SELECT partstrat::text FROM pg_partitioned_table WHERE partrelid = r.oid LIMIT 1), ''),
       'partition', relispartition, 'typed', reloftype <> 0, 'unlogged', relpersistence = 'u',
       'detaching', EXISTS (SELECT FROM pg_inherits WHERE inhrelid = r.oid AND inhdetachpending),
       'parents', ARRAY(SELECT p.name FROM pg_inherits JOIN own_relation p ON p.oid = inhparent
@@ -45,6 +46,6 @@ SELECT json_build_object(
     SELECT json_build_object(
       'name', name, 'kind', typtype,
       'labels', ARRAY(SELECT quote_literal(enumlabel) FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
-      'base', coalesce((SELECT name FROM type_name WHERE oid = t.typbasetype), format_type(typbasetype, typtypmod)),
-      'attributes', coalesce((SELECT columns FROM own_relation WHERE oid = t.typrelid), '[]'))
+      'base', coalesce((SELECT name FROM type_name WHERE oid = t.typbasetype LIMIT 1), format_type(typbasetype, typtypmod)),
+      'attributes', coalesce((SELECT columns FROM own_relation WHERE oid = t.typrelid LIMIT 1), '[]'))
     FROM own_type t ORDER BY name))
