@@ -27,6 +27,7 @@ final class ColumnStatements {
         onRoot(5, this::addWithDefault),
         onRoot(2, this::addWithChangingDefault),
         onRoot(2, table -> add(table, generated(table, "STORED"))),
+        onRoot(1, table -> add(table, fragments.table().name() + random.maybe(30, "[]"))),
         onRoot(8, this::drop),
         onRoot(2, this::dropAndAdd),
         onRoot(4, this::rename),
@@ -40,11 +41,13 @@ final class ColumnStatements {
         onAny(4, this::addKey),
         onAny(4, this::dropConstraint),
         onAny(2, table -> dropConstraint(table) + ", " + addKey(table)),
+        onAny(2, table -> "ADD PRIMARY KEY USING INDEX " + uniqueIndex(table)),
         onAny(1, this::addForeignKey),
         onAny(3, table -> "REPLICA IDENTITY " + random.oneOf("FULL", "DEFAULT", "NOTHING")),
         onAny(3, table -> "REPLICA IDENTITY USING INDEX " + uniqueIndex(table)),
         new Option(5, () -> createIndex("")),
         new Option(3, () -> dropIndex("")),
+        new Option(1, this::renameIndex),
         new Option(2, this::cluster),
         new Option(
             1,
@@ -272,6 +275,12 @@ final class ColumnStatements {
     Table table = fragments.table();
     Index index = random.pick(table.indexes().stream().filter(each -> !each.primary()).toList());
     return "DROP INDEX %s%s.%s".formatted(how, table.schema(), index.name());
+  }
+
+  private String renameIndex() {
+    Table table = fragments.table();
+    return "ALTER INDEX %s.%s RENAME TO i%d"
+        .formatted(table.schema(), random.pick(table.indexes()).name(), random.below(20));
   }
 
   private String cluster() {

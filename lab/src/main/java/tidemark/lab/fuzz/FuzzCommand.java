@@ -17,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tidemark.core.ProblemException;
+import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
 import tidemark.node.Json;
 import tidemark.node.config.ConfigException;
@@ -46,6 +47,13 @@ public final class FuzzCommand implements Callable<Integer> {
 
   @Option(names = "--shards", paramLabel = "N", description = "Default: 1, a single server.")
   private int shards = 1;
+
+  @Option(
+      names = "--postgres",
+      split = ",",
+      paramLabel = "VERSION",
+      description = "Those from which source and replica are drawn (default: V15,V18).")
+  private List<Postgres.Version> versions = List.of(Postgres.Version.V15, Postgres.Version.V18);
 
   @Option(
       names = "--steps",
@@ -110,7 +118,9 @@ public final class FuzzCommand implements Callable<Integer> {
     BooleanSupplier timeLeft = () -> System.nanoTime() - deadline < 0;
     for (int i = 0; i < rounds && timeLeft.getAsBoolean(); i++) {
       long roundSeed = seed + i;
-      play(roundSeed, runner -> new RandomWorkload(runner, roundSeed).run(shards, steps, timeLeft));
+      play(
+          roundSeed,
+          runner -> new RandomWorkload(runner, roundSeed).run(versions, shards, steps, timeLeft));
     }
   }
 

@@ -21,8 +21,7 @@ import tidemark.lab.rig.Site;
  */
 final class RandomWorkload {
   private static final List<Integer> SESSIONS = List.of(1, 2, 3, 4);
-  private static final List<Postgres.Version> VERSIONS =
-      List.of(Postgres.Version.V15, Postgres.Version.V18);
+
   private static final int USUAL_TABLES = 16;
 
   /**
@@ -47,9 +46,10 @@ final class RandomWorkload {
     percentDdl = 20 + random.below(45);
   }
 
-  void run(int shards, int steps, BooleanSupplier timeLeft) throws SQLException {
+  void run(List<Postgres.Version> versions, int shards, int steps, BooleanSupplier timeLeft)
+      throws SQLException {
     control(
-        Action.SERVERS, "%s %s %d".formatted(random.pick(VERSIONS), random.pick(VERSIONS), shards));
+        Action.SERVERS, "%s %s %d".formatted(random.pick(versions), random.pick(versions), shards));
     replicaServers = Site.Layout.of(shards, 1).servers();
     prepareSource();
     control(Action.START_TIDEMARK, "");
@@ -77,7 +77,9 @@ final class RandomWorkload {
   private void prepareSource() throws SQLException {
     sql(
         SUPERUSER,
-        "CREATE ROLE app; GRANT CREATE ON DATABASE source TO app; ALTER SCHEMA public OWNER TO app;"
+        "CREATE ROLE app; CREATE ROLE other ROLE app; GRANT CREATE ON DATABASE source TO app;"
+            + " ALTER SCHEMA public OWNER TO app;"
+            + " ALTER DEFAULT PRIVILEGES FOR ROLE app GRANT ALL ON SCHEMAS TO other; GRANT ALL ON SCHEMA public TO other;"
             + " GRANT SET ON PARAMETER session_replication_role TO app");
     sql(1, "CREATE SCHEMA audit; CREATE TABLE audit.log (id serial PRIMARY KEY, tag text)");
     sql(1, LOGGED_FUNCTION);

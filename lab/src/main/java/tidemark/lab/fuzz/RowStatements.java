@@ -30,6 +30,7 @@ final class RowStatements {
         new Option(45, () -> insert(fragments.table(), 1 + random.below(8))),
         new Option(2, this::insertManyAndDeleteMost),
         new Option(35, this::update),
+        new Option(3, this::merge),
         new Option(12, this::delete),
         new Option(2, () -> "DELETE FROM audit.log"),
         new Option(2, () -> "SELECT count(*) FROM " + fragments.table().name()));
@@ -78,6 +79,13 @@ final class RowStatements {
     String seed = "(%s + %d)".formatted(ROW_HASH, random.below(9000));
     return "UPDATE %s%s r SET %s = %s WHERE %s"
         .formatted(only(table), table.name(), column.name(), value(column, seed, 1), someRows());
+  }
+
+  private String merge() {
+    Table table = fragments.table();
+    Column column = random.pick(table.columnsThat(each -> !each.computed()));
+    return "MERGE INTO %s r USING (SELECT) one ON true WHEN MATCHED AND %s THEN UPDATE SET %s = %s WHEN MATCHED AND %s > 700 THEN DELETE"
+        .formatted(table.name(), someRows(), column.name(), value(column, ROW_HASH, 1), ROW_HASH);
   }
 
   private String delete() {

@@ -131,6 +131,10 @@ final class SqlFragments {
     if (type.endsWith("[]")) {
       return "ARRAY[%s, NULL]".formatted(value(type.substring(0, type.length() - 2), seed));
     }
+    List<Table> withThatRowType = schema.tablesThat(each -> each.name().equals(type));
+    if (!withThatRowType.isEmpty()) {
+      return row(withThatRowType.get(0).columns(), seed);
+    }
     return schema
         .type(type)
         .map(own -> valueOfUserType(own, seed))
@@ -152,10 +156,13 @@ final class SqlFragments {
               .formatted(String.join(", ", type.labels()), seed, type.labels().size());
       case 'd' -> value(type.base(), seed);
       case 'r' -> "'[' || %1$s || ',' || %1$s + 2 || ')'".formatted(seed);
-      default ->
-          type.attributes().stream()
-              .map(attribute -> value(attribute.type(), seed))
-              .collect(Collectors.joining(", ", "ROW(", ")"));
+      default -> row(type.attributes(), seed);
     };
+  }
+
+  private String row(List<Column> columns, String seed) {
+    return columns.stream()
+        .map(column -> value(column.type(), seed))
+        .collect(Collectors.joining(", ", "ROW(", ")"));
   }
 }

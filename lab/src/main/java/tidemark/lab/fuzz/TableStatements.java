@@ -45,6 +45,13 @@ final class TableStatements {
         new Option(2, this::changeTypedness),
         new Option(3, () -> "TRUNCATE " + fragments.table().name() + random.maybe(50, " CASCADE")),
         new Option(6, () -> alter(random.pick(schema.tablesThat(Table::unlogged)), "SET LOGGED")),
+        new Option(
+            1,
+            () -> "TRUNCATE ONLY %s, %s RESTART IDENTITY".formatted(leaf().name(), leaf().name())),
+        new Option(2, () -> alter(fragments.table(), "OWNER TO " + random.oneOf("app", "other"))),
+        new Option(1, this::hideRowsFromOwner),
+        new Option(2, this::createSchemaWithTable),
+        new Option(2, this::createDependentView),
         new Option(3, this::leaveRowsAlone));
   }
 
@@ -168,7 +175,12 @@ final class TableStatements {
 
   private String rename() {
     Table table = fragments.table();
-    return alter(table, "RENAME TO " + fragments.unusedName(table.schema()));
+    // PostgreSQL lets ALTER INDEX rename a table.
+    return "ALTER %s %s RENAME TO %s"
+        .formatted(
+            random.percent(15) ? "INDEX" : "TABLE",
+            table.name(),
+            fragments.unusedName(table.schema()));
   }
 
   private String swapNames() {
@@ -242,6 +254,20 @@ final class TableStatements {
         table.columns().stream().map(each -> each.name() + " " + each.type()).toList();
     return "CREATE TYPE %s AS (%s); %s"
         .formatted(type, String.join(", ", columns), alter(table, "OF " + type));
+  }
+
+  private String hideRowsFromOwner() {
+    return "ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY half ON %1$s USING (hashtext(ctid::text) %% 2 = 0) WITH CHECK (true)"
+        .formatted(fragments.table().name());
+  }
+
+  private String createSchemaWithTable() {
+    return "CREATE SCHEMA %s %s".formatted(fragments.unusedSchemaName(), create("t1", ""));
+  }
+
+  private String createDependentView() {
+    return "CREATE %sVIEW audit.v%d AS SELECT count(*) FROM %s"
+        .formatted(random.maybe(50, "MATERIALIZED "), random.below(20), fragments.table().name());
   }
 
   private String leaveRowsAlone() {

@@ -6,7 +6,7 @@ WITH own_schema AS (
 ), own_type AS (
   SELECT t.*, s.name || '.' || quote_ident(typname) AS name
   FROM pg_type t JOIN own_schema s ON s.oid = typnamespace
-  WHERE typtype IN ('e', 'd', 'r') OR typrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c')
+  WHERE typtype IN ('e', 'd', 'r', 'c')
 ), type_name AS (
   SELECT oid, name FROM own_type UNION ALL SELECT typarray, name || '[]' FROM own_type
 ), own_relation AS (
@@ -48,4 +48,4 @@ SELECT json_build_object(
       'labels', ARRAY(SELECT quote_literal(enumlabel) FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
       'base', coalesce((SELECT name FROM type_name WHERE oid = t.typbasetype LIMIT 1), format_type(typbasetype, typtypmod)),
       'attributes', coalesce((SELECT columns FROM own_relation WHERE oid = t.typrelid LIMIT 1), '[]'))
-    FROM own_type t ORDER BY name))
+    FROM own_type t WHERE typrelid NOT IN (SELECT oid FROM pg_class WHERE relkind <> 'c') ORDER BY name))
