@@ -275,7 +275,7 @@ final class RandomWorkload {
       return;
     }
     Table parent = random.pick(parents);
-    String name = new SqlFragments(schema, random).unusedQualifiedName();
+    String name = parent.schema() + ".p" + runner.statementLog().size();
     boolean wasFit =
         runner.latestState().tables().get(parent.name()).promise() == SourceState.Promise.MUST_OPEN;
     if (random.percent(50)) {

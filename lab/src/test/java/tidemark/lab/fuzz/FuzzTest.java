@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.lab.LabRun;
@@ -14,6 +16,16 @@ import tidemark.lab.StartsEarly;
 @StartsEarly
 class FuzzTest {
   private static final Path FINDINGS = Path.of("target", "fuzz-findings").toAbsolutePath();
+
+  @Test
+  void pastFindingsAreFixed() throws IOException, URISyntaxException {
+    Path log = Path.of(FuzzTest.class.getResource("past-findings.log").toURI());
+    try (LabRun run =
+        LabRun.of(
+            "fuzz --replay %s --timeout 200 --json --findings-dir %s".formatted(log, FINDINGS))) {
+      assertThat(run.json().get("findings")).isEmpty();
+    }
+  }
 
   @ParameterizedTest
   @CsvSource({"1, 1, 400", "3, 2, 200"})

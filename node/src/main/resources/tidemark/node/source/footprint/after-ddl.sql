@@ -41,7 +41,9 @@ BEGIN
       FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary;
     ELSE
       SELECT CASE WHEN bool_or(object_type IN ('extension', 'publication relation', 'composite type', 'composite type column') AND command_tag ^@ 'ALTER'
-                               OR classid = 'pg_class'::regclass AND (relkind IS NULL OR relhassubclass OR relkind = 'p'))
+                               OR classid = 'pg_class'::regclass AND (relkind IS NULL OR relhassubclass OR relkind = 'p'
+                                                                      -- An old snapshot may not know of the first child.
+                                                                      OR NOT _fresh AND command_tag ^@ 'ALTER'))
                   THEN NULL ELSE coalesce(array_agg(oid) FILTER (WHERE relkind IN ('r', 'f')), '{}') END,
              array_agg(objid) FILTER (WHERE object_type IN ('type', 'collation') AND command_tag ^@ 'ALTER'),
              array_agg(oid) FILTER (WHERE relkind IN ('c', 'v', 'm') AND command_tag IN ('ALTER TYPE', 'ALTER TABLE', 'ALTER VIEW', 'CREATE VIEW')),

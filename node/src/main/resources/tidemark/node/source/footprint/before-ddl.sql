@@ -14,7 +14,9 @@ BEGIN
   IF {name}.is_own_ddl() THEN
     RETURN;
   END IF;
-  _text := regexp_replace(_text, '("[^"]*")|--[^\n]*(\n)|/\*(?:[^*]|\*(?!/))*\*/', '\1 ', 'g');
+  -- Comments become blanks, and quoted names stay as they are. Each match is marked first, to tell the two apart.
+  _text := regexp_replace(_text, '("[^"]*")|--[^\n]*\n|/\*(?:[^*]|\*(?!/))*\*/', chr(1) || '\1', 'g');
+  _text := replace(replace(_text, chr(1) || '"', '"'), chr(1), ' ');
 
   FOR _table IN
     WITH RECURSIVE named(oid, action) AS (
