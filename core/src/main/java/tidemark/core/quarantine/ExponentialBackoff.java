@@ -4,6 +4,8 @@ import java.time.Duration;
 
 /** When to try again. The first try is due at once, and then each pause is twice the last. */
 public final class ExponentialBackoff {
+  private static final long PAUSE_PER_WORK = 20;
+
   private final long longestNanos;
   private long pauseNanos;
   private long dueNanos;
@@ -18,9 +20,11 @@ public final class ExponentialBackoff {
     return nowNanos - dueNanos >= 0;
   }
 
-  /** A try has ended, and is to be followed by a pause. */
-  public void tried(long nowNanos) {
+  /** A try has ended. The pauses after a slow one may outgrow the longest, to bound its share. */
+  public void tried(long startedNanos, long nowNanos) {
+    pauseNanos =
+        Math.min(pauseNanos, Math.max(longestNanos, PAUSE_PER_WORK * (nowNanos - startedNanos)));
     dueNanos = nowNanos + pauseNanos;
-    pauseNanos = Math.min(longestNanos, 2 * pauseNanos);
+    pauseNanos *= 2;
   }
 }

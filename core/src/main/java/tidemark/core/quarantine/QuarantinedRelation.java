@@ -2,7 +2,9 @@ package tidemark.core.quarantine;
 
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Closure;
@@ -12,13 +14,53 @@ import tidemark.core.schema.Closure;
  *
  * @param since the first commit whose changes the server may lack, and when it noticed. Below that
  *     LSN the relation is still whole.
+ * @param until the commit that gave it new storage; {@link Lsn#MAX} while it has none
  * @param error what the server said
  */
-public record QuarantinedRelation(int id, Moment since, StorageForm form, String error) {
-  /** The catalog as the server's readers find it: with these relations closed too. */
-  public static Catalog closeIn(Catalog catalog, Collection<QuarantinedRelation> quarantined) {
+public record QuarantinedRelation(int id, Moment since, Lsn until, StorageForm form, String error) {
+  /** Looks up the source's catalog at an LSN. */
+  @FunctionalInterface
+  public interface CatalogHistory<E extends Exception> {
+    Catalog at(Lsn lsn) throws E;
+  }
+
+  public boolean isInForce() {
+    return until.equals(Lsn.MAX);
+  }
+
+  public boolean closes(Lsn lsn) {
+    return lsn.covers(since.lsn()) && !lsn.covers(until);
+  }
+
+  /**
+   * The last moment up to {@code reached} at which no relation was closed, by the source or by a
+   * quarantine; zero if there was none. A quarantine ends in a new copy, which may end in another
+   * quarantine, so this follows the chain back.
+   */
+  public static <E extends Exception> Moment lastWhole(
+      Moment reached, Collection<QuarantinedRelation> quarantined, CatalogHistory<E> catalogs)
+      throws E {
+    Moment whole = catalogs.at(reached.lsn()).lastWhole(reached);
+    while (!whole.lsn().equals(Lsn.ZERO)) {
+      Lsn lsn = whole.lsn();
+      Optional<Moment> since =
+          quarantined.stream().filter(each -> each.closes(lsn)).map(each -> each.since).findAny();
+      if (since.isEmpty()) {
+        break;
+      } else if (since.get().lsn().equals(Lsn.ZERO)) {
+        return Moment.ZERO;
+      }
+      Moment before = since.get().justBefore();
+      whole = catalogs.at(before.lsn()).lastWhole(before).floor(before);
+    }
+    return whole;
+  }
+
+  /** The catalog of that LSN as the server's readers find it: with these relations closed too. */
+  public static Catalog closeIn(
+      Catalog catalog, Lsn lsn, Collection<QuarantinedRelation> quarantined) {
     Map<Integer, Closure> closures = new TreeMap<>();
-    for (QuarantinedRelation each : quarantined) {
+    for (QuarantinedRelation each : quarantined.stream().filter(q -> q.closes(lsn)).toList()) {
       closures.putIfAbsent(
           each.id, Closure.of(Closure.Cause.REPLICA_FAILED, each.error).withSince(each.since));
     }

@@ -53,6 +53,13 @@ public final class ReducedCatalog {
     source.types().stream()
         .filter(type -> !present.contains(type.id()))
         .forEach(type -> omitted.put(type.id(), lackOf(type)));
+    // The error itself is on record only for the relations that use the type.
+    for (Table user : omitted.isEmpty() ? List.<Table>of() : relationsAsTables(source)) {
+      if (reductions.containsKey(user.id())) {
+        Table.ownTypes(user.allColumns())
+            .forEach(type -> omitted.replace(type, reductions.get(user.id()).error()));
+      }
+    }
     return new ReducedCatalog(source, reductions, omitted);
   }
 
@@ -111,8 +118,7 @@ public final class ReducedCatalog {
       return all;
     }
     Map<Integer, String> omitted = allOmittedTypes();
-    source.tables().forEach(table -> note(table.id(), table.allColumns(), omitted, all));
-    source.parents().forEach(parent -> note(parent.id(), parent.columns(), omitted, all));
+    relationsAsTables(source).forEach(each -> note(each.id(), each.allColumns(), omitted, all));
     return all;
   }
 
@@ -194,6 +200,11 @@ public final class ReducedCatalog {
     return Stream.concat(
             catalog.tables().stream().map(Table::id).filter(id -> !parents.contains(id)),
             catalog.parents().stream().map(Parent::id))
+        .toList();
+  }
+
+  private static List<Table> relationsAsTables(Catalog catalog) {
+    return Stream.concat(catalog.tables().stream(), catalog.parents().stream().map(Parent::asTable))
         .toList();
   }
 

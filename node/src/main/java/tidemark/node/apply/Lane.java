@@ -17,6 +17,7 @@ import tidemark.core.quarantine.TableFailureException;
 import tidemark.node.Complaint;
 import tidemark.node.apply.write.ApplySession;
 import tidemark.node.apply.write.Backends;
+import tidemark.node.cluster.Message;
 import tidemark.node.cluster.QueueEnd;
 import tidemark.node.postgres.Database;
 import tidemark.node.replica.Position;
@@ -207,9 +208,13 @@ final class Lane {
       Channel channel = turn.channels().get(0);
       channel.trouble = Retry.reason(cause);
       channel.restUntilNanos = System.nanoTime() + (channel.strikes > 1 ? FAILURE_REST_NANOS : 0);
-      complaint.warn(
-          channel.trouble, "channel " + channel.id + " cannot go on: " + channel.trouble);
+      warn(channel, " cannot go on: ", channel.trouble);
     }
+  }
+
+  private void warn(Channel channel, String verb, String trouble) {
+    boolean own = !Message.Trouble.isSchemaChange(trouble);
+    complaint.warn(trouble, own ? "channel " + channel.id + verb + trouble : trouble);
   }
 
   /** Tells the channels of a slow turn what it is waiting for. Called from another thread. */
@@ -223,8 +228,7 @@ final class Lane {
         slow.get().reading() ? Optional.empty() : backends.explain(session.backendPid());
     known
         .filter(why -> why.contains(Backends.BLOCKED))
-        .ifPresent(
-            why -> complaint.warn(why, "channel " + slow.get().channels().get(0).id + ": " + why));
+        .ifPresent(why -> warn(slow.get().channels().get(0), ": ", why));
     String reason =
         known.orElse(
             slow.get().reading()

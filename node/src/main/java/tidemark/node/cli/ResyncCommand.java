@@ -47,7 +47,7 @@ import tidemark.node.terminal.ProgressBar;
 final class ResyncCommand implements Callable<Integer> {
   private static final long LOOK_MILLIS = 500;
   private static final Set<Closure.Cause> LASTING =
-      Set.of(Closure.Cause.COPY_FAILED, Closure.Cause.UNSUPPORTED);
+      Set.of(Closure.Cause.COPY_FAILED, Closure.Cause.UNSUPPORTED, Closure.Cause.REPLICA_FAILED);
 
   @Mixin private Locator locator;
 

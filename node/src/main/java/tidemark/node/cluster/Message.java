@@ -12,6 +12,14 @@ public sealed interface Message {
   /** Why a channel is not moving. */
   record Trouble(int channel, String reason) {
     public static final String AWAITS_HANDOVER = "it waits for a row from another channel";
+    public static final String SCHEMA_CHANGE = "a schema change (";
+
+    /**
+     * Such trouble holds up all channels, and is only reported by the one that makes the change.
+     */
+    public static boolean isSchemaChange(String reason) {
+      return reason.startsWith(SCHEMA_CHANGE);
+    }
   }
 
   /** From capture, first: the id of its queues and its attempt. */

@@ -125,7 +125,9 @@ record Hindrance(
     int channel = copy.laggard();
     boolean placed = hub.placer().nodesOf(copy.copy()).containsKey(channel);
     String reason = placed ? copy.trouble(channel).orElse(usual) : "no apply node is connected";
-    return blame(APPLY, channel, on(copy, reason));
+    return Message.Trouble.isSchemaChange(reason)
+        ? blame(APPLY, on(copy, reason))
+        : blame(APPLY, channel, on(copy, reason));
   }
 
   private Optional<Wait> brokenCapture() {

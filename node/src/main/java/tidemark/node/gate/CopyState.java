@@ -257,7 +257,7 @@ public final class CopyState {
     return order > 0 || (order == 0 && finishedBytes() > other.finishedBytes());
   }
 
-  /** The tables and parents that this copy has closed by itself. */
+  /** The tables and parents that this copy has closed by itself, now or lately. */
   public List<QuarantinedRelation> quarantined() {
     return quarantined;
   }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import tidemark.core.gate.Skew;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
+import tidemark.core.quarantine.ClosureHistory;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Closure;
@@ -32,6 +33,7 @@ public final class SiteState {
   private final List<CopyState> copies;
   private final Map<Integer, List<CopyState>> byShard;
   private final Catalogs catalogs;
+  private final ClosureHistory closureHistory = new ClosureHistory();
   private final Signal due = new Signal();
   private final Deque<Sample> history = new ArrayDeque<>();
   private final Map<Integer, CopyState> read = new ConcurrentHashMap<>();
@@ -60,12 +62,11 @@ public final class SiteState {
     return catalogs;
   }
 
-  /** The catalog at an LSN, with what the head or a copy that it reads has quarantined closed. */
-  private Catalog readableAt(Lsn lsn) {
+  /** What the head, or a copy that it reads, has closed by itself. */
+  private List<QuarantinedRelation> quarantined() {
     List<QuarantinedRelation> all = new ArrayList<>(quarantinedOnHead);
     read.values().forEach(copy -> all.addAll(copy.quarantined()));
-    all.removeIf(each -> !lsn.covers(each.since().lsn()));
-    return QuarantinedRelation.closeIn(catalogs.at(lsn).catalog(), all);
+    return all;
   }
 
   public void setQuarantinedOnHead(List<QuarantinedRelation> now) {
@@ -112,8 +113,18 @@ public final class SiteState {
   boolean published(Moment now) {
     Moment before = consistent;
     consistent = now;
+    observeClosures(now);
     catalogs.forgetBelow(now.lsn());
     return isInStep() && !now.equals(before);
+  }
+
+  private void observeClosures(Moment now) {
+    List<QuarantinedRelation> quarantined = quarantined();
+    synchronized (closureHistory) {
+      if (!site.waitsForClosedTables() && (!quarantined.isEmpty() || !closureHistory.isEmpty())) {
+        closureHistory.observe(readableAt(now), recordedWhole(now));
+      }
+    }
   }
 
   boolean isInStep() {
@@ -150,7 +161,18 @@ public final class SiteState {
 
   /** The last moment up to this one at which no table was closed; zero if there was none. */
   public Moment lastWhole(Moment reached) {
-    return readableAt(reached.lsn()).lastWhole(reached);
+    synchronized (closureHistory) {
+      return closureHistory.lastWhole(recordedWhole(reached));
+    }
+  }
+
+  private Moment recordedWhole(Moment reached) {
+    return QuarantinedRelation.lastWhole(reached, quarantined(), lsn -> catalogs.at(lsn).catalog());
+  }
+
+  private Catalog readableAt(Moment moment) {
+    Lsn lsn = moment.lsn();
+    return QuarantinedRelation.closeIn(catalogs.at(lsn).catalog(), lsn, quarantined());
   }
 
   /** What the site may publish once its shards have come this far. */
@@ -168,7 +190,9 @@ public final class SiteState {
 
   /** The tables that are closed at the {@link #frontier}, by name. */
   public Map<String, Closure> closures(Moment frontier) {
-    return readableAt(frontier.lsn()).closuresByName();
+    synchronized (closureHistory) {
+      return closureHistory.dated(readableAt(frontier)).closuresByName();
+    }
   }
 
   /** The number of the active head's turn, which every copy is to take as its fence. */
@@ -213,7 +237,36 @@ public final class SiteState {
   }
 
   public List<String> warnings() {
-    return promoted ? List.of() : List.copyOf(spareFailures.values());
+    List<String> warnings = new ArrayList<>(spareFailures.values());
+    for (CopyState copy : copies) {
+      if (!read.containsValue(copy)) {
+        describe(copy.quarantined())
+            .ifPresent(what -> warnings.add("the spare copy " + copy.copy().name() + " " + what));
+      }
+    }
+    return promoted ? List.of() : warnings;
+  }
+
+  /** Says what a spare would refuse if it took over. */
+  private Optional<String> describe(List<QuarantinedRelation> quarantined) {
+    List<QuarantinedRelation> inForce =
+        quarantined.stream().filter(QuarantinedRelation::isInForce).toList();
+    return inForce.stream()
+        .findFirst()
+        .map(
+            first ->
+                "has closed %s%s: %s"
+                    .formatted(
+                        catalogs.at(Lsn.MAX).catalog().nameOf(first.id()),
+                        inForce.size() > 1 ? " and " + (inForce.size() - 1) + " more" : "",
+                        first.error()));
+  }
+
+  public void spareQuarantined(DatabaseUri spare, List<QuarantinedRelation> quarantined) {
+    describe(head.equals(Optional.of(spare)) ? List.of() : quarantined)
+        .ifPresentOrElse(
+            what -> spareFailures.put(spare, "the spare head " + spare + " " + what),
+            () -> spareFailures.remove(spare));
   }
 
   public Optional<DatabaseUri> head() {

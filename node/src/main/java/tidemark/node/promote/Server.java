@@ -153,7 +153,7 @@ final class Server {
 
   /** The last moment up to this one at which no table was closed; zero if there was none. */
   Moment lastWhole(Moment reach) throws SQLException {
-    return new Revisions(session).readableAt(reach.lsn()).lastWhole(reach);
+    return new Revisions(session).lastWhole(reach);
   }
 
   Published published() throws SQLException {

@@ -114,7 +114,8 @@ final class Survivors {
   /** Fails if that state lies below what readers have seen, or below {@code floor}. */
   void check(Best best, Lsn floor) throws SQLException {
     Lsn needed = floor.max(lowestState(best));
-    if (!best.reach().lsn().covers(needed)) {
+    // Until the fence the site goes on, and may have published more since "best" was found.
+    if (!best.reach().lsn().covers(needed) && !best().reach().lsn().covers(needed)) {
       throw lacking(
           "the copies that answer reach only %s, and the site has been at %s"
               .formatted(best.reach().lsn(), needed),

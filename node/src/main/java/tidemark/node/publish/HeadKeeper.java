@@ -190,6 +190,8 @@ public final class HeadKeeper {
             && spares.have(revision, next, publisher.consistent())
             && session.follow(revision);
     site.setQuarantinedOnHead(session.quarantined());
+    // A site that waits for closed tables also waits for those that its head has just closed.
+    hasTables &= site.publishable(next).covers(next);
     if (!site.canShow(next) || !next.covers(reached)) {
       site.closingIn(reached);
       term.hub().copyAdvanced(site);

@@ -145,21 +145,23 @@ public final class PublishSession {
 
   private Moment published(ResultSet row) throws SQLException {
     Moment consistent = Session.moment(row);
-    if (row.getLong(3) != catalogNumber) {
-      catalogNumber = row.getLong(3);
-      Revisions.Entry entry = new Revisions(session).at(consistent.lsn()).ofSource();
-      Lsn whole = entry.catalog().lastWhole(consistent).lsn();
-      if (site.waitsForClosedTables()
-          && !whole.equals(consistent.lsn())
-          && !whole.equals(lastWhole)) {
-        lastWhole = whole; // The site stops there, though this copy may have passed over it.
-        catalogs.accept(new Revisions(session).at(whole).ofSource());
-      }
-      catalogs.accept(entry);
+    boolean revised = row.getLong(3) != catalogNumber;
+    boolean quarantineChanged = row.getLong("quarantine") != quarantineFingerprint;
+    catalogNumber = row.getLong(3);
+    quarantineFingerprint = row.getLong("quarantine");
+    Revisions revisions = new Revisions(session);
+    if (quarantineChanged) {
+      quarantineListener.accept(new QuarantineTable(session).all());
     }
-    if (row.getLong("quarantine") != quarantineFingerprint) {
-      quarantineFingerprint = row.getLong("quarantine");
-      quarantineListener.accept(new QuarantineTable(session).inForce());
+    if (site.waitsForClosedTables() && (revised || quarantineChanged)) {
+      Lsn whole = revisions.lastWhole(consistent).lsn();
+      if (!whole.equals(consistent.lsn()) && !whole.equals(lastWhole)) {
+        lastWhole = whole; // The site stops there, though this copy may have passed over it.
+        catalogs.accept(revisions.at(whole).ofSource());
+      }
+    }
+    if (revised) {
+      catalogs.accept(revisions.at(consistent.lsn()).ofSource());
     }
     return consistent;
   }

@@ -106,6 +106,7 @@ final class SpareHeads {
           has = next.since();
           site.due().raise();
         }
+        site.spareQuarantined(uri, session.quarantined());
       }
     }
   }

@@ -45,14 +45,15 @@ public final class QuarantineRecovery {
   private static final Duration LONGEST_TRIAL_PAUSE = Duration.ofSeconds(15);
   private static final Duration TRIAL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration FIRST_COPY_PAUSE = Duration.ofSeconds(2);
-  private static final Duration LONGEST_COPY_PAUSE = Duration.ofHours(1);
+  private static final Duration LONGEST_COPY_PAUSE = Duration.ofMinutes(1);
+  private static final Duration HISTORY_KEPT = Duration.ofHours(1);
 
   /** A trial keeps the copy from making schema changes, so it takes only a few relations. */
   private static final int RELATIONS_PER_TRIAL = 16;
 
   private final Term term;
 
-  /** By table. An entry is forgotten when its table has been open for the longest pause. */
+  /** By table. An entry is forgotten when its table has been out of quarantine for long. */
   private final Map<Integer, CopyHistory> histories = new HashMap<>();
 
   private final Map<CopyState, ExponentialBackoff> trials = new HashMap<>();
@@ -67,6 +68,8 @@ public final class QuarantineRecovery {
 
     /** The pause begins when the new copy has ended, however long that takes. */
     boolean underWay;
+
+    long requestedNanos;
   }
 
   public QuarantineRecovery(Term term) {
@@ -80,7 +83,9 @@ public final class QuarantineRecovery {
   private void watch() throws Exception {
     for (; ; Thread.sleep(POLL_MILLIS)) {
       long now = System.nanoTime();
-      histories.values().removeIf(each -> now - each.troubledNanos > LONGEST_COPY_PAUSE.toNanos());
+      histories
+          .values()
+          .removeIf(each -> now - each.troubledNanos > HISTORY_KEPT.toNanos() && !each.underWay);
       for (SiteState site : term.hub().sites()) {
         for (CopyState copy : site.copies()) {
           attendTo(site, copy);
@@ -96,7 +101,9 @@ public final class QuarantineRecovery {
     }
     Catalog source = site.catalogs().at(applied).source();
     List<QuarantinedRelation> quarantined =
-        copy.quarantined().stream().filter(each -> applied.covers(each.since().lsn())).toList();
+        copy.quarantined().stream()
+            .filter(each -> each.isInForce() && each.closes(applied))
+            .toList();
     if (quarantined.stream().allMatch(each -> each.form() == StorageForm.FULL)) {
       trials.remove(copy);
     }
@@ -116,7 +123,8 @@ public final class QuarantineRecovery {
         (id, history) -> {
           if (history.underWay && !source.closed().containsKey(id)) {
             history.underWay = false;
-            history.backoff.tried(System.nanoTime());
+            history.troubledNanos = System.nanoTime();
+            history.backoff.tried(history.requestedNanos, System.nanoTime());
           }
         });
     boolean trialDue = !trials.containsKey(copy) || trials.get(copy).isDue(System.nanoTime());
@@ -143,6 +151,7 @@ public final class QuarantineRecovery {
     Collections.shuffle(reduced);
     Set<Integer> sample =
         Set.copyOf(reduced.subList(0, Math.min(reduced.size(), RELATIONS_PER_TRIAL)));
+    long started = System.nanoTime();
     Set<Integer> restorable = sample.isEmpty() ? Set.of() : restorable(scope, copy, sample);
     if (!sample.isEmpty() && restorable.isEmpty()) {
       trials
@@ -150,7 +159,7 @@ public final class QuarantineRecovery {
               copy,
               unused ->
                   new ExponentialBackoff(FIRST_TRIAL_PAUSE, LONGEST_TRIAL_PAUSE, System.nanoTime()))
-          .tried(System.nanoTime());
+          .tried(started, System.nanoTime());
     }
     return due.stream()
         .filter(each -> each.form() == StorageForm.FULL || restorable.contains(each.id()))
@@ -174,7 +183,10 @@ public final class QuarantineRecovery {
     if (relations.isEmpty()) {
       return;
     }
-    relations.forEach(each -> histories.get(each.id()).underWay = true);
+    for (QuarantinedRelation each : relations) {
+      histories.get(each.id()).underWay = true;
+      histories.get(each.id()).requestedNanos = System.nanoTime();
+    }
     Optional<Recopying> recopying =
         Source.of(term.config()).recopying(scope, term.hub().setup().slot());
     if (recopying.isEmpty()) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
-import tidemark.core.schema.Catalog;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.Copy;
@@ -100,14 +99,10 @@ public final class Preflight {
         checkSlot(scope, setup.get());
         return;
       }
-      Optional<Catalog> catalog = checkSource(scope, stored.isPresent());
+      // A table that the replica cannot create does not stop a start: only "check" refuses that.
+      checkSource(scope, stored.isPresent());
       List<Problem> onReplica = problemsOf(installation);
       onReplica.forEach(found -> problems.add(about(config.copies().get(0), found)));
-      if (catalog.isPresent() && onReplica.isEmpty() && stored.isEmpty()) {
-        installation.fitness().tryTypes(catalog.get()).errors().stream()
-            .map(found -> about(config.copies().get(0), found))
-            .forEach(problems::add);
-      }
       Preparation.firstCopies(config).stream().skip(1).forEach(copy -> checkShard(scope, copy));
       config.sites().forEach(site -> problems.addAll(new SiteLocaleCheck(site).problems()));
     } catch (SQLException e) {
@@ -148,16 +143,14 @@ public final class Preflight {
   /**
    * {@code mayHaveSlot}: we may have been here before, and be using the last free slot ourselves.
    */
-  private Optional<Catalog> checkSource(Scope scope, boolean mayHaveSlot) {
+  private void checkSource(Scope scope, boolean mayHaveSlot) {
     try {
       Source.Inspection found = source.inspect(scope, mayHaveSlot);
       sourceEncoding = Optional.of(found.encoding());
       problems.addAll(found.problems());
       problems.addAll(Preparation.planner(config).problems(found.catalog().tables()));
-      return Optional.of(found.catalog());
     } catch (IOException | SQLException e) {
       failed(e, source.cannotUse(e));
-      return Optional.empty();
     }
   }
 

@@ -18,11 +18,13 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidemark.lab.product.fixture.Commands;
 import tidemark.lab.product.fixture.Copies;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.product.fixture.SteadyWriter;
+import tidemark.lab.rig.Child;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
@@ -43,13 +45,14 @@ class QuarantineTest {
       CREATE TABLE postings PARTITION OF ledger FOR VALUES FROM (0) TO (MAXVALUE);
       ALTER TABLE postings ALTER note SET STORAGE EXTERNAL;
       INSERT INTO ledger SELECT k, 0, repeat('x', 3000) FROM generate_series(1, 40) k;
-      CREATE TABLE full_page (%s); INSERT INTO full_page DEFAULT VALUES;
+      CREATE FUNCTION twice(v int) RETURNS int IMMUTABLE LANGUAGE sql RETURN 2 * v;
+      CREATE TABLE early (k int PRIMARY KEY, d int GENERATED ALWAYS AS (twice(k)) STORED);
+      INSERT INTO early SELECT generate_series(1, 10);
       CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE moods (k int PRIMARY KEY, m mood);
       CREATE TABLE indexed (k int PRIMARY KEY, v int);
       CREATE TABLE orders (k int PRIMARY KEY);
       CREATE TABLE names (t regclass PRIMARY KEY); INSERT INTO names VALUES ('orders')
-      """
-          .formatted(FULL_ROW);
+      """;
 
   /** Each transaction keeps the sum of the ledger equal to the number of witnesses. */
   private static final String POSTING =
@@ -58,9 +61,13 @@ class QuarantineTest {
   @SideBySide
   @Test
   void onOneServer() {
-    try (Replication replication = Replication.between(source(), Servers.newDatabase())) {
+    Database source = source();
+    source.execute(
+        "CREATE TABLE full_page (" + FULL_ROW + "); INSERT INTO full_page DEFAULT VALUES");
+    try (Replication replication = Replication.between(source, Servers.newDatabase())) {
       Scenario scenario = new Scenario(replication, List.of(replication.replica()));
-      scenario.run(() -> {});
+      scenario.aRowThatDoesNotFit();
+      scenario.run();
     }
   }
 
@@ -72,18 +79,85 @@ class QuarantineTest {
       replication.catchUp();
       Copies.awaitFollowing(replication.cluster());
       List<Database> copies = site.copies().stream().map(Site.Server::database).toList();
-      new Scenario(replication, copies)
-          .run(
-              () -> {
-                Site.Server lost = site.copiesOf(0).get(1);
-                lost.wipe();
-                eventually(
-                    () ->
-                        assertThat(refusal(lost.database(), "TABLE tidemark.progress")).isEmpty());
-                Copies.awaitFollowing(replication.cluster());
-                assertThat(lost.database().rows("TABLE tidemark.quarantined")).isNotEmpty();
-              });
+      assertThat(copies)
+          .as("also those that were built from a peer")
+          .allMatch(copy -> copy.rows("TABLE tidemark.quarantined").size() == 1);
+      new Scenario(replication, copies).run();
     }
+  }
+
+  @SideBySide
+  @Test
+  void oneSiteWaitsAndAnotherIsPromotedWithoutTheTable() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE moods (k int PRIMARY KEY, m mood)",
+        "CREATE TABLE witness (k serial PRIMARY KEY)");
+    Database waiting = Servers.newDatabase();
+    Database promoted = Servers.newDatabase();
+    try (Replication replication =
+        Replication.between(
+            source,
+            Servers.newDatabase(),
+            cluster ->
+                cluster
+                    .set("sites.waiting.replica", waiting.uri())
+                    .set("sites.waiting.on-closed-table", "wait")
+                    .set("sites.promoted.replica", promoted.uri()))) {
+      replication.assertSameAfter("INSERT INTO witness DEFAULT VALUES");
+      for (Database site : List.of(waiting, promoted)) {
+        awaitWitnesses(site, 1);
+        site.execute("ALTER TYPE mood RENAME VALUE 'calm' TO 'other'");
+      }
+      source.execute(
+          "INSERT INTO moods VALUES (1, 'calm'); INSERT INTO witness DEFAULT VALUES",
+          "INSERT INTO witness DEFAULT VALUES");
+      awaitWitnesses(promoted, 3);
+      eventually(
+          () ->
+              assertThat(replication.run().log().split("copied 1 rows of public.moods", -1))
+                  .hasSizeGreaterThan(2));
+      assertThat(waiting.rows("TABLE witness")).as("through two new copies").hasSize(1);
+
+      Child promotion =
+          replication.cluster().command("promote", "--yes", "--source-lost", "--site=promoted");
+      Commands.finish(promotion, 0);
+      assertThat(promotion.log()).contains("public.moods");
+      assertThat(refusal(promoted, "TABLE moods")).isEqualTo("42P01");
+      assertThat(promoted.rows("TABLE witness")).hasSize(3);
+
+      waiting.execute("ALTER TYPE mood RENAME VALUE 'other' TO 'calm'");
+      awaitWitnesses(waiting, 3);
+      assertThat(waiting.rows("TABLE moods")).containsExactly("1|calm");
+      replication.awaitOpen();
+
+      aFailureThatNoClosingGetsAroundIsNotBlamedOnAChannel(replication);
+    }
+  }
+
+  private static void aFailureThatNoClosingGetsAroundIsNotBlamedOnAChannel(
+      Replication replication) {
+    replication
+        .replica()
+        .execute(
+            "CREATE FUNCTION no_space() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE disk_full; END $$",
+            "CREATE EVENT TRIGGER no_space ON ddl_command_start EXECUTE FUNCTION no_space()",
+            "ALTER EVENT TRIGGER no_space ENABLE ALWAYS");
+    replication.source().execute("ALTER TABLE moods ADD extra int");
+    replication.assertStoppedBecause("public.moods) fails on the replica", "disk_full");
+    for (int look = 0; look < 3; look++) {
+      assertThat(replication.cluster().status().path("summary").asText())
+          .contains("fails on the replica")
+          .doesNotContain("channel", "being made");
+    }
+    assertThat(replication.replica().rows("TABLE tidemark.quarantined")).isEmpty();
+    replication.replica().execute("DROP EVENT TRIGGER no_space");
+    replication.assertSame();
+  }
+
+  private static void awaitWitnesses(Database site, int count) {
+    eventually(() -> assertThat(refusal(site, "TABLE witness")).isEmpty());
+    eventually(() -> assertThat(site.rows("TABLE witness")).hasSize(count));
   }
 
   /** The oldest release leaves generated columns to the replica. */
@@ -95,8 +169,8 @@ class QuarantineTest {
 
   /** {@code copies} hold the rows; the replication's replica is the server that readers use. */
   private record Scenario(Replication replication, List<Database> copies) {
-    void run(Runnable whileTablesAreClosed) {
-      replication.catchUp();
+    void run() {
+      assertClosed("twice(integer) does not exist", "early");
       AtomicBoolean done = new AtomicBoolean();
       CompletableFuture<Void> auditor =
           CompletableFuture.runAsync(() -> audit(done), task -> new Thread(task).start());
@@ -105,11 +179,11 @@ class QuarantineTest {
               replication.source(),
               Duration.ofMillis(5),
               random -> POSTING.formatted(1 + random.nextInt(20)))) {
-        aRowThatDoesNotFit();
         missingRows();
         rejectedValues();
         anIndexThatFails();
-        whatCannotBeCreated(whileTablesAreClosed);
+        whatCannotBeCreated();
+        storageThatSomeoneDropped();
         writer.requireAlive();
       } finally {
         done.set(true);
@@ -120,14 +194,12 @@ class QuarantineTest {
     }
 
     /** In the first copy, and again later. */
-    private void aRowThatDoesNotFit() {
-      assertClosed("row is too big", "full_page");
-      replication.source().execute("DELETE FROM full_page");
-      awaitOpen("full_page");
-      replication.source().execute("INSERT INTO full_page DEFAULT VALUES");
+    void aRowThatDoesNotFit() {
       assertClosed("row is too big", "full_page");
       replication.source().execute("TRUNCATE full_page");
       awaitOpen("full_page");
+      replication.source().execute("INSERT INTO full_page DEFAULT VALUES");
+      assertClosed("row is too big", "full_page");
       replication.source().execute("DROP TABLE full_page");
     }
 
@@ -171,16 +243,15 @@ class QuarantineTest {
       }
     }
 
-    private void whatCannotBeCreated(Runnable whileClosed) {
+    private void whatCannotBeCreated() {
       String twice = "CREATE FUNCTION twice(v int) RETURNS int IMMUTABLE LANGUAGE sql RETURN 2 * v";
       Database front = replication.replica();
       // On shards the name is taken on the head, and the type's name on the copies.
-      front.execute("CREATE TABLE taken (mine text)");
+      front.execute("CREATE VIEW taken AS SELECT 7 AS k");
       onCopies(copy -> "CREATE TYPE colour AS ENUM ('red', 'blue')");
       replication
           .source()
           .execute(
-              twice,
               """
               CREATE TABLE innocent (k int PRIMARY KEY); INSERT INTO innocent VALUES (1);
               CREATE TABLE generated (k int PRIMARY KEY, d int GENERATED ALWAYS AS (twice(k)) STORED);
@@ -194,6 +265,7 @@ class QuarantineTest {
       assertClosed("twice(integer) does not exist", "generated");
       assertClosed("\"colour\" already exists", "all_colours", "colours WHERE k = 1");
       awaitLogged("closed public.taken");
+      assertThat(front.rows("TABLE taken")).as("the user's own view").containsExactly("7");
       assertThat(front.rows("TABLE innocent")).hasSize(1);
 
       replication
@@ -203,12 +275,20 @@ class QuarantineTest {
       assertThat(replication.run().log())
           .as("no copy is made while the table cannot be created")
           .doesNotContain("copying table public.generated");
-      whileClosed.run();
 
-      front.execute("DROP TABLE taken");
+      front.execute("DROP VIEW taken");
       onCopies(copy -> twice);
       onCopies(copy -> "DROP TYPE IF EXISTS colour");
-      awaitOpen("generated", "taken WHERE k = 1", "colours");
+      awaitOpen("early", "generated", "taken WHERE k = 1", "colours");
+    }
+
+    private void storageThatSomeoneDropped() {
+      onCopies(copy -> "DROP TABLE " + currentTable(copy, "innocent"));
+      replication.replica().execute("DROP VIEW moods");
+      replication
+          .source()
+          .execute("INSERT INTO innocent VALUES (2); ALTER TABLE moods RENAME m TO n");
+      awaitOpen("innocent", "moods");
     }
 
     private void onCopies(Function<Database, String> statement) {
@@ -224,7 +304,15 @@ class QuarantineTest {
             .isEqualTo("40001");
       }
       assertThat(refusal(replication.replica(), "TABLE witness")).isEmpty();
-      awaitLogged(error);
+      String name = "public." + tables[0].split(" ", -1)[0];
+      eventually(
+          () ->
+              assertThat(replication.cluster().status().path("closed").path("tables"))
+                  .anySatisfy(
+                      table -> {
+                        assertThat(table.path("name").asText()).isEqualTo(name);
+                        assertThat(table.path("reason").asText()).contains(error);
+                      }));
     }
 
     private void awaitLogged(String... words) {

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.log.Moment;
+import tidemark.node.cluster.Message;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.replica.Replica;
@@ -40,7 +41,8 @@ public final class Backends {
   /** Why one of our server processes is slow, if a lock or a schema change is the cause. */
   public Optional<String> explain(int pid) throws SQLException {
     List<String> holders = session.texts(BLOCKERS, pid, pid);
-    Optional<String> change = barriers.making().map(what -> "a schema change (" + what + ") is ");
+    Optional<String> change =
+        barriers.making().map(what -> Message.Trouble.SCHEMA_CHANGE + what + ") is ");
     if (holders.isEmpty()) {
       return change.map(subject -> subject + "being made");
     }

@@ -64,10 +64,16 @@ public final class Handovers implements AutoCloseable {
   /** Also brings the row's large values to the copy that {@code own} is connected to. */
   synchronized Optional<Tuple> fetch(long handover, Session own) {
     failedNanos.values().removeIf(then -> System.nanoTime() - then > AVOID_NANOS);
-    return others.stream()
-        .filter(copy -> !failedNanos.containsKey(copy))
-        .flatMap(copy -> fetch(copy, handover, own).stream())
-        .findFirst();
+    Optional<Tuple> lost = Optional.empty();
+    for (Copy copy : others) {
+      Optional<Tuple> row =
+          failedNanos.containsKey(copy) ? Optional.empty() : fetch(copy, handover, own);
+      if (row.filter(found -> found.columns() > 0).isPresent()) {
+        return row;
+      }
+      lost = lost.or(() -> row); // Another copy of that shard may have the row.
+    }
+    return lost;
   }
 
   private Optional<Tuple> fetch(Copy copy, long handover, Session own) {

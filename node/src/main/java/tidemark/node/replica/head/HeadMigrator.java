@@ -49,7 +49,7 @@ final class HeadMigrator {
   }
 
   /**
-   * Does nothing if the head has a later catalog.
+   * A head that has a later catalog keeps that.
    *
    * @param goal at least {@link Reached#ALL_BUT_DROPS}
    * @param retry whether to try the quarantined relations again
@@ -57,6 +57,11 @@ final class HeadMigrator {
   Reached follow(Revisions.Entry revision, Reached goal, boolean retry) throws SQLException {
     Optional<Stored> older = storedUpTo(revision.since());
     if (older.isEmpty()) {
+      if (retry) {
+        // A site that waits for the quarantined relations stays below the catalog that has them.
+        Stored later = storedUpTo(Lsn.MAX).orElseThrow();
+        follow(new Revisions.Entry(0, later.since(), later.source()), Reached.ALL, true);
+      }
       return Reached.ALL;
     }
     Stored stored = older.get();

@@ -138,13 +138,23 @@ public final class HeadSession {
 
   private boolean advance(Revisions.Entry revision, Reached goal) throws SQLException {
     boolean retry = !quarantined.isEmpty() && retries.isDue(System.nanoTime());
-    boolean has = has(revision, goal);
-    if (has && !retry) {
+    if (has(revision, goal) && !retry) {
       return true;
     }
-    if (retry) {
-      retries.tried(System.nanoTime());
+    long started = System.nanoTime();
+    try {
+      migrate(revision, goal, retry);
+      return has(revision, goal);
+    } finally {
+      if (quarantined.isEmpty()) {
+        retries = newRetries();
+      } else if (retry) {
+        retries.tried(started, System.nanoTime());
+      }
     }
+  }
+
+  private void migrate(Revisions.Entry revision, Reached goal, boolean retry) throws SQLException {
     session.impatient(SILENCE).execute("BEGIN; " + Eviction.SHORT_SPELL);
     HeadMigrator migrator = new HeadMigrator(session, layout);
     Scope evicting = eviction.clearWayFor(session);
@@ -155,18 +165,16 @@ public final class HeadSession {
       session.impatient(silence).execute("COMMIT");
     } catch (SQLException e) {
       if (!Database.isLockWait(e)) {
-        throw Database.isAway(e) ? e : Barriers.cannotFollow("a schema change on its head", e);
+        throw Database.isAway(e) ? e : Barriers.cannotFollow("on the head", e);
       }
       session.impatient(silence).execute("ROLLBACK");
       eviction.blocked(session, migrator.attempted());
-      return has;
+      return;
     }
     if (now == Reached.ALL) {
       eviction.succeeded();
     }
     reached.merge(now, revision.since(), Lsn::max);
-    retries = quarantined.isEmpty() ? newRetries() : retries;
-    return has(revision, goal);
   }
 
   private boolean has(Revisions.Entry revision, Reached goal) {

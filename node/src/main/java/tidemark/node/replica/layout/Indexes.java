@@ -85,13 +85,13 @@ public final class Indexes {
    * without any of them too.
    */
   public boolean dropThoseThatFail(TrialWrite write) throws SQLException {
-    List<Built> all = new ArrayList<>(built(layout.current()));
-    all.addAll(built(layout.undo()));
-    if (all.isEmpty()) {
+    if (layout.table().indexes().isEmpty()
+        && !tablesWithAny(session).contains(layout.table().id())) {
       return false;
     }
     session.execute("LOCK " + layout.versions());
-    // Another worker may have dropped some while this one waited for the lock.
+    List<Built> all = new ArrayList<>(built(layout.current()));
+    all.addAll(built(layout.undo()));
     if (tryWithout(all, write).isPresent()) {
       return false;
     }

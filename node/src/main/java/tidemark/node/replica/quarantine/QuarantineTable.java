@@ -23,11 +23,9 @@ public record QuarantineTable(Session session) {
   /** An error can quote a value of any length. */
   private static final int ERROR_CHARACTERS = 500;
 
-  /** An SQL expression whose value changes whenever {@link #inForce} does. */
+  /** An SQL expression whose value changes whenever {@link #all} does. */
   public static final String FINGERPRINT =
-      "(SELECT coalesce(sum(hashtext(q::text)), 0) FROM tidemark_data.quarantine q WHERE "
-          + IN_FORCE
-          + ")";
+      "(SELECT coalesce(sum(hashtext(q::text)), 0) FROM tidemark_data.quarantine q)";
 
   public static String installScript() {
     return Sql.load(QuarantineTable.class, "quarantine.sql");
@@ -39,13 +37,17 @@ public record QuarantineTable(Session session) {
 
   /** The catalog that the server had at the LSN, with what was then in quarantine closed. */
   public Catalog closeIn(Catalog catalog, Lsn lsn) throws SQLException {
-    return QuarantinedRelation.closeIn(
-        catalog, where("_tm_from <= %1$d AND _tm_to > %1$d".formatted(lsn.bits())));
+    return QuarantinedRelation.closeIn(catalog, lsn, all());
+  }
+
+  /** Also those that have ended, as long as the server could go back to before that. */
+  public List<QuarantinedRelation> all() throws SQLException {
+    return where("true");
   }
 
   private List<QuarantinedRelation> where(String condition) throws SQLException {
     return session.list(
-        "SELECT relation, _tm_from, (extract(epoch FROM noticed) * 1000000)::int8, form, error"
+        "SELECT relation, _tm_from, (extract(epoch FROM noticed) * 1000000)::int8, form, error, _tm_to"
             + " FROM tidemark_data.quarantine WHERE "
             + condition
             + " ORDER BY _tm_from, relation",
@@ -53,6 +55,7 @@ public record QuarantineTable(Session session) {
             new QuarantinedRelation(
                 row.getInt(1),
                 new Moment(new Lsn(row.getLong(2)), row.getLong(3)),
+                new Lsn(row.getLong(6)),
                 StorageForm.valueOf(row.getString(4)),
                 row.getString(5)));
   }
@@ -104,12 +107,15 @@ public record QuarantineTable(Session session) {
   public void end(Collection<Integer> relations, Lsn commit) throws SQLException {
     if (!relations.isEmpty()) {
       session.call(
-          "DELETE FROM tidemark_data.quarantine WHERE _tm_to < (SELECT collected FROM tidemark_data.shard);"
-              + " UPDATE tidemark_data.quarantine SET _tm_to = ? WHERE relation = ANY (?) AND "
-              + IN_FORCE,
+          "UPDATE tidemark_data.quarantine SET _tm_to = ? WHERE relation = ANY (?) AND " + IN_FORCE,
           commit.bits(),
           array(relations));
     }
+  }
+
+  /** Forgets those that ended at or below an LSN that the copy will never go back beyond. */
+  public void forgetEnded(Lsn bound) throws SQLException {
+    session.call("DELETE FROM tidemark_data.quarantine WHERE _tm_to <= ?", bound.bits());
   }
 
   /** For a head, which has no old storage to go back to. */

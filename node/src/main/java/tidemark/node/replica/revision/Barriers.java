@@ -208,7 +208,7 @@ public final class Barriers {
   public static SQLException cannotFollow(String command, SQLException failure) {
     Problem problem =
         new Problem(
-            "the replica cannot follow " + command,
+            "a schema change (" + command + ") fails on the replica",
             Database.firstLine(failure),
             "Fix this error on the replica. Tidemark then goes on by itself.");
     return new SQLException(problem.toString(), failure.getSQLState(), failure);

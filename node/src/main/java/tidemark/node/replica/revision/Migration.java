@@ -209,6 +209,7 @@ final class Migration {
   }
 
   private boolean isSmall(Layout layout) throws SQLException {
-    return session.holds("SELECT pg_table_size(?::regclass) <= ?", layout.current(), SMALL_BYTES);
+    return session.holds(
+        "SELECT pg_table_size(to_regclass(?)) <= ?", layout.current(), SMALL_BYTES);
   }
 }

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
+import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.revision.Revision;
 import tidemark.core.schema.Catalog;
@@ -72,6 +74,12 @@ public final class Revisions {
   /** The same as readers find it: with the relations that were in quarantine closed too. */
   public Catalog readableAt(Lsn lsn) throws SQLException {
     return new QuarantineTable(session).closeIn(at(lsn).source(), lsn);
+  }
+
+  /** The last moment up to this one at which no table was closed; zero if there was none. */
+  public Moment lastWhole(Moment reached) throws SQLException {
+    return QuarantinedRelation.lastWhole(
+        reached, new QuarantineTable(session).all(), lsn -> at(lsn).source());
   }
 
   /** The tables of this entry that a later revision has closed, emptied or described otherwise. */
@@ -250,6 +258,9 @@ public final class Revisions {
       session.execute(EXCLUSIVELY);
       Retirement.Left left =
           Retirement.sweep(session, latest().catalog(), retired, LockBudget.tablesOnCopy(session));
+      if (left == Retirement.Left.NOTHING) {
+        new QuarantineTable(session).forgetEnded(retired);
+      }
       session.execute(left == Retirement.Left.NOTHING ? afterTheLast + "; COMMIT" : "COMMIT");
       return left;
     } catch (SQLException e) {

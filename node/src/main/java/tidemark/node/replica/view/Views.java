@@ -204,6 +204,13 @@ public final class Views {
       List<Integer> numbers = old.columns().stream().map(Shown::number).toList();
       aside.add(FormerViews.setAside(each.getKey(), old.schema(), old.name(), numbers));
     }
+    // Or else a user's own view of that name would be replaced.
+    after.forEach(
+        (id, view) -> {
+          if (!before.containsKey(id) || !before.get(id).qualified().equals(view.qualified())) {
+            aside.add("SELECT tidemark_data.require_free(" + Sql.literal(view.qualified()) + ")");
+          }
+        });
     aside.addAll(inPlace);
     session.execute(String.join(";\n", aside));
   }

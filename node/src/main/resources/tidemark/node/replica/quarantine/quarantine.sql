@@ -23,3 +23,10 @@ BEGIN
   RETURN true;
 END $$;
 GRANT EXECUTE ON FUNCTION tidemark.complete TO PUBLIC;
+
+CREATE FUNCTION tidemark_data.require_free(name text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF to_regclass(name) IS NOT NULL THEN
+    RAISE 'the name % is taken on the replica; rename or drop what has it', name USING ERRCODE = '42P07';
+  END IF;
+END $$;
