@@ -97,6 +97,15 @@ public final class Tuple {
     return sum;
   }
 
+  /** The length of the values that are too short to become a {@link LargeValue}, together. */
+  public long smallValueBytes() {
+    return IntStream.range(0, columns())
+        .filter(this::hasValue)
+        .mapToLong(column -> to(column) - from(column))
+        .filter(length -> length < LargeValue.LEAST_BYTES)
+        .sum();
+  }
+
   /** This row, with references in place of the values in the given columns. */
   public Tuple referringTo(Map<Integer, LargeValue> values) {
     ByteWriter out = new ByteWriter(256).int16(columns());

@@ -51,7 +51,7 @@ public sealed interface Event {
   }
 
   /** Stands for a change that is too large to read, or has a value without a UTF-8 form. */
-  record Undecodable(Context context, int table, Lsn at, Closure.Cause cause) implements Content {}
+  record Undecodable(Context context, int table, Closure.Cause cause) implements Content {}
 
   record Truncate(Context context, Lsn at, List<Integer> tables) implements Content {}
 

@@ -47,6 +47,14 @@ public final class Fragmenter implements Iterator<Event> {
     inNewRow.addAll(row.largeValues());
   }
 
+  /** Whether what is left of each of the change's rows, without its large values, is this short. */
+  public static boolean shrinksTo(Event.Row change, long bytes) {
+    Optional<Tuple> before =
+        change instanceof Event.Update update ? update.before() : Optional.empty();
+    return change.row().smallValueBytes() <= bytes
+        && before.map(Tuple::smallValueBytes).orElse(0L) <= bytes;
+  }
+
   private Tuple withReferences(Tuple row) {
     Map<Integer, LargeValue> references = new HashMap<>();
     for (int column = 0; column < row.columns(); column++) {

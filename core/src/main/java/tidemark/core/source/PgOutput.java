@@ -189,7 +189,7 @@ public final class PgOutput {
       case 'U' -> update(context, at, in);
       case 'D' -> new Event.Delete(context, in.int32(), tuple(in.int8(), "KO", in));
       case 'T' -> truncate(context, at, in);
-      case OVERSIZED -> new Event.Undecodable(context, in.int32(), at, Closure.Cause.ROW_TOO_LARGE);
+      case OVERSIZED -> new Event.Undecodable(context, in.int32(), Closure.Cause.ROW_TOO_LARGE);
       case 'R' -> relation(context, in);
       default -> throw in.corrupt("its tag is unknown: " + tag);
     };

@@ -27,7 +27,7 @@ record RowTranscoder(SourceEncoding encoding) {
     return converted.orElseGet(
         () ->
             new Event.Undecodable(
-                change.context(), change.table(), at, Closure.Cause.UNDECODABLE_VALUE));
+                change.context(), change.table(), Closure.Cause.UNDECODABLE_VALUE));
   }
 
   private Optional<Tuple> convert(Tuple row) {

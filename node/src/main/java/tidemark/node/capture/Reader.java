@@ -12,6 +12,7 @@ import tidemark.core.ProblemException;
 import tidemark.core.capture.Release;
 import tidemark.core.log.LargeValue;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.Closure;
 import tidemark.core.source.Event;
 import tidemark.core.source.Fragmenter;
 import tidemark.core.source.PgOutput;
@@ -133,7 +134,13 @@ final class Reader {
     int growth = encoding instanceof SourceEncoding.Mapped ? SourceEncoding.MAX_GROWTH : 1;
     if (message.length >= LargeValue.LEAST_BYTES / growth
         && event.orElse(null) instanceof Event.Row row) {
-      feed(new Fragmenter(row), stream, release);
+      if (Fragmenter.shrinksTo(row, RowParser.LARGEST_UNFRAGMENTED_BYTES)) {
+        feed(new Fragmenter(row), stream, release);
+      } else {
+        free =
+            pacer.accept(
+                new Event.Undecodable(row.context(), row.table(), Closure.Cause.ROW_TOO_LARGE));
+      }
     } else if (event.isPresent()) {
       free = pacer.accept(event.get());
     }

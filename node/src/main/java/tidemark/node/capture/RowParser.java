@@ -23,6 +23,23 @@ final class RowParser implements Source.Rows {
   /** What a tuple takes on the heap beside its bytes, roughly. */
   private static final int ROW_OVERHEAD_BYTES = 64;
 
+  /**
+   * The most that a row's values may take beside those that travel in fragments. The rest of a row
+   * is copied several times on its way.
+   */
+  static final long LARGEST_UNFRAGMENTED_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+  /** A row is above {@link #LARGEST_UNFRAGMENTED_BYTES}. */
+  static final class TooManyValuesException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    TooManyValuesException() {
+      super(
+          "A row's values of less than 2 MB take more than the %d MB that Tidemark's heap has room for. Shorten the row, or set TIDEMARK_OPTS=-Xmx4g."
+              .formatted(LARGEST_UNFRAGMENTED_BYTES >> 20));
+    }
+  }
+
   interface Taker {
     void take(Load piece) throws IOException;
   }
@@ -80,7 +97,8 @@ final class RowParser implements Source.Rows {
   }
 
   /** Leaves the large values where they are, null in the tuple, and notes them by column. */
-  private Tuple parse(byte[] bytes, int from, int to, Map<Integer, Large> large) {
+  private Tuple parse(byte[] bytes, int from, int to, Map<Integer, Large> large)
+      throws TooManyValuesException {
     ByteWriter out =
         new ByteWriter(Math.min(to - from, Fragment.MAX_BYTES) + 5 * columns + 2).int16(columns);
     for (int column = 0, start = from, end = from; column < columns; end++) {
@@ -94,6 +112,8 @@ final class RowParser implements Source.Rows {
       }
       if (isNull || length >= LargeValue.LEAST_BYTES) {
         out.int8('n');
+      } else if (out.size() + length > LARGEST_UNFRAGMENTED_BYTES) {
+        throw new TooManyValuesException();
       } else {
         out.int8('t').int32(length).bytes(bytes, start, length);
       }

@@ -234,6 +234,8 @@ final class TableRecopy {
         backOff(
             "its copy was given up and will start over, because " + stalled.getMessage(),
             LONGEST_BACKOFF);
+      } else if (e.getCause() instanceof RowParser.TooManyValuesException tooLarge) {
+        failed(context, new SQLException(tooLarge.getMessage(), "54000", tooLarge));
       } else if (e.getCause() instanceof SQLException refused) {
         failed(context, refused);
       } else {

@@ -13,15 +13,19 @@ import tidemark.lab.rig.Postgres;
 
 /** Nothing that a user of the source writes is too large for capture to get past it. */
 class OversizedMessageTest {
-  /** The heap is small to keep the test short: {@code huge()} is as large as all of it. */
+  /** The heap is small to keep the test short: a message fills all of it, and a row half. */
   private static final String HEAP = "-Xmx160m";
 
   private static final String SCHEMA =
       """
-      CREATE FUNCTION huge() RETURNS text LANGUAGE sql AS $$ SELECT repeat(repeat('x', 1024), 160 * 1024) $$;
+      CREATE FUNCTION megabytes(n int) RETURNS text LANGUAGE sql AS $$ SELECT repeat(repeat('x', 1024), n * 1024) $$;
       CREATE TABLE bystander (k serial PRIMARY KEY);
-      CREATE TABLE copied (k int PRIMARY KEY, v text); INSERT INTO copied VALUES (1, huge());
-      CREATE TABLE streamed (k int PRIMARY KEY, v text)
+      CREATE TABLE copied (k int PRIMARY KEY, v text); INSERT INTO copied VALUES (1, megabytes(80));
+      CREATE TABLE streamed (k int PRIMARY KEY, v text);
+      DO $$ BEGIN
+        EXECUTE format('CREATE TABLE wide (k int PRIMARY KEY, %s)', (
+          SELECT string_agg(format('c%s text DEFAULT repeat(repeat(''x'', 1000), 2000)', n), ', ') FROM generate_series(1, 35) n));
+      END $$
       """;
 
   @Test
@@ -33,10 +37,12 @@ class OversizedMessageTest {
       try (Replication replication =
           Replication.between(source, Servers.newDatabase(), node -> node.jvmOption(HEAP))) {
         replication.catchUp();
-        sendHugeMessages(replication);
+        assertClosed(replication, "copied", "A row takes 80 MB");
+        source.execute("UPDATE copied SET v = 'short'");
         sendAHugeMessageIntoABacklog(replication);
+        sendHugeMessages(replication);
         sendALargeNotice(replication);
-        sendAHugeRow(replication);
+        sendHugeRows(replication);
       }
     }
   }
@@ -47,16 +53,23 @@ class OversizedMessageTest {
     replication
         .source()
         .execute(
-            "SELECT pg_logical_emit_message(false, huge(), '')",
-            "SELECT pg_logical_emit_message(true, %s, huge()); INSERT INTO bystander DEFAULT VALUES"
+            "SELECT pg_logical_emit_message(false, megabytes(160), '')",
+            "SELECT pg_logical_emit_message(true, %s, megabytes(160)); INSERT INTO bystander DEFAULT VALUES"
                 .formatted(forged),
-            "SELECT pg_logical_emit_message(true, %s, repeat('x', 1 << 20))".formatted(forged));
+            "SELECT pg_logical_emit_message(true, %s, megabytes(1))".formatted(forged));
     assertGoesOn(replication);
   }
 
+  /**
+   * It comes first: decoders are not used if they would have to reread much more than they gain.
+   */
   private static void sendAHugeMessageIntoABacklog(Replication replication) {
     replication.run().kill();
-    replication.source().execute("SELECT pg_logical_emit_message(false, 'other', huge())");
+    replication
+        .source()
+        .execute(
+            "SELECT pg_logical_emit_message(false, 'other', megabytes(160))",
+            "INSERT INTO bystander DEFAULT VALUES");
     replication.run().restart();
     assertGoesOn(replication);
     assertThat(replication.run().log()).contains("decoding a backlog");
@@ -79,21 +92,26 @@ class OversizedMessageTest {
         .containsExactly("5000");
   }
 
-  private static void sendAHugeRow(Replication replication) {
-    replication.source().execute("INSERT INTO streamed VALUES (1, 'fine'), (2, huge())");
+  private static void sendHugeRows(Replication replication) {
+    replication
+        .source()
+        .execute(
+            "INSERT INTO streamed VALUES (1, 'fine'), (2, megabytes(80))",
+            "INSERT INTO wide (k) VALUES (1)");
     assertGoesOn(replication);
-    assertThat(refusal(replication.replica(), "TABLE copied")).isEqualTo("40001");
-    assertThat(refusal(replication.replica(), "TABLE streamed")).isEqualTo("40001");
+    assertClosed(replication, "streamed", "A row takes 80 MB");
+    assertClosed(replication, "wide", "values of less than 2 MB");
+    replication.source().execute("DELETE FROM streamed WHERE k = 2", "DELETE FROM wide");
+    replication.awaitOpen();
+    replication.assertSame();
+  }
+
+  private static void assertClosed(Replication replication, String table, String reason) {
+    assertThat(refusal(replication.replica(), "TABLE " + table)).isEqualTo("40001");
     eventually(
         () ->
             assertThat(replication.cluster().status().toString())
-                .contains("public.copied", "public.streamed", "A row takes 160 MB"));
-
-    replication
-        .source()
-        .execute("UPDATE copied SET v = 'short'", "DELETE FROM streamed WHERE k = 2");
-    replication.awaitOpen();
-    replication.assertSame();
+                .contains("public." + table, reason));
   }
 
   private static void assertGoesOn(Replication replication) {
