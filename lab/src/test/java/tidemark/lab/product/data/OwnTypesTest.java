@@ -33,7 +33,11 @@ class OwnTypesTest {
   @EnumSource(names = {"NEW_TO_OLD", "NEW_TO_OLD_SHARDS"})
   void valuesReadTheSameAndTheOperatorIsTold(Pairing pairing) {
     Database source = Servers.newDatabase(pairing.from);
-    String script = Schemas.script("own-types.sql");
+    // Before 18 another extension has to do. The replica has it, but not the types that were added.
+    String extension = pairing.from.major() >= 18 ? "pg_logicalinspect" : "tcn";
+    String script = Schemas.script("own-types.sql").replace("pg_logicalinspect", extension);
+    List<String> warnings =
+        WARNINGS.stream().map(text -> text.replace("pg_logicalinspect", extension)).toList();
     source.execute(pairing == Pairing.NEW_TO_OLD ? script : "CREATE TABLE first (k int)");
     try (Pairing.Running running = pairing.start(source)) {
       Replication replication = running.replication();
@@ -49,8 +53,8 @@ class OwnTypesTest {
       eventually(
           () ->
               assertThat(replication.cluster().status().path("warnings").toString())
-                  .contains(WARNINGS));
-      assertThat(finish(replication.cluster().command("check"), 0)).contains(WARNINGS);
+                  .contains(warnings));
+      assertThat(finish(replication.cluster().command("check"), 0)).contains(warnings);
 
       finish(replication.cluster().command("verify"), 0);
 
