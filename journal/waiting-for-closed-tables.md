@@ -27,6 +27,12 @@ just before it. Capture lifts that when it sends the first rows of a copy, or wh
 A restarted server must prove that it has all that was published, normally by reaching the gate. A waiting site never does. But it has published nothing beyond the last whole LSN, so reaching
 that is the proof. This assumes that the setting was not turned on during the present wait.
 
+## Under load
+One run of 100 s on a lone server and one on two shards, in step, with 4 MB of queue and about 350 transactions a second. A table of 30,000 rows was rewritten
+again and again, and the replicator or the replica was killed during 13 of the 22 copies. None of 2,021 reads was wrong or went backward, and no LSN was published
+while the table was closed. At the end the source was stopped in the middle of a copy, and both promotions ended at the whole state.
+Most reads of the rewritten table were refused on shards, and over half on the lone server, since it was being copied nearly all the time.
+
 ## What `/readyz` and `wait` do
 `/readyz` fails while a table is closed, since a load balancer cannot know which tables a reader wants; `closed=allow` opts out. `wait` still returns at its LSN,
 and names the closed tables: one unfit table would otherwise hang every script that waits for another. `--whole` waits for them too.

@@ -83,6 +83,8 @@ A burst of commits that is a minute old, all read and queued, spans a few second
 arrive late". And a queue was blamed for any gap at all between capture and the gate, also one that had opened a millisecond ago, after a long wait for the decoder.
 
 Each stage now has a `StageDelay`: for how long, by the gate's own clock, it has held the oldest WAL that it was handed. Under 0.4 s it is not blamed.
+With 4,000 transactions queued behind a replica that was made slow, 751 of 769 answers said that the source's commits arrive late. Afterwards 740 of 762 named apply,
+and the rest were from the restart and the first reading (one run each). The false blame of the queues was not reproduced; `PipelineDelaysTest` has its pattern.
 We also considered following the oldest unpublished commit through the stages. After a downtime, that blames the source for as long as the backlog lasts.
 
 ## Two loose figures

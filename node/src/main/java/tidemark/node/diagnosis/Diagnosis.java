@@ -188,7 +188,7 @@ public final class Diagnosis {
   private Status.Site site(SiteState site, Upstream upstream) {
     Lag lag = lags.get(site);
     long millis = lagMillis(site, upstream);
-    Optional<ClosedTables> closed = closedTables(site, lag.consistent());
+    Optional<ClosedTables> closed = closedTables(site);
     return new Status.Site(
         site.site().name(),
         lag.consistent().toString(),
@@ -203,11 +203,11 @@ public final class Diagnosis {
   }
 
   /** Those that refuse the site's readers, or that it waits for. */
-  private Optional<ClosedTables> closedTables(SiteState site, Moment consistent) {
-    if (consistent.lsn().equals(Lsn.ZERO)) {
+  private Optional<ClosedTables> closedTables(SiteState site) {
+    Moment frontier = site.frontier();
+    if (frontier.lsn().equals(Lsn.ZERO)) {
       return Optional.empty();
     }
-    Moment frontier = site.frontier();
     Map<String, Closure> closures = site.closures(frontier);
     Lsn whole = site.lastWhole(frontier).lsn();
     Optional<Moment> held = hub.intake().heldAt(site.site()).filter(frontier::covers);

@@ -111,7 +111,7 @@ final class Metrics {
     }
     set(Gauge.WAITING_FOR_CHANNEL, site, Optional.ofNullable(wait).map(Status.Wait::channel));
     set(Gauge.WHOLE_LSN_BYTES, site, bits(closed == null ? consistentLsn : closed.wholeLsn()));
-    if (bits(consistentLsn).isPresent()) {
+    if (closed != null || bits(consistentLsn).isPresent()) {
       set(Gauge.CLOSED_TABLES, site, closed == null ? 0 : closed.count());
     }
     if (closed != null) {
