@@ -91,4 +91,6 @@ We also considered following the oldest unpublished commit through the stages. A
 - **A lower LSN in the next answer.** The check asked several nodes in turn, and each reused its last report for 200 ms. A report is now shared only by
   requests that arrived before the gate was asked. A new gate still shows what a server with an old disk holds, with `readable` false.
 - **131 MB queued, against a cap of 16.** The figure was the queues' ends less the replica's cursors. After an old disk or during a rebuild, those cursors lie in frames that were
-  trimmed long ago. Capture now reports how much it has trimmed. Both causes were found by reading the code.
+  trimmed long ago. Capture now reports how much it has trimmed. With an old disk and a cap of 2 MB, the status showed up to 30.7 MB before the change, and 0.5 MB after it.
+
+The cause of the lower LSN was found by reading the code, and was not reproduced.

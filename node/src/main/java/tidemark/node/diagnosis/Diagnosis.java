@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tail;
@@ -173,16 +172,7 @@ public final class Diagnosis {
 
   private long queuedBytes() {
     Message.Durable durable = hub.durable();
-    if (durable.equals(Message.Durable.UNKNOWN)) {
-      return 0;
-    }
-    Intake intake = hub.intake();
-    long all =
-        IntStream.range(0, hub.setup().channels()).mapToLong(c -> intake.tail(c).bytes()).sum();
-    // A copy with an old disk, or one being rebuilt, can stand in frames that are long gone.
-    long trimmed =
-        intake.allHeard().stream().mapToLong(heard -> heard.marks().trimmedBytes()).sum();
-    return Math.max(0, all - Math.max(trimmed, durable.bytes()));
+    return durable.equals(Message.Durable.UNKNOWN) ? 0 : hub.intake().queuedBytes(durable.bytes());
   }
 
   private Status.Site site(SiteState site, Upstream upstream) {

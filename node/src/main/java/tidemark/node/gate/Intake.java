@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import tidemark.core.gate.Gate;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Tail;
@@ -158,6 +159,16 @@ public final class Intake {
 
   public synchronized Tail tail(int channel) {
     return gate.tail(channel);
+  }
+
+  /**
+   * What the queues hold beyond the bytes that every copy has finished. A copy with an old disk, or
+   * one being rebuilt, can stand in frames that were trimmed long ago, and those do not count.
+   */
+  public synchronized long queuedBytes(long finishedBytes) {
+    long all = IntStream.range(0, segments.length).mapToLong(each -> gate.tail(each).bytes()).sum();
+    long trimmed = heard.values().stream().mapToLong(each -> each.marks().trimmedBytes()).sum();
+    return Math.max(0, all - Math.max(trimmed, finishedBytes));
   }
 
   /** From the capture that the others wait for. */

@@ -13,7 +13,7 @@ class PipelineDelaysTest {
 
   @Test
   void aBacklogThatHasBeenReadIsBlamedOnApply() {
-    for (int step = 0; step < 20; step++) {
+    for (long step = 0; step < 20; step++) {
       // The source keeps writing, and capture is always a moment behind it.
       observe(step, 100_010 + 10 * step, 100_000 + 10 * step, 100_000 + 10 * step, 100 * step);
     }
@@ -22,7 +22,7 @@ class PipelineDelaysTest {
 
   @Test
   void slowDecodingIsNotBlamedOnTheStagesThatKeepUpWithIt() {
-    for (int step = 2; step < 20; step++) {
+    for (long step = 2; step < 20; step++) {
       observe(step, 100_000, 100 * step, 100 * (step - 1), 100 * (step - 2));
       assertThat(delays.isQueueHolding()).isFalse();
       assertThat(delays.isApplyHolding()).isFalse();
@@ -33,7 +33,7 @@ class PipelineDelaysTest {
 
   @Test
   void aQueueThatKeepsWhatWasReadIsBlamedUntilItAnswers() {
-    for (int step = 0; step < 20; step++) {
+    for (long step = 0; step < 20; step++) {
       observe(step, 500 + step, 500 + step, 100, 100);
     }
     assertThat(delays.slowest()).contains(Status.Cause.QUEUE);
@@ -42,7 +42,7 @@ class PipelineDelaysTest {
     assertThat(delays.slowest()).isEmpty();
   }
 
-  private void observe(int step, long source, long read, long gate, long applied) {
+  private void observe(long step, long source, long read, long gate, long applied) {
     delays.observe(
         TimeUnit.MILLISECONDS.toNanos(200L * step),
         new Lsn(source),

@@ -38,6 +38,18 @@ class IntakeTest {
     assertThat(intake.gateAsOf(List.of(1L, 2L))).isEmpty();
   }
 
+  @Test
+  void trimmedFramesAreNotCountedAsQueuedForACopyWithAnOldDisk() throws IOException {
+    report(2, 100, end(0, 100), end(2, 100));
+    intake.take(
+        new Message.CaptureHello("node", 1, 3),
+        new Message.Marks(
+            at(100), at(100), List.of(end(1, 100), end(3, 100)), List.of(), "", 140, Moment.ZERO));
+
+    assertThat(intake.queuedBytes(0)).isEqualTo(140);
+    assertThat(intake.queuedBytes(210)).isEqualTo(70);
+  }
+
   private void report(long attempt, long vouched, Message.End... ends) throws IOException {
     intake.take(
         new Message.CaptureHello("node", 1, attempt),
