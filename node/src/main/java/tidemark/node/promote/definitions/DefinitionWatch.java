@@ -16,10 +16,10 @@ public final class DefinitionWatch {
   private static final long WRITE_MILLIS = 100;
   private static final Duration SILENCE = Duration.ofMinutes(2);
 
-  /**
-   * However large the schema and frequent its changes, we keep a tenth of one core busy at most.
-   */
-  private static final int REST_PER_WORK = 9;
+  /** A look at a large schema takes longer, and is repeated less often. */
+  private static final int REST_PER_WORK = 40;
+
+  private static final long LONGEST_REST_MILLIS = 5000;
 
   private final long queues;
   private volatile Optional<DefinitionReading> latest = Optional.empty();
@@ -52,7 +52,7 @@ public final class DefinitionWatch {
         latest = reading;
       }
       long worked = Duration.ofNanos(System.nanoTime() - started).toMillis();
-      Thread.sleep(Math.max(READ_MILLIS, REST_PER_WORK * worked));
+      Thread.sleep(Math.max(READ_MILLIS, Math.min(LONGEST_REST_MILLIS, REST_PER_WORK * worked)));
     }
   }
 
