@@ -1,22 +1,48 @@
-# Reading a table runs its owner's code
+# Other people's code
 
 ## The problem
 An [outside check](../docs/promises.md) put a function into a partial index, as an ordinary user of the source. The planner folds such an expression
 whenever the table is queried, so the copy and `verify` called it with Tidemark's rights, which in the quick start are a superuser's. `pg_dump` is not
-affected: a plain `COPY` is not planned.
+affected: a plain `COPY` is not planned. Promotion had the same fault in many more places: with the traps of `hostile-owner.sql`, commit `995185f` ran
+her code as a superuser 35 times in one promotion. Now it is never.
 
-## Options
-| | Against |
+## On the source
+| Option | Against |
 |---|---|
 | A plain `COPY` | It has no ranges of pages and no `ctid`, so no parallel or resumable copy, and `verify` would have to fetch every row |
 | `SET ROLE` to the owner | Her function can set it back |
-| Refuse tables with such indexes | An application's own function in an index is common, and the check can be raced |
-| Plan inside a function of the owner's, and fetch from a cursor outside | Her code runs in our session, and might put another cursor in its place |
-| **Run the query inside a `SECURITY DEFINER` function of the owner's** | The source holds a piece in memory before it sends it; it needs a superuser or a member of the role |
+| Refuse tables with such indexes | It was the fallback, and could be raced: `CREATE INDEX` does not wait for a reader |
+| Close that race with a lock | The weakest that would do conflicts with vacuum, and needs more than `SELECT` |
+| **Always run the query inside a `SECURITY DEFINER` function of a less privileged role** | The source holds a piece in memory before it sends it |
 
-The last was chosen (`postgres.Sandbox`), and the refusal is what remains where it is not possible. Her code still shares our session, so its
-settings are rolled back and its prepared statements dropped after each query. Tables whose owner has our rights anyway are read directly.
-The options were reasoned about, and the cost to the copy was not measured: the bench's tables belong to its superuser.
+That role is the owner if Tidemark may act as her, and otherwise one without any rights. A temporary view of Tidemark's gives it the rows: PostgreSQL checks
+a view's tables as its owner, but plans as its reader. That also covers forced row security, so nothing is left that depends on what the table contains.
+
+The first version committed its function. That made a user's `DROP ROLE` fail, and set off their event triggers. Now it is made in the reading transaction,
+with event triggers off, and rolled back.
+
+Two more ways in turned up. Planning a query of a superuser's partition evaluates the partition key of its parent, which may be hers; a new test found that.
+And sequences were read by name every second, where a view could take the name; that was found by reading.
+
+| PostgreSQL 15, 3 cores, load average about 70 | A superuser's | Another role's |
+|---|---|---|
+| First copy of 3 million rows, three runs in turn | 5.1, 5.9, 5.8 s | 7.0, 5.8, 6.1 s |
+| `verify` of them | 13.3, 11.2, 11.3 s | 10.8, 11.3, 12.8 s |
+| First copy of 300 empty tables, one run | 4.3 s | 6.7 s |
+| Their promotion, until writable, one run | 6.0 s | 17.0 s |
+
+So the cost for each row is within the noise of that machine, and the cost for each table is not.
+
+## In a promotion
+Listing the statements that evaluate an expression was given up. Opening a partitioned table folds its key, `SET NOT NULL` folds every check, and merely
+parsing `'{1}'::some_domain[]` runs that domain's check. So every statement that alters an object, or has an expression, runs as the object's owner.
+
+A `SECURITY DEFINER` function is not enough here, since the transaction commits: a deferred trigger or a held cursor would run after the function has returned.
+PostgreSQL forbids those in a *security-restricted operation*, and the refresh of a materialized view is one that SQL can start. Each such step is therefore
+the refresh of a one-row view that belongs to the owner. Even that lets her create a temporary type, so `pg_temp` comes last in every search path.
+
+A role that cannot act as the owners could refuse to promote, but that is the wrong answer on the day of a disaster. It makes the tables, leaves users' code
+out, and says what to grant. A second run adds the rest.
 
 ## Left open
-The race in the refusal, and what a promotion runs while it makes checks and partitions: see [security](../docs/security.md#other-peoples-code).
+See [security](../docs/security.md#other-peoples-code).

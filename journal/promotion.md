@@ -21,10 +21,9 @@ undo row for a key that is deleted and inserted again by two transactions of one
 superuser. Keeping the constraints on the storage all along would need the source's functions on the replica, and a constraint that the replica judged differently
 would stop apply. Unique indexes and foreign keys are really built and validated, which also tests the replica.
 
-**Definitions** are one query over `pg_get_*def`, run in the event trigger, so they arrive at their own LSN. Two things were not obvious:
-- Those functions take share locks, so two DDL transactions could deadlock in the trigger. The query passes over what others hold exclusively.
-- A report cannot see a concurrent transaction that commits first. Taking the newest would bring back a dropped NOT NULL, and vouch for it. So each report
-  names its snapshot, and counts only for how it differs from what it could see.
+**Definitions** are [read from outside](definitions-from-outside.md), and [made as their owners](other-peoples-code.md).
+
+**One promotion at a time.** A session claims a database by its `application_name`. It was an advisory lock, which any reader could hold.
 
 **Sequences** are not in the log, but their *records* are: at least 96 bytes for 32 values and a cache. So the log between the last reading and the final
 LSN bounds how far one can have moved, where no index can tell. Putting the readings into the log would make an idle source write.
@@ -44,8 +43,6 @@ Single runs of PostgreSQL 15 to 18 (the last row: 18 to 15), with 128 MB of shar
 
 In the second and third, most of the time went into taking rows back, and the command was killed during the index and run again. The count and a sum then
 equalled the source's from before the changes. So a channel that has been stalled for long makes promotion slow; `apply.skew` bounds that.
-
-The definitions' query takes 13 ms for 4 tables, 22 to 31 ms for 100 (216 kB) and 260 ms for 1,000 (2.2 MB), and 30 to 90 ms more the first time in a session.
 
 ## What went wrong
 - The layout did not name every row above an LSN. A delete at one LSN and an insert at a later one, in one batch, became an update whose undo row ended at the

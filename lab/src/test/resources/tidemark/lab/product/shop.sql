@@ -2,7 +2,8 @@
 CREATE SCHEMA "Odd Schema";
 CREATE EXTENSION btree_gist;
 CREATE TYPE mood AS ENUM ('calm', 'cross');
-CREATE TYPE unused AS (a int, b text);
+CREATE COLLATION bytewise (LOCALE = 'C');
+CREATE TYPE unused AS (a int, b text COLLATE bytewise);
 CREATE DOMAIN positive AS int DEFAULT 1 CHECK (VALUE > 0);
 CREATE FUNCTION shout(text) RETURNS text LANGUAGE sql IMMUTABLE RETURN upper($1) || '?';
 

@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.promote.convert.Definitions.Author;
 import tidemark.node.promote.convert.Definitions.Constraint;
 import tidemark.node.promote.convert.Definitions.Index;
 import tidemark.node.promote.convert.Definitions.Relation;
@@ -226,6 +227,10 @@ public final class Conversion {
   }
 
   private void reportWhatCannotBe() {
+    if (role == Role.HEAD && !outline.all(Author.class).isEmpty()) {
+      steps.note(
+          "The shards run the checks and index expressions of their tables as Tidemark's user, whoever wrote them. Open the site only if you trust the owners of the source's objects.");
+    }
     outline
         .notReplicated()
         .forEach(table -> steps.leaveOut("table " + table.name(), "it was not replicated"));

@@ -87,13 +87,21 @@ WITH locked AS MATERIALIZED (
          format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace)
   FROM pg_extension WHERE extname <> 'plpgsql'
   UNION ALL
+  -- The column with the locale has another name in each version.
+  SELECT 'FOUNDATION', 0, oid, 'collation ' || oid::regcollation, format('CREATE COLLATION IF NOT EXISTS %s (%s)', oid::regcollation, concat_ws(', ',
+    'PROVIDER = ' || CASE collprovider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END, 'DETERMINISTIC = ' || collisdeterministic,
+    'LOCALE = ' || quote_literal(coalesce(fields ->> 'colllocale', fields ->> 'colliculocale')), 'RULES = ' || quote_literal(fields ->> 'collicurules'),
+    'LC_COLLATE = ' || quote_literal(collcollate), 'LC_CTYPE = ' || quote_literal(collctype)))
+  FROM pg_collation c, to_jsonb(c) fields WHERE collnamespace IN (SELECT oid FROM space) AND oid NOT IN (TABLE foreign_to_us)
+  UNION ALL
   SELECT 'FOUNDATION', y.oid, y.oid, 'type ' || name, CASE typtype
     WHEN 'e' THEN format('CREATE TYPE %s AS ENUM (%s)', name,
       (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = y.oid))
     WHEN 'd' THEN format('CREATE DOMAIN %s AS %s%s', name, format_type(typbasetype, typtypmod), ' COLLATE ' || nullif(typcollation, 0)::regcollation)
     WHEN 'r' THEN (SELECT format('CREATE TYPE %s AS RANGE (SUBTYPE = %s, MULTIRANGE_TYPE_NAME = %s%s)', name,
       rngsubtype::regtype, rngmultitypid::regtype, ', COLLATION = ' || nullif(rngcollation, 0)::regcollation) FROM pg_range WHERE rngtypid = y.oid)
-    ELSE format('CREATE TYPE %s AS (%s)', name, (SELECT string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', ' ORDER BY attnum)
+    ELSE format('CREATE TYPE %s AS (%s)', name, (SELECT string_agg(format('%I %s%s', attname, format_type(atttypid, atttypmod),
+      ' COLLATE ' || nullif(nullif(attcollation, 0), 100)::regcollation), ', ' ORDER BY attnum)
       FROM pg_attribute WHERE attrelid = typrelid AND NOT attisdropped)) END
   FROM typ y
   UNION ALL
@@ -197,7 +205,6 @@ WITH locked AS MATERIALIZED (
   SELECT 'UNSUPPORTED', 0, oid, pg_describe_object(class, oid, 0), '' FROM (
     SELECT tableoid, oid FROM pg_operator WHERE oid >= 16384 UNION ALL SELECT tableoid, oid FROM pg_opclass WHERE oid >= 16384
     UNION ALL SELECT tableoid, oid FROM pg_cast WHERE oid >= 16384 AND castsource NOT IN (SELECT rngtypid FROM pg_range)
-    UNION ALL SELECT tableoid, oid FROM pg_collation WHERE collnamespace IN (SELECT oid FROM space)
     UNION ALL SELECT tableoid, oid FROM pg_ts_config WHERE oid >= 16384 UNION ALL SELECT tableoid, oid FROM pg_default_acl
     UNION ALL SELECT 'pg_class'::regclass, ftrelid FROM pg_foreign_table
     UNION ALL SELECT tableoid, oid FROM pg_event_trigger WHERE evtname !~ '^tidemark_'

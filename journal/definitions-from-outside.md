@@ -1,0 +1,41 @@
+# Reading the definitions from outside
+
+## The problem
+A promotion needs the source's defaults, constraints, views, functions and grants, also when the source is gone. The event trigger used to print all of them
+into the WAL at every DDL command. That is work in proportion to the whole schema inside a user's transaction, and it was a large part of a schema load
+that wrote 731 MB of WAL in place of 9.
+
+## The choice
+Capture polls a fingerprint of the catalogs from its own connection, and reads the definitions when it changes. Each copy keeps the readings with two LSNs:
+where the reading ended, and up to where the fingerprint was seen unchanged. A planned promotion reads the fenced source, and needs none of this.
+
+**What is lost** is the DDL of the source's last moments. That matters beyond a missing view, because promotion marks constraints as valid without a scan.
+If `DROP NOT NULL` and a null both came after the last reading, it would vouch for something false, and the planner would give wrong answers.
+
+| Option, when the final LSN is above the last look | Against |
+|---|---|
+| Scan before opening the tables | After a real disaster under load that is always so. Recovery would take time in proportion to the rows |
+| Take the absence of a schema notice as proof | The trigger is not meant to report every change to a constraint |
+| Vouch, and check afterwards | Wrong answers are possible until the check has run |
+| **Enforce at once as `NOT VALID`, and validate after opening** | Some more steps for each table |
+
+Keys and partition bounds are still vouched for if the replica's own catalog has not changed since the last look, as it does for any change to them.
+
+**Staying out of the way.** `pg_get_viewdef` and its kin keep their share locks until the transaction ends, so one query for everything would hold up DDL for
+as long as it runs. Views, rules, policies and parsed functions are therefore printed by one short query each. Tables that are locked exclusively keep what the
+reading before said of them, and no lock is waited for beyond 10 ms. `pg_class` is hashed by content, since `TRUNCATE` replaces its rows.
+
+A commit is in the WAL before it is visible. So a look proves nothing while any table is locked exclusively.
+
+## Measured
+PostgreSQL 15; 2,000 tables of 8 columns, 500 views and 500 functions; 3 cores of a busy machine; ten runs each.
+
+| | |
+|---|---|
+| The fingerprint | 38 to 83 ms |
+| The main query | 353 to 570 ms, for 6.2 MB |
+
+At a fixed half second that fingerprint would have cost the source a tenth of a core for ever. So the pause is 40 times the last look, between 0.5 and 5 s.
+
+## Left open
+A partition that was created after the last reading has no known bound. Its parent is left out, and the partitions stay as plain tables.
