@@ -25,6 +25,8 @@ Both were reasoned through; the second was built.
 ## Wrong guesses
 - That a head needs no attention, since a new shard refuses its old LSN. While the shard is filled it refuses the head's connections, which is not
   40001. So the heads are closed first.
+- That removing earlier attempts' objects before making one's own is enough. A capture leader that was frozen during the copy woke up after its
+  successor had finished, and installed a second set. Capture now looks for such leftovers every 10 s.
 
 ## Measured
 200 tables of one row, with both servers and Tidemark on 3 cores, one run: the command took 6.2 s, of which 2.5 s were the copy.

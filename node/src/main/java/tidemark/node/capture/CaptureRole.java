@@ -29,6 +29,8 @@ import tidemark.node.task.Scope;
  * share's capture also does what is done only once: the first copy, and the notes for the status.
  */
 public final class CaptureRole {
+  private static final long SWEEP_MILLIS = 10_000;
+
   private final Config config;
   private final Supplier<Selection> selection;
   private final Member self;
@@ -111,6 +113,13 @@ public final class CaptureRole {
     // up to the consistent LSN, as it does when the queues have one copy.
     new Reader(own, setup, attempt.pacer(), lineage, notes)
         .start(scope, config.queue().copies() > 1 && config.captures() == 1);
+    // A leader that was replaced while it made a copy can wake up later, and still make its slot.
+    scope.keepQuietly(
+        "removing earlier attempts' slots",
+        sweep -> {
+          Thread.sleep(SWEEP_MILLIS);
+          source.removeEarlierAttempts(sweep, setup.id(), setup.slot());
+        });
     Resync resync = new Resync(config, source, setup.slot(), attempt.pacer(), notes);
     scope.keep(new Retry("copying tables again", notes::resync), unused -> resync.run());
     SchemaComparison comparison =

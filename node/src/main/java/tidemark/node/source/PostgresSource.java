@@ -106,6 +106,14 @@ final class PostgresSource implements Source {
   }
 
   @Override
+  public void removeEarlierAttempts(Scope scope, String replicator, Slot slot) throws SQLException {
+    Session session = database.open(scope, "setup").impatient(SILENCE);
+    if (slot.system().equals(system(session))) {
+      Footprint.removeEarlier(session, replicator, slot.attempt());
+    }
+  }
+
+  @Override
   public Snapshot snapshot(Scope scope, Slot slot) throws SQLException {
     released(scope, slot);
     return new PostgresSnapshot(scope, database, slot, Export.ofPresent(scope, database));

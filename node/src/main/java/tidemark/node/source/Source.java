@@ -177,6 +177,10 @@ public interface Source {
   /** Makes a slot for this attempt at copying, and removes those of earlier ones. */
   Snapshot snapshot(Scope scope, String replicator, int attempt) throws IOException, SQLException;
 
+  /** Removes what attempts before the one that made this slot have left on the source. */
+  default void removeEarlierAttempts(Scope scope, String replicator, Slot slot)
+      throws SQLException {}
+
   /** The present rows of the source that has this slot. The slot stays where it is. */
   Snapshot snapshot(Scope scope, Slot slot) throws IOException, SQLException, InterruptedException;
 

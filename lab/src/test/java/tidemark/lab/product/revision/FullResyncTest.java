@@ -112,6 +112,10 @@ class FullResyncTest {
             .isFalse();
         replication.run().restart();
         assertRecovered(replication);
+
+        // As a leader would that was replaced in the middle of an earlier attempt.
+        source.execute("SELECT pg_create_logical_replication_slot('" + slot + "', 'pgoutput')");
+        eventually(() -> assertThat(source.rows(SLOTS)).hasSize(1).doesNotContain(slot));
       }
     }
   }
