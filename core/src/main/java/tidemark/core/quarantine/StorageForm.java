@@ -12,6 +12,10 @@ public enum StorageForm {
   ABSENT;
 
   StorageForm next() {
-    return values()[Math.min(ordinal() + 1, ABSENT.ordinal())];
+    return switch (this) {
+      case FULL -> STAND_IN;
+      case STAND_IN -> PLAIN;
+      case PLAIN, ABSENT -> ABSENT;
+    };
   }
 }

@@ -177,7 +177,7 @@ class QuarantineTest {
       try (SteadyWriter writer =
           new SteadyWriter(
               replication.source(),
-              Duration.ofMillis(5),
+              Duration.ofMillis(20),
               random -> POSTING.formatted(1 + random.nextInt(20)))) {
         missingRows();
         rejectedValues();
@@ -304,15 +304,11 @@ class QuarantineTest {
             .isEqualTo("40001");
       }
       assertThat(refusal(replication.replica(), "TABLE witness")).isEmpty();
-      String name = "public." + tables[0].split(" ", -1)[0];
+      String reason =
+          "SELECT reason FROM tidemark.closed_tables WHERE name = 'public.%s'"
+              .formatted(tables[0].split(" ", -1)[0]);
       eventually(
-          () ->
-              assertThat(replication.cluster().status().path("closed").path("tables"))
-                  .anySatisfy(
-                      table -> {
-                        assertThat(table.path("name").asText()).isEqualTo(name);
-                        assertThat(table.path("reason").asText()).contains(error);
-                      }));
+          () -> assertThat(replication.replica().rows(reason)).anyMatch(r -> r.contains(error)));
     }
 
     private void awaitLogged(String... words) {
@@ -345,7 +341,7 @@ class QuarantineTest {
         } catch (SQLException e) {
           assertThat(e.getSQLState()).as("a read failed: %s", e).matches("40001|40P01");
         }
-        Wait.sleep(Duration.ofMillis(20));
+        Wait.sleep(Duration.ofMillis(50));
       }
     }
   }

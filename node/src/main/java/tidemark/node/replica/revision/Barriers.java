@@ -185,12 +185,11 @@ public final class Barriers {
     try {
       return migrator.follow(revision, commit);
     } catch (SQLException e) {
-      throw explain(session, e, revision, migrator.attempted());
+      throw explain(session, e, migrator.attempted());
     }
   }
 
-  private SQLException explain(
-      Session session, SQLException failure, Revision revision, Difference difference)
+  private SQLException explain(Session session, SQLException failure, Difference difference)
       throws SQLException {
     if (Database.isAway(failure)) {
       return failure;
