@@ -209,6 +209,27 @@ final class SourceDriver implements AutoCloseable {
             .formatted(Queries.APPLICATION));
   }
 
+  /**
+   * Whether PostgreSQL's decoding waits for an open transaction that has altered a composite type
+   * or a table. To print a value it locks the relation that defines its row type.
+   */
+  boolean decodingWaitsForRowType() throws SQLException {
+    String query =
+        """
+        SELECT FROM pg_stat_activity JOIN pg_locks l USING (pid) JOIN pg_class c ON c.oid = relation
+        WHERE NOT granted AND (backend_type = 'walsender' OR query LIKE '%pg_logical_slot%') AND c.oid >= 16384""";
+    return !Queries.rows(observer(), query).isEmpty();
+  }
+
+  /** The source's sessions that wait for a lock. */
+  List<String> waitingSessions() throws SQLException {
+    return Queries.column(
+        observer(),
+        """
+        SELECT format('%s waits for %s in: %s', application_name, pg_blocking_pids(pid), query)
+        FROM pg_stat_activity WHERE wait_event_type = 'Lock'""");
+  }
+
   List<String> preparedTransactions() throws SQLException {
     return Queries.column(observer(), "SELECT gid FROM pg_prepared_xacts ORDER BY gid");
   }

@@ -75,7 +75,7 @@ final class StepRunner implements AutoCloseable {
     switch (action) {
       case SERVERS -> startServers(argument.split(" "));
       case START_TIDEMARK -> startTidemark();
-      case CATCH_UP -> catchUp();
+      case CATCH_UP -> catchUpUnlessDecodingWaits();
       case SETTLE -> settle();
       case EXPECT_OPEN -> expectOpen(argument);
       case RESYNC -> tidemark.command("resync", "--no-wait", argument).awaitExit(timeout);
@@ -136,26 +136,52 @@ final class StepRunner implements AutoCloseable {
     }
   }
 
+  private void catchUpUnlessDecodingWaits() {
+    boolean ended = await(() -> hasCaughtUp() || decodingWaits());
+    if (!ended) {
+      throw stopped();
+    }
+    if (hasCaughtUp()) {
+      catchUp();
+    }
+  }
+
+  private boolean decodingWaits() {
+    try {
+      return driver.decodingWaitsForRowType();
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private boolean hasCaughtUp() {
+    return reader.consistentLsn().filter(lsn -> lsn.covers(history.latest().after())).isPresent();
+  }
+
+  private FindingException stopped() {
+    return new FindingException(
+        Kind.REPLICA_STOPPED,
+        "the consistent LSN did not reach %s in %d s; it is %s"
+            .formatted(
+                history.latest().after(),
+                timeout.toSeconds(),
+                reader.consistentLsn().map(Lsn::toString).orElse("refused")));
+  }
+
   /** Returns a read of all tables in the source's latest state. */
   private ReplicaRead catchUp() {
-    Lsn goal = history.latest().after();
+
     List<ReplicaRead> read = new ArrayList<>();
     boolean reached =
         await(
             () -> {
-              if (reader.consistentLsn().filter(lsn -> lsn.covers(goal)).isPresent()) {
+              if (hasCaughtUp()) {
                 reader.readAll(Duration.ZERO).ifPresent(read::add);
               }
               return !read.isEmpty();
             });
     if (!reached) {
-      throw new FindingException(
-          Kind.REPLICA_STOPPED,
-          "the consistent LSN did not reach %s in %d s; it is %s"
-              .formatted(
-                  goal,
-                  timeout.toSeconds(),
-                  reader.consistentLsn().map(Lsn::toString).orElse("refused")));
+      throw stopped();
     }
     history.check(read.get(0));
     interference.checkServerLog(sourceServer.log(), installing);
@@ -220,7 +246,7 @@ final class StepRunner implements AutoCloseable {
     return log.lines();
   }
 
-  /** What Tidemark says of itself, and its whole log. */
+  /** Tidemark's status, who waits on the source, and Tidemark's whole log. */
   String diagnosis() {
     if (tidemark == null) {
       return "";
@@ -228,7 +254,16 @@ final class StepRunner implements AutoCloseable {
     Child status = tidemark.command("status");
     Wait.until(timeout, () -> !status.isAlive());
     return status.log()
+        + waitingSessions()
         + tidemark.nodes().stream().map(Child::log).collect(Collectors.joining("\n", "\n", ""));
+  }
+
+  private String waitingSessions() {
+    try {
+      return String.join("\n", driver.waitingSessions());
+    } catch (SQLException e) {
+      return "The source does not answer: " + e.getMessage();
+    }
   }
 
   @Override

@@ -108,8 +108,16 @@ final class Pass {
     Set<Integer> involved = Sets.union(membersOf(id), Set.of(id));
     for (Frozen each : teams.stream().flatMap(List::stream).toList()) {
       Catalog catalog = each.snapshot().catalog();
+      // An unlogged partition closes its parent, and only the replica counts it as a member.
+      Stream<Integer> replicatedMembers =
+          catalog.parents().stream()
+              .filter(parent -> parent.id() == id)
+              .flatMap(parent -> parent.members().stream());
       Optional<Closure> closure =
-          involved.stream().map(catalog.closed()::get).filter(Objects::nonNull).findFirst();
+          Stream.concat(involved.stream(), replicatedMembers)
+              .map(catalog.closed()::get)
+              .filter(Objects::nonNull)
+              .findFirst();
       if (closure.isPresent()) {
         String reason = "it is closed to readers. " + closure.get().reason();
         return new Result(Outcome.notCompared(name, Verdict.CLOSED, reason), false);
