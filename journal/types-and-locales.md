@@ -28,3 +28,6 @@ The walsender converted text to the client's encoding, and ended the stream at a
 prefix of any user's logical message. Decoding sessions now ask for no conversion. Java's charsets are not defined by PostgreSQL's tables,
 and the first copy is converted by the server, so the two could disagree about a key. Capture therefore asks the source for its whole table when
 it connects. A source in UTF8 takes none of these steps.
+
+The first version converted each value into a buffer of its own and then copied the row, so a large row was in memory several times. Now one pass measures,
+a second writes into an array of the exact size, and a change whose copy would not fit closes its table like any row that is too large.

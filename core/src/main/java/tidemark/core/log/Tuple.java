@@ -2,6 +2,7 @@ package tidemark.core.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -120,19 +121,29 @@ public final class Tuple {
     return parse(out);
   }
 
-  /** This row, with other values in the given columns. */
-  public Tuple withValues(Map<Integer, byte[]> values) {
-    int added = values.values().stream().mapToInt(value -> value.length).sum();
-    int removed = values.keySet().stream().mapToInt(column -> to(column) - from(column)).sum();
-    ByteWriter out = new ByteWriter(Short.BYTES + sizeBytes() + added - removed).int16(columns());
+  /** Writes another form of a value's bytes. */
+  @FunctionalInterface
+  public interface ValueRewriter {
+    void write(byte[] bytes, int from, int to, ByteBuffer out);
+  }
+
+  /**
+   * This row with every value rewritten, which must make it exactly {@code growth} bytes longer. It
+   * is built in place, since there may be no room for a further copy.
+   */
+  public Tuple rewritten(int growth, ValueRewriter rewriter) {
+    ByteBuffer out = ByteBuffer.allocate(Short.BYTES + sizeBytes() + growth);
+    out.putShort((short) columns());
     for (int column = 0; column < columns(); column++) {
-      if (values.containsKey(column)) {
-        writeValue(values.get(column), out);
+      if (bytes[starts[column]] == VALUE) {
+        int from = out.put((byte) VALUE).putInt(0).position();
+        rewriter.write(bytes, from(column), to(column), out);
+        out.putInt(from - Integer.BYTES, out.position() - from);
       } else {
-        writeColumn(column, out);
+        out.put(bytes, starts[column], to(column) - starts[column]);
       }
     }
-    return parse(out);
+    return read(new ByteReader("a row", out.array()));
   }
 
   public boolean isKept(int column) {

@@ -34,16 +34,16 @@ public final class PgOutput {
 
   private State state = State.BETWEEN;
   private int xid;
-  private final SourceEncoding encoding;
+  private final RowTranscoder transcoder;
 
   /** For a source in UTF-8, or for one who looks at no names and values. */
   public PgOutput() {
-    this(SourceEncoding.UTF8);
+    this(RowTranscoder.NONE);
   }
 
-  /** The messages have their text in this encoding, and the events have it in UTF-8. */
-  public PgOutput(SourceEncoding encoding) {
-    this.encoding = encoding;
+  /** Its events have their text in UTF-8, whatever the messages have. */
+  public PgOutput(RowTranscoder transcoder) {
+    this.transcoder = transcoder;
   }
 
   /** Returns the message's event; none for a message that only frames others. */
@@ -173,10 +173,7 @@ public final class PgOutput {
       }
       default -> {
         Event change = change(tag, at, in);
-        return Optional.of(
-            change instanceof Event.Row row && !(encoding instanceof SourceEncoding.Utf8)
-                ? new RowTranscoder(encoding).convert(row, at)
-                : change);
+        return Optional.of(change instanceof Event.Row row ? transcoder.convert(row, at) : change);
       }
     }
     return Optional.empty();
@@ -241,10 +238,8 @@ public final class PgOutput {
     return new Event.Relation(context, table, name, attributes);
   }
 
-  /** A name without a UTF-8 form comes out garbled, and so matches none in the catalog. */
   private String name(ByteReader in) {
-    byte[] name = in.cStringBytes();
-    return new String(encoding.toUtf8(name, 0, name.length).orElse(name), UTF_8);
+    return transcoder.name(in.cStringBytes());
   }
 
   private Optional<Event> notice(ByteReader in) {

@@ -1,53 +1,95 @@
 package tidemark.core.source;
 
-import java.util.HashMap;
-import java.util.Map;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.schema.Closure;
 
-/** Converts the values of a change to UTF-8. */
-record RowTranscoder(SourceEncoding encoding) {
+/**
+ * Converts the names and values in the source's messages to UTF-8.
+ *
+ * @param largestChangeBytes the most that a change and its converted copy may take together
+ */
+public record RowTranscoder(SourceEncoding encoding, long largestChangeBytes) {
+  public static final RowTranscoder NONE = new RowTranscoder(SourceEncoding.UTF8, Long.MAX_VALUE);
+
+  /** No change comes out longer than this many times its message. */
+  public int maxGrowth() {
+    return encoding instanceof SourceEncoding.Mapped ? SourceEncoding.MAX_GROWTH : 1;
+  }
+
+  /** A name without a UTF-8 form comes out garbled, and so matches none in the catalog. */
+  String name(byte[] bytes) {
+    long length = encoding.utf8Length(bytes, 0, bytes.length);
+    if (length == SourceEncoding.UNDECODABLE) {
+      return new String(bytes, UTF_8);
+    }
+    ByteBuffer out = ByteBuffer.allocate((int) length);
+    encoding.writeUtf8(bytes, 0, bytes.length, out);
+    return new String(out.array(), UTF_8);
+  }
 
   /** The change in UTF-8, or else an {@link Event.Undecodable} in its place. */
   Event convert(Event.Row change, Lsn at) {
-    Optional<Tuple> row = convert(change.row());
-    Optional<Event> converted;
-    if (change instanceof Event.Update update) {
-      Optional<Tuple> before = update.before().flatMap(this::convert);
-      converted =
-          row.filter(unused -> before.isPresent() == update.before().isPresent())
-              .map(after -> new Event.Update(update.context(), update.table(), at, before, after));
-    } else if (change instanceof Event.Insert) {
-      converted = row.map(added -> new Event.Insert(change.context(), change.table(), added));
-    } else {
-      converted = row.map(gone -> new Event.Delete(change.context(), change.table(), gone));
+    if (encoding instanceof SourceEncoding.Utf8) {
+      return change;
     }
-    return converted.orElseGet(
-        () ->
-            new Event.Undecodable(
-                change.context(), change.table(), Closure.Cause.UNDECODABLE_VALUE));
+    Tuple row = change.row();
+    Optional<Tuple> before =
+        change instanceof Event.Update update ? update.before() : Optional.empty();
+    long growth = growth(row);
+    long growthBefore = before.map(this::growth).orElse(0L);
+    if (growth == Long.MIN_VALUE || growthBefore == Long.MIN_VALUE) {
+      return refuse(change, at, Closure.Cause.UNDECODABLE_VALUE);
+    } else if (encoding instanceof SourceEncoding.SqlAscii
+        || (isAscii(row) && before.map(RowTranscoder::isAscii).orElse(true))) {
+      return change;
+    }
+    long size = (long) row.sizeBytes() + before.map(Tuple::sizeBytes).orElse(0);
+    if (2 * size + growth + growthBefore > Math.min(largestChangeBytes, Integer.MAX_VALUE)) {
+      return refuse(change, at, Closure.Cause.ROW_TOO_LARGE);
+    }
+    Tuple converted = row.rewritten((int) growth, encoding::writeUtf8);
+    if (change instanceof Event.Update) {
+      Optional<Tuple> old = before.map(it -> it.rewritten((int) growthBefore, encoding::writeUtf8));
+      return new Event.Update(change.context(), change.table(), at, old, converted);
+    }
+    return change instanceof Event.Insert
+        ? new Event.Insert(change.context(), change.table(), converted)
+        : new Event.Delete(change.context(), change.table(), converted);
   }
 
-  private Optional<Tuple> convert(Tuple row) {
-    Map<Integer, byte[]> converted = new HashMap<>();
+  private static Event refuse(Event.Row change, Lsn at, Closure.Cause cause) {
+    return new Event.Undecodable(change.context(), change.table(), at, cause);
+  }
+
+  /**
+   * By how many bytes the row is longer in UTF-8; {@link Long#MIN_VALUE} if it has no such form.
+   */
+  private long growth(Tuple row) {
+    long growth = 0;
     for (int column = 0; column < row.columns(); column++) {
-      if (row.hasValue(column) && !isAscii(row.array(), row.from(column), row.to(column))) {
-        Optional<byte[]> value = encoding.toUtf8(row.array(), row.from(column), row.to(column));
-        if (value.isEmpty()) {
-          return Optional.empty();
+      if (row.hasValue(column)) {
+        long length = encoding.utf8Length(row.array(), row.from(column), row.to(column));
+        if (length == SourceEncoding.UNDECODABLE) {
+          return Long.MIN_VALUE;
         }
-        converted.put(column, value.get());
+        growth += length - (row.to(column) - row.from(column));
       }
     }
-    return Optional.of(converted.isEmpty() ? row : row.withValues(converted));
+    return growth;
   }
 
-  private static boolean isAscii(byte[] bytes, int from, int to) {
-    for (int i = from; i < to; i++) {
-      if (bytes[i] < 0) {
-        return false;
+  private static boolean isAscii(Tuple row) {
+    byte[] bytes = row.array();
+    for (int column = 0; column < row.columns(); column++) {
+      for (int i = row.from(column); i < row.to(column); i++) {
+        if (bytes[i] < 0) {
+          return false;
+        }
       }
     }
     return true;

@@ -6,10 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
-import java.util.Arrays;
 import java.util.Map;
-import java.util.Optional;
-import tidemark.core.log.ByteWriter;
 
 /**
  * Converts text from the source's encoding to UTF-8, in which everything travels. PostgreSQL could
@@ -19,16 +16,24 @@ public sealed interface SourceEncoding {
   /** No character's UTF-8 form is longer than this many times its form on the source. */
   int MAX_GROWTH = 3;
 
+  /** Stands for the length of text that has no UTF-8 form. */
+  long UNDECODABLE = -1;
+
   SourceEncoding UTF8 = new Utf8();
 
-  /** The UTF-8 form of these bytes; empty if some of them have none. */
-  Optional<byte[]> toUtf8(byte[] bytes, int from, int to);
+  /** How long these bytes are in UTF-8, or {@link #UNDECODABLE}. */
+  long utf8Length(byte[] bytes, int from, int to);
+
+  /** Only for bytes that have a UTF-8 form. */
+  default void writeUtf8(byte[] bytes, int from, int to, ByteBuffer out) {
+    out.put(bytes, from, to - from);
+  }
 
   /** The source has checked all its text, so there is nothing to do. */
   record Utf8() implements SourceEncoding {
     @Override
-    public Optional<byte[]> toUtf8(byte[] bytes, int from, int to) {
-      return Optional.of(Arrays.copyOfRange(bytes, from, to));
+    public long utf8Length(byte[] bytes, int from, int to) {
+      return to - from;
     }
   }
 
@@ -37,15 +42,24 @@ public sealed interface SourceEncoding {
     private static final int BUFFER_CHARS = 1024;
 
     @Override
-    public Optional<byte[]> toUtf8(byte[] bytes, int from, int to) {
+    public long utf8Length(byte[] bytes, int from, int to) {
+      int ascii = from;
+      while (ascii < to && bytes[ascii] >= 0) {
+        ascii++;
+      }
+      return ascii == to || isUtf8(ByteBuffer.wrap(bytes, ascii, to - ascii))
+          ? to - from
+          : UNDECODABLE;
+    }
+
+    private static boolean isUtf8(ByteBuffer in) {
       CharsetDecoder decoder = UTF_8.newDecoder();
-      ByteBuffer in = ByteBuffer.wrap(bytes, from, to - from);
-      CharBuffer discarded = CharBuffer.allocate(BUFFER_CHARS);
+      CharBuffer discarded = CharBuffer.allocate(Math.min(in.remaining() + 1, BUFFER_CHARS));
       CoderResult result;
       do {
         result = decoder.decode(in, discarded.clear(), true);
       } while (result.isOverflow());
-      return result.isError() ? Optional.empty() : UTF8.toUtf8(bytes, from, to);
+      return !result.isError();
     }
   }
 
@@ -57,25 +71,37 @@ public sealed interface SourceEncoding {
    */
   record Mapped(Map<Integer, byte[]> characters) implements SourceEncoding {
     @Override
-    public Optional<byte[]> toUtf8(byte[] bytes, int from, int to) {
-      ByteWriter out = new ByteWriter(to - from + 16);
+    public long utf8Length(byte[] bytes, int from, int to) {
+      long length = 0;
       int pending = 0;
-      for (int i = from; i < to; i++) {
+      for (int i = from; i < to && pending >>> 24 == 0; i++) {
         if (pending == 0 && bytes[i] >= 0) {
-          out.int8(bytes[i]);
+          length++;
           continue;
-        }
-        if (pending >>> 24 != 0) {
-          return Optional.empty();
         }
         pending = pending << 8 | Byte.toUnsignedInt(bytes[i]);
         byte[] character = characters.get(pending);
         if (character != null) {
-          out.bytes(character, 0, character.length);
+          length += character.length;
           pending = 0;
         }
       }
-      return pending == 0 ? Optional.of(out.toArray()) : Optional.empty();
+      return pending == 0 ? length : UNDECODABLE;
+    }
+
+    @Override
+    public void writeUtf8(byte[] bytes, int from, int to, ByteBuffer out) {
+      for (int i = from; i < to; ) {
+        if (bytes[i] >= 0) {
+          out.put(bytes[i++]);
+          continue;
+        }
+        byte[] character = null;
+        for (int code = 0; character == null; character = characters.get(code)) {
+          code = code << 8 | Byte.toUnsignedInt(bytes[i++]);
+        }
+        out.put(character);
+      }
     }
   }
 }

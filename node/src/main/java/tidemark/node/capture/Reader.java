@@ -16,10 +16,11 @@ import tidemark.core.schema.Closure;
 import tidemark.core.source.Event;
 import tidemark.core.source.Fragmenter;
 import tidemark.core.source.PgOutput;
-import tidemark.core.source.SourceEncoding;
+import tidemark.core.source.RowTranscoder;
 import tidemark.node.Complaint;
 import tidemark.node.cluster.Notes;
 import tidemark.node.config.ConfigException;
+import tidemark.node.postgres.CopyDataReader;
 import tidemark.node.postgres.Database;
 import tidemark.node.setup.Setup;
 import tidemark.node.source.Source;
@@ -48,7 +49,7 @@ final class Reader {
   private volatile boolean couldStop;
 
   private volatile boolean outrun;
-  private SourceEncoding encoding = SourceEncoding.UTF8;
+  private RowTranscoder transcoder = RowTranscoder.NONE;
   private long lastReleaseNanos = System.nanoTime();
 
   Reader(Source source, Setup setup, Pacer pacer, Lineage lineage, Notes notes) {
@@ -89,7 +90,7 @@ final class Reader {
       Source.Log log = source.log(connection, setup.slot());
       look(watch); // Its warning may explain why the next step takes long.
       lineage.admit(connection, log);
-      encoding = log.encoding();
+      transcoder = new RowTranscoder(log.encoding(), CopyDataReader.LARGEST_ROW_BYTES);
       return log.from(pacer.read());
     } catch (ConfigException e) {
       // Not a reason to exit: the right server may come back, and the replica has its readers.
@@ -102,7 +103,7 @@ final class Reader {
   /** Returns only at a transaction that cannot be replicated. */
   private Problem follow(Source.Stream stream, Release release)
       throws IOException, SQLException, InterruptedException {
-    PgOutput decoder = new PgOutput(encoding);
+    PgOutput decoder = new PgOutput(transcoder);
     // Fed in a method of its own, so that a large message is let go before the next one is read.
     while (true) {
       if (lineage.isBetweenTransactions()) {
@@ -131,8 +132,7 @@ final class Reader {
       throws IOException, SQLException, InterruptedException {
     Optional<Event> event = decoder.decode(message).filter(stream::admits).map(lineage::see);
     boolean free = true;
-    int growth = encoding instanceof SourceEncoding.Mapped ? SourceEncoding.MAX_GROWTH : 1;
-    if (message.length >= LargeValue.LEAST_BYTES / growth
+    if (message.length >= LargeValue.LEAST_BYTES / transcoder.maxGrowth()
         && event.orElse(null) instanceof Event.Row row) {
       if (Fragmenter.shrinksTo(row, RowParser.LARGEST_UNFRAGMENTED_BYTES)) {
         feed(new Fragmenter(row), stream, release);
