@@ -6,5 +6,8 @@ SELECT md5(concat_ws('|', c.oid, c.xmin,
   CASE WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND atttypid >= 16384) THEN concat(
     (SELECT string_agg(xmin::text, ',' ORDER BY oid) FROM pg_enum),
     (SELECT string_agg(a.xmin::text, ',' ORDER BY attrelid, attnum)
-     FROM pg_attribute a JOIN pg_class t ON t.oid = attrelid WHERE t.relkind = 'c')) END))
+     FROM pg_attribute a JOIN pg_class t ON t.oid = attrelid WHERE t.relkind = 'c' OR t.reltype IN (
+       -- The row types that columns are of, or arrays of.
+       SELECT unnest(ARRAY[y.oid, typelem]) FROM pg_depend JOIN pg_type y ON y.oid = refobjid
+       WHERE refclassid = 'pg_type'::regclass AND refobjid >= 16384 AND deptype = 'n'))) END))
 FROM pg_class c WHERE c.oid = to_regclass(?)

@@ -7,12 +7,16 @@ DECLARE
   uses_locale bool;
   uses_encoding bool;
 BEGIN
-  EXECUTE {create};
-  SELECT adbin INTO STRICT tree FROM pg_attrdef WHERE adrelid = 'pg_temp.trial'::regclass;
-  DROP TABLE pg_temp.trial;
+  BEGIN
+    EXECUTE {create};
+    SELECT adbin INTO STRICT tree FROM pg_attrdef WHERE adrelid = 'pg_temp.trial'::regclass;
+    DROP TABLE pg_temp.trial;
+  EXCEPTION WHEN undefined_table THEN
+    NULL; -- Only a constant of regclass can name a table.
+  END;
 
   -- The constants are those of regclass and its kin, but for regconfig and regdictionary.
-  IF tree ~ ':varattno -6 |:consttype (24|220[2-6]|4089|4096|4191) ' THEN
+  IF tree IS NULL OR tree ~ ':varattno -6 |:consttype (24|220[2-6]|4089|4096|4191) ' THEN
     RAISE 'generated column % is computed from tableoid or another OID, which differs on the replica', {name} USING ERRCODE = '0A000',
       HINT = 'Make it an ordinary column, or exclude the table.';
   END IF;
