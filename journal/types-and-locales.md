@@ -31,3 +31,6 @@ it connects. A source in UTF8 takes none of these steps.
 
 The first version converted each value into a buffer of its own and then copied the row, so a large row was in memory several times. Now one pass measures,
 a second writes into an array of the exact size, and a change whose copy would not fit closes its table like any row that is too large.
+
+Definitions have the same problem, which a trial of five statements showed: with such a byte in a default, an enum's label, an index or a name, the
+event trigger made the user's own command fail. The trigger now writes a description that it cannot convert in hex, and capture decodes it with a substitute.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidemark.core.schema.SourceSchemaState.Storage;
 import tidemark.core.schema.Table;
 
@@ -182,6 +183,10 @@ public record RelationState(
           "Make it a plain, logged table");
     } else if (columns.stream().anyMatch(column -> column.name().startsWith(RESERVED_PREFIX))) {
       return because("Column names that begin with _tm_ are Tidemark's own.", "Rename the column");
+    } else if (hasUndecodableText()) {
+      return because(
+          "Its name, or a column's name, default or expression, has bytes that have no form in UTF-8.",
+          "Correct that text");
     } else if (columns.size() > MAX_COLUMNS) {
       return because(
           "It has more than 1,594 columns, which leaves no room for Tidemark's own.", "Split it");
@@ -193,6 +198,13 @@ public record RelationState(
           "Give it a primary key and REPLICA IDENTITY DEFAULT");
     }
     return Optional.empty();
+  }
+
+  private boolean hasUndecodableText() {
+    return Stream.concat(
+            Stream.of(name),
+            columns.stream().flatMap(c -> Stream.of(c.name(), c.expression(), c.missingValue())))
+        .anyMatch(text -> text != null && text.indexOf(Table.SUBSTITUTE) >= 0);
   }
 
   private static Optional<Unsupported> because(String detail, String fix) {

@@ -29,6 +29,9 @@ public record Table(
     List<String> indexes,
     long writes) {
 
+  /** In names and definitions, ASCII's SUB stands for a byte that has no UTF-8 form. */
+  public static final char SUBSTITUTE = 0x1a;
+
   /**
    * A column of the table.
    *

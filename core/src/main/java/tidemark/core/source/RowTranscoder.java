@@ -3,6 +3,7 @@ package tidemark.core.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
@@ -15,6 +16,21 @@ import tidemark.core.schema.Closure;
  */
 public record RowTranscoder(SourceEncoding encoding, long largestChangeBytes) {
   public static final RowTranscoder NONE = new RowTranscoder(SourceEncoding.UTF8, Long.MAX_VALUE);
+
+  /** Begins the body of a notice that the source could not convert, and has written in hex. */
+  private static final String UNCONVERTED = "Unconverted ";
+
+  /** For an event that has been admitted, since a notice is signed as it was written. */
+  public Event convertNotice(Event event) {
+    if (encoding instanceof SourceEncoding.Utf8
+        || !(event instanceof Event.Notice notice)
+        || !notice.body().startsWith(UNCONVERTED)) {
+      return event;
+    }
+    byte[] body = HexFormat.of().parseHex(notice.body().substring(UNCONVERTED.length()));
+    String content = notice.savepoint() + " " + encoding.decodeJson(body);
+    return new Event.Notice(notice.context(), notice.at(), notice.prefix(), content);
+  }
 
   /** No change comes out longer than this many times its message. */
   public int maxGrowth() {

@@ -7,6 +7,8 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
 import java.util.Map;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.schema.Table;
 
 /**
  * Converts text from the source's encoding to UTF-8, in which everything travels. PostgreSQL could
@@ -15,6 +17,8 @@ import java.util.Map;
 public sealed interface SourceEncoding {
   /** No character's UTF-8 form is longer than this many times its form on the source. */
   int MAX_GROWTH = 3;
+
+  int MAX_CHARACTER_BYTES = 4;
 
   /** Stands for the length of text that has no UTF-8 form. */
   long UNDECODABLE = -1;
@@ -27,6 +31,34 @@ public sealed interface SourceEncoding {
   /** Only for bytes that have a UTF-8 form. */
   default void writeUtf8(byte[] bytes, int from, int to, ByteBuffer out) {
     out.put(bytes, from, to - from);
+  }
+
+  /**
+   * For descriptions of the schema, which must arrive whatever is in them. A byte without a UTF-8
+   * form becomes {@link Table#SUBSTITUTE}.
+   */
+  default String decodeJson(byte[] json) {
+    if (this instanceof Utf8) {
+      return new String(json, UTF_8);
+    }
+    byte[] substitute = "\\u%04x".formatted((int) Table.SUBSTITUTE).getBytes(UTF_8);
+    ByteWriter out = new ByteWriter(json.length);
+    ByteBuffer character = ByteBuffer.allocate(MAX_CHARACTER_BYTES * MAX_GROWTH);
+    for (int from = 0, to; from < json.length; from = to) {
+      int limit = Math.min(from + MAX_CHARACTER_BYTES, json.length);
+      to = from + 1;
+      while (to <= limit && utf8Length(json, from, to) == UNDECODABLE) {
+        to++;
+      }
+      if (to <= limit) {
+        writeUtf8(json, from, to, character.clear());
+        out.bytes(character.array(), 0, character.position());
+      } else {
+        out.bytes(substitute, 0, substitute.length);
+        to = from + 1;
+      }
+    }
+    return new String(out.toArray(), UTF_8);
   }
 
   /** The source has checked all its text, so there is nothing to do. */

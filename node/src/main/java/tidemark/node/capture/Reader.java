@@ -130,7 +130,12 @@ final class Reader {
   /** Returns whether reading may go on at once. */
   private boolean feed(byte[] message, PgOutput decoder, Source.Stream stream, Release release)
       throws IOException, SQLException, InterruptedException {
-    Optional<Event> event = decoder.decode(message).filter(stream::admits).map(lineage::see);
+    Optional<Event> event =
+        decoder
+            .decode(message)
+            .filter(stream::admits)
+            .map(lineage::see)
+            .map(transcoder::convertNotice);
     boolean free = true;
     if (message.length >= LargeValue.LEAST_BYTES / transcoder.maxGrowth()
         && event.orElse(null) instanceof Event.Row row) {

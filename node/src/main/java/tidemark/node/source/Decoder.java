@@ -13,6 +13,7 @@ import org.postgresql.copy.CopyOut;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.PgOutput;
 import tidemark.node.postgres.Session;
+import tidemark.node.postgres.UnconvertedText;
 import tidemark.node.source.footprint.Footprint;
 
 /**

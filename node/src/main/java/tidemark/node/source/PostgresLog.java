@@ -12,6 +12,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.source.SourceEncoding;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
+import tidemark.node.postgres.UnconvertedText;
 import tidemark.node.source.footprint.Footprint;
 import tidemark.node.task.Scope;
 

@@ -14,6 +14,7 @@ import tidemark.core.source.PgOutput;
 import tidemark.node.postgres.CopyDataReader;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
+import tidemark.node.postgres.UnconvertedText;
 import tidemark.node.source.footprint.Footprint;
 import tidemark.node.task.Scope;
 

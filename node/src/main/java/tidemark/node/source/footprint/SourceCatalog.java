@@ -21,6 +21,7 @@ import tidemark.node.postgres.Database;
 import tidemark.node.postgres.DatabaseLocale;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.postgres.UnconvertedText;
 
 /**
  * Reads the source's system catalogs from Tidemark's own connections, by the same SQL as the event
@@ -125,7 +126,8 @@ public final class SourceCatalog {
                 "roots",
                     "SELECT unnest(types) FROM relation_states UNION SELECT unnest(types) FROM given"));
     return Json.read(
-        session.text(query, origin.name(), ints(relations), ints(types)), Revision.Ddl.class);
+        UnconvertedText.readJson(session, query, origin.name(), ints(relations), ints(types)),
+        Revision.Ddl.class);
   }
 
   /**

@@ -13,9 +13,17 @@ GRANT USAGE ON SCHEMA {name} TO PUBLIC;
 CREATE FUNCTION {name}.write_notice(int8, text, json) RETURNS pg_lsn LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
   secret bytea := convert_to({name}.secret(), 'UTF8');
-  notice bytea := convert_to(format('%s %s %s', $1, $2, $3), 'UTF8');
+  notice bytea := convert_to(format('%s %s %s', $1, $2, $3), 'SQL_ASCII'); -- Not converted yet.
   xid bytea := int8send(pg_current_xact_id()::text::int8 & 4294967295);
 BEGIN
+  IF getdatabaseencoding() <> 'UTF8' THEN
+    BEGIN
+      notice := convert(notice, getdatabaseencoding(), 'UTF8');
+    EXCEPTION WHEN untranslatable_character OR character_not_in_repertoire THEN
+      -- The user's command must not fail for that. Capture converts what it can; see RowTranscoder.
+      notice := convert_to(format('%s Unconverted %s', $1, encode(convert_to(format('%s %s', $2, $3), 'SQL_ASCII'), 'hex')), 'UTF8');
+    END;
+  END IF;
   PERFORM pg_logical_emit_message(true, '{name}_' || encode(sha256(secret || sha256(secret || xid || notice)), 'hex'), notice);
   -- Logical decoding orders a message by where it ends, and a row by where it begins. If the next record is a row of another
   -- savepoint, the two tie and can change places. This empty message takes the notice's place in that tie.
