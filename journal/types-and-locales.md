@@ -34,3 +34,8 @@ a second writes into an array of the exact size, and a change whose copy would n
 
 Definitions have the same problem, which a trial of five statements showed: with such a byte in a default, an enum's label, an index or a name, the
 event trigger made the user's own command fail. The trigger now writes a description that it cannot convert in hex, and capture decodes it with a substitute.
+
+## What describing costs
+
+On PostgreSQL 15, best of 12 runs in one session on a busy machine, planning and execution: `column.sql` for one column takes 0.11 and 0.03 ms
+(it was 0.03 and 0.01), and `types.sql` for one domain 1.1 and 0.7 ms (0.7 and 0.3). In a session's first use, planning takes 1.1 ms (0.5) and 4.8 ms (2.2).

@@ -147,6 +147,10 @@ final class TypeUpdater {
   Optional<Unsupported> unsupported(RelationState state) {
     if (isReserved(state.schemaId())) {
       return Optional.of(IN_RESERVED_SCHEMA);
+    } else if (draft.schemas.getOrDefault(state.schemaId(), "").indexOf(Table.SUBSTITUTE) >= 0) {
+      return Optional.of(
+          new Unsupported(
+              "Its schema's name has bytes that have no form in UTF-8.", "Rename the schema"));
     } else if (state.columns().stream()
         .map(column -> described.get(column.typeOid()))
         .anyMatch(type -> type != null && isInReservedSchema(type))) {

@@ -24,6 +24,7 @@ class EncodingTest {
         "CREATE TABLE copied (k int PRIMARY KEY, v text); CREATE TABLE streamed (v text)",
         "CREATE TABLE bystander (v text PRIMARY KEY); CREATE TABLE filled AS SELECT 1 AS k",
         "CREATE TYPE mood AS ENUM (E'\\x81'); CREATE TABLE moods (m mood)",
+        "CREATE VIEW marked AS SELECT E'\\x81'::text AS mark",
         "INSERT INTO copied VALUES (1, 'fine'), (2, %s)".formatted(undecodable));
     try (Replication replication = Replication.between(source, Servers.newDatabase(to))) {
       Database replica = replication.replica();

@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import tidemark.core.log.Lsn;
+import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.postgres.UnconvertedText;
 
 /**
  * Reads the source's definitions without getting in the way of its DDL.
@@ -96,11 +98,17 @@ public final class DefinitionReader {
   }
 
   private DefinitionReading readAll(Look before) throws SQLException {
-    ObjectNode body = Json.read(source.text(DEFINITIONS), ObjectNode.class);
+    ObjectNode body = Json.read(UnconvertedText.readJson(source, DEFINITIONS), ObjectNode.class);
     for (JsonNode statement : body.get("statements")) {
       JsonNode query = ((ObjectNode) statement).remove("query");
       if (!query.isNull()) {
-        ((ObjectNode) statement).put("sql", source.text(query.asText()));
+        String asJson = "SELECT coalesce(to_json((%s)), 'null')".formatted(query.asText());
+        ((ObjectNode) statement)
+            .put("sql", Json.read(UnconvertedText.readJson(source, asJson), String.class));
+      }
+      if (statement.path("sql").asText().indexOf(Table.SUBSTITUTE) >= 0) {
+        // It has a byte without a UTF-8 form, so it is listed as left out and not made wrongly.
+        ((ObjectNode) statement).put("stage", "UNSUPPORTED").put("sql", "");
       }
     }
     LISTS.forEach(list -> removeDropped((ArrayNode) body.get(list)));
