@@ -15,7 +15,8 @@ import tidemark.core.schema.Closure;
  * @param largestChangeBytes the most that a change and its converted copy may take together
  */
 public record RowTranscoder(SourceEncoding encoding, long largestChangeBytes) {
-  public static final RowTranscoder NONE = new RowTranscoder(SourceEncoding.UTF8, Long.MAX_VALUE);
+  public static final RowTranscoder NONE =
+      new RowTranscoder(new SourceEncoding.Utf8(), Long.MAX_VALUE);
 
   /** Begins the body of a notice that the source could not convert, and has written in hex. */
   private static final String UNCONVERTED = "Unconverted ";

@@ -23,8 +23,6 @@ public sealed interface SourceEncoding {
   /** Stands for the length of text that has no UTF-8 form. */
   long UNDECODABLE = -1;
 
-  SourceEncoding UTF8 = new Utf8();
-
   /** How long these bytes are in UTF-8, or {@link #UNDECODABLE}. */
   long utf8Length(byte[] bytes, int from, int to);
 
@@ -65,7 +63,7 @@ public sealed interface SourceEncoding {
   record Utf8() implements SourceEncoding {
     @Override
     public long utf8Length(byte[] bytes, int from, int to) {
-      return to - from;
+      return (long) to - from;
     }
   }
 
@@ -80,7 +78,7 @@ public sealed interface SourceEncoding {
         ascii++;
       }
       return ascii == to || isUtf8(ByteBuffer.wrap(bytes, ascii, to - ascii))
-          ? to - from
+          ? (long) to - from
           : UNDECODABLE;
     }
 

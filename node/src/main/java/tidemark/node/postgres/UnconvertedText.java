@@ -26,7 +26,7 @@ public final class UnconvertedText {
 
   public static SourceEncoding encodingOf(Session session) throws SQLException {
     return switch (encodingName(session)) {
-      case "UTF8" -> SourceEncoding.UTF8;
+      case "UTF8" -> new SourceEncoding.Utf8();
       case "SQL_ASCII" -> new SourceEncoding.SqlAscii();
       default -> new SourceEncoding.Mapped(characters(session));
     };
@@ -38,7 +38,7 @@ public final class UnconvertedText {
     String unconverted = "SELECT convert_to((%s)::text, 'SQL_ASCII')".formatted(query);
     byte[] bytes = session.first(unconverted, row -> row.getBytes(1), parameters).orElseThrow();
     boolean ascii = IntStream.range(0, bytes.length).allMatch(i -> bytes[i] >= 0);
-    return (ascii ? SourceEncoding.UTF8 : encodingOf(session)).decodeJson(bytes);
+    return (ascii ? new SourceEncoding.Utf8() : encodingOf(session)).decodeJson(bytes);
   }
 
   private static String encodingName(Session session) throws SQLException {

@@ -97,7 +97,7 @@ public interface Source {
 
     /** That of the names and values in its stream. */
     default SourceEncoding encoding() {
-      return SourceEncoding.UTF8;
+      return new SourceEncoding.Utf8();
     }
 
     /**
