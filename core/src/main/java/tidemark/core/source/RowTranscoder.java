@@ -60,14 +60,14 @@ public record RowTranscoder(SourceEncoding encoding, long largestChangeBytes) {
     long growth = growth(row);
     long growthBefore = before.map(this::growth).orElse(0L);
     if (growth == Long.MIN_VALUE || growthBefore == Long.MIN_VALUE) {
-      return refuse(change, at, Closure.Cause.UNDECODABLE_VALUE);
+      return refuse(change, Closure.Cause.UNDECODABLE_VALUE);
     } else if (encoding instanceof SourceEncoding.SqlAscii
         || (isAscii(row) && before.map(RowTranscoder::isAscii).orElse(true))) {
       return change;
     }
     long size = (long) row.sizeBytes() + before.map(Tuple::sizeBytes).orElse(0);
     if (2 * size + growth + growthBefore > Math.min(largestChangeBytes, Integer.MAX_VALUE)) {
-      return refuse(change, at, Closure.Cause.ROW_TOO_LARGE);
+      return refuse(change, Closure.Cause.ROW_TOO_LARGE);
     }
     Tuple converted = row.rewritten((int) growth, encoding::writeUtf8);
     if (change instanceof Event.Update) {
@@ -79,8 +79,8 @@ public record RowTranscoder(SourceEncoding encoding, long largestChangeBytes) {
         : new Event.Delete(change.context(), change.table(), converted);
   }
 
-  private static Event refuse(Event.Row change, Lsn at, Closure.Cause cause) {
-    return new Event.Undecodable(change.context(), change.table(), at, cause);
+  private static Event refuse(Event.Row change, Closure.Cause cause) {
+    return new Event.Undecodable(change.context(), change.table(), cause);
   }
 
   /**

@@ -68,7 +68,7 @@ class RowTranscoderTest {
   }
 
   private static Event refusal(Closure.Cause cause) {
-    return new Event.Undecodable(CONTEXT, 1, Lsn.ZERO, cause);
+    return new Event.Undecodable(CONTEXT, 1, cause);
   }
 
   private static Event.Row update(Tuple before, Tuple after) {
