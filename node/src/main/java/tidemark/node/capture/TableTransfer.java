@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import tidemark.core.capture.Load;
 import tidemark.core.log.Lsn;
 import tidemark.core.revision.Notice;
@@ -58,7 +59,7 @@ final class TableTransfer {
   private long askedNanos = System.nanoTime();
   private long pieces;
   private Lsn lastPiece = Lsn.ZERO;
-  private volatile long rows;
+  private final AtomicLong rows = new AtomicLong();
   private volatile int percent;
 
   TableTransfer(Pacer pacer, Recopying recopying, Table table, long token) {
@@ -80,7 +81,7 @@ final class TableTransfer {
   }
 
   long rows() {
-    return rows;
+    return rows.get();
   }
 
   int percent() {
@@ -97,7 +98,7 @@ final class TableTransfer {
       pacer.offer(notice, piece);
       lastPiece = recopying.announce(notice);
       unapplied.add(lastPiece);
-      rows += piece instanceof Load.Rows some ? some.rows().size() : 0;
+      rows.addAndGet(piece instanceof Load.Rows some ? some.rows().size() : 0);
     } catch (SQLException e) {
       throw new IOException(e.getMessage(), e);
     } catch (InterruptedException e) {
