@@ -25,7 +25,7 @@ done 2>/dev/null
 sql() { psql -XqAt -v ON_ERROR_STOP=1 "${uri[$1]}" "${@:2}"; }
 millis() { date +%s%3N; }
 median() { sort -n | awk '{ all[NR] = $1 } END { print all[int((NR + 1) / 2)] }'; }
-catch_up() { ./tidemark wait --data-dir "$folder/data" --timeout 30m >/dev/null; }
+catch_up() { ./tidemark wait --data-dir "$folder/data" --timeout 30min >/dev/null; }
 
 # 150 tables and 1,950 statements, as a migration tool writes them.
 schema() {
