@@ -83,7 +83,7 @@ final class CatalogUpdater {
       return; // It may be the very relation that has been dropped since.
     }
     boolean isNew =
-        state.has(Flag.EMPTY) && state.has(Flag.OWN_CLASS) && !state.has(Flag.HAS_CHILDREN);
+        state.has(Flag.EMPTY) && state.has(Flag.CURRENT) && !state.has(Flag.HAS_CHILDREN);
     accept(state, List.of(ddl.snapshot().transaction()), Optional.empty());
     if (!isNew && ddl.origin() != Revision.Origin.FIRST_SNAPSHOT) {
       draft.requireCopy(state.id(), Cause.NOT_COPIED);

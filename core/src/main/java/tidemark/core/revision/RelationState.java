@@ -66,6 +66,12 @@ public record RelationState(
     OWN_CLASS,
     /** The transaction wrote one of its columns, perhaps more than once under the same version. */
     OWN_COLUMNS,
+    /**
+     * The snapshot shows all of it: that is a fresh one, or the transaction created the relation.
+     */
+    CURRENT,
+    /** A generated column is a plain one in some ancestor, which only PostgreSQL 15 allows. */
+    ASSIGNABLE_GENERATED,
     /** It has or once had partitions or children. */
     HAS_CHILDREN,
     /** Its replica identity is {@code FULL}. */
@@ -190,6 +196,10 @@ public record RelationState(
     } else if (columns.size() > MAX_COLUMNS) {
       return because(
           "It has more than 1,594 columns, which leaves no room for Tidemark's own.", "Split it");
+    } else if (kind == Kind.TABLE && has(Flag.ASSIGNABLE_GENERATED)) {
+      return because(
+          "A generated column is a plain column in a parent. An UPDATE of the parent can give it any value, which the WAL leaves out.",
+          "Make it generated in the parent too, or drop its expression");
     } else if (kind == Kind.TABLE
         && (key.isEmpty() || has(Flag.IDENTITY_FULL))
         && columns.stream().anyMatch(column -> column.origin() == Origin.VIRTUAL)) {

@@ -87,9 +87,7 @@ class CatalogUpdaterTest {
     TransactionSnapshot old = now();
     apply(Origin.TRIGGER, now(), new Relation(MIDDLE).partitioned().under(ROOT));
     apply(
-        Origin.TRIGGER,
-        old,
-        new Relation(LEAF).under(MIDDLE).flag(Flag.EMPTY).flag(Flag.OWN_CLASS));
+        Origin.TRIGGER, old, new Relation(LEAF).under(MIDDLE).flag(Flag.EMPTY).flag(Flag.CURRENT));
     assertThat(catalog.parents())
         .extracting(Parent::members)
         .containsExactly(List.of(LEAF), List.of(LEAF));
@@ -133,8 +131,7 @@ class CatalogUpdaterTest {
                 Origin.TRIGGER, "", now(), null, null, List.of(MOOD), null, null, null, null, null)
             .applyTo(catalog)
             .catalog();
-    apply(
-        Origin.TRIGGER, old, new Relation(ROOT).value(MOOD).flag(Flag.EMPTY).flag(Flag.OWN_CLASS));
+    apply(Origin.TRIGGER, old, new Relation(ROOT).value(MOOD).flag(Flag.EMPTY).flag(Flag.CURRENT));
     assertThat(catalog.closed().values())
         .hasSize(2)
         .allMatch(each -> each.cause() == Cause.TYPE_CHANGED);

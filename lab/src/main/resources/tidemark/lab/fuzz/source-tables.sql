@@ -11,8 +11,17 @@ WITH RECURSIVE relation AS (
            AS virtual_without_key
   FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
   WHERE c.relkind IN ('r', 'p') AND n.nspname !~ '^(pg_|tidemark|information_schema)'
+), ancestry AS (
+  SELECT inhrelid AS heir, inhparent AS ancestor FROM pg_inherits
+  UNION
+  SELECT heir, inhparent FROM ancestry JOIN pg_inherits ON inhrelid = ancestor
 ), unfit AS (
   SELECT oid FROM relation WHERE unlogged OR virtual_without_key
+  UNION
+  -- Possible only on PostgreSQL 15: a generated column that is a plain one in an ancestor.
+  SELECT heir FROM ancestry
+    JOIN pg_attribute own ON own.attrelid = heir AND own.attgenerated <> ''
+    JOIN pg_attribute above ON above.attrelid = ancestor AND above.attname = own.attname AND above.attgenerated = ''
   UNION
   SELECT inhparent FROM pg_inherits JOIN unfit ON unfit.oid = inhrelid
 )

@@ -30,7 +30,7 @@ class SchemaTrackingTest {
 
   @BeforeAll
   void start() {
-    server = Servers.small(Postgres.Version.V15);
+    server = Servers.small(Postgres.Version.OLDEST);
     source = server.createDatabase("source");
     replication = Replication.between(source, Servers.newDatabase());
     replication.catchUp();
@@ -128,18 +128,21 @@ class SchemaTrackingTest {
           "ALTER TABLE root ATTACH PARTITION middle FOR VALUES IN (1, 2); CREATE SCHEMA later",
           "CREATE TYPE state AS ENUM ('open'); CREATE TABLE states (id int PRIMARY KEY, s state); INSERT INTO states VALUES (1, 'open')",
           "ALTER TABLE shaped ADD a int DEFAULT 1",
+          "CREATE UNLOGGED TABLE lasting (k int)",
           "CREATE TABLE unseen (k int PRIMARY KEY); INSERT INTO unseen VALUES (1)");
       old.execute(
           "CREATE TABLE later.leaf PARTITION OF middle FOR VALUES IN (2); ALTER TYPE state RENAME VALUE 'open' TO 'closed';"
               + " ALTER TABLE shaped ADD b int DEFAULT 2; ALTER TABLE shaped RENAME TO reshaped;"
-              + " ALTER TABLE unseen DROP CONSTRAINT unseen_pkey; COMMIT");
+              + " ALTER TABLE lasting SET LOGGED; ALTER TABLE unseen DROP CONSTRAINT unseen_pkey; COMMIT");
     }
-    source.execute("INSERT INTO root VALUES (2); UPDATE unseen SET k = 2");
+    source.execute(
+        "INSERT INTO root VALUES (2); UPDATE unseen SET k = 2; INSERT INTO lasting VALUES (1)");
     assertNeverWrong("TABLE root");
     assertNeverWrong("TABLE states");
     assertNeverWrong("SELECT id FROM reshaped");
     assertNeverWrong("TABLE reshaped");
     assertNeverWrong("TABLE unseen");
+    assertNeverWrong("SELECT count(*), json_agg(l) FROM lasting l");
   }
 
   @Test
@@ -183,6 +186,20 @@ class SchemaTrackingTest {
     assertThat(refusal(replication.replica(), "SELECT k FROM unfit")).isEqualTo("40001");
     source.execute("ALTER TABLE unfit RENAME _tm_from TO since");
     assertNeverWrong("TABLE unfit");
+  }
+
+  @Test
+  void aGeneratedColumnThatItsParentCanAssignIsNeverComputedWrongly() {
+    source.execute(
+        "CREATE TABLE plain (k int, g int); CREATE TABLE heir (k int PRIMARY KEY, g int GENERATED ALWAYS AS (k) STORED)");
+    // Releases after 15 refuse this.
+    if (refusal(source, "ALTER TABLE heir INHERIT plain").isEmpty()) {
+      source.execute("INSERT INTO heir VALUES (1); UPDATE plain SET g = 7");
+      replication.catchUp();
+      assertThat(refusal(replication.replica(), "TABLE heir")).isEqualTo("40001");
+    }
+    source.execute("ALTER TABLE heir ALTER g DROP EXPRESSION");
+    assertNeverWrong("TABLE heir");
   }
 
   @Test

@@ -12,6 +12,12 @@ SELECT id, json_build_object(
       CASE WHEN is_empty THEN 'EMPTY' END,
       CASE WHEN {in_trigger} AND age(c.xmin) BETWEEN -100000000 AND 0 THEN 'OWN_CLASS' END,
       CASE WHEN {in_trigger} AND columns.own THEN 'OWN_COLUMNS' END,
+      CASE WHEN {in_trigger} AND CASE WHEN {thorough} AND current_setting('transaction_isolation') <> 'read committed'
+        THEN (SELECT age(xmin) BETWEEN -100000000 AND 0 FROM pg_attribute WHERE attrelid = id AND attnum = -1 LIMIT 1) ELSE true END THEN 'CURRENT' END,
+      CASE WHEN {thorough} AND columns.any_computed AND current_setting('server_version_num')::int < 160000 AND (
+        WITH RECURSIVE above(oid) AS (SELECT id UNION SELECT inhparent FROM above JOIN pg_inherits ON inhrelid = oid)
+        SELECT true FROM above JOIN pg_attribute plain ON plain.attrelid = oid AND plain.attgenerated = ''
+          JOIN pg_attribute own ON own.attrelid = id AND own.attname = plain.attname AND own.attgenerated <> '' LIMIT 1) THEN 'ASSIGNABLE_GENERATED' END,
       CASE WHEN c.relhassubclass THEN 'HAS_CHILDREN' END,
       CASE WHEN c.relreplident = 'f' THEN 'IDENTITY_FULL' END], NULL),
     'columns', columns.list, 'key', indexes.key, 'indexes', indexes.others, 'writes', {writes}) AS state,

@@ -12,8 +12,13 @@ BEGIN
   PERFORM {name}.run_own_ddl(
     format('ALTER TABLE ONLY %1$s REPLICA IDENTITY %2$s; COMMENT ON TYPE %1$s[] IS %3$L', $1::regclass, $2, note),
     $4 OR NOT has_table_privilege('pg_class', 'UPDATE'));
-EXCEPTION WHEN SQLSTATE 'TM004' THEN
-  -- The last resort of a superuser, who must neither set off the user's trigger nor let the next UPDATE fail.
+EXCEPTION WHEN SQLSTATE 'TM004' OR object_not_in_prerequisite_state OR object_in_use THEN
+  -- ALTER TABLE would set off the user's trigger, or refuses the table, as it does while a partition is being detached.
+  IF NOT has_table_privilege('pg_class', 'UPDATE') OR $2 ^@ 'USING' THEN
+    RAISE;
+  END IF;
+  EXECUTE format('LOCK ONLY %s IN ACCESS EXCLUSIVE MODE NOWAIT', $1::regclass);
+  -- The last resort of a superuser, who must not let the next UPDATE fail.
   -- These are the catalog rows that the two commands would have written.
   UPDATE pg_class SET relreplident = lower(left($2, 1))::"char" WHERE oid = $1;
   UPDATE pg_index SET indisreplident = false WHERE indrelid = $1 AND indisreplident;
