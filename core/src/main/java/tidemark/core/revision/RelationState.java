@@ -199,7 +199,7 @@ public record RelationState(
     } else if (kind == Kind.TABLE && has(Flag.ASSIGNABLE_GENERATED)) {
       return because(
           "A generated column is a plain column in a parent. An UPDATE of the parent can give it any value, which the WAL leaves out.",
-          "Make it generated in the parent too, or drop its expression");
+          "Detach it from that parent, and in the same transaction update its rows so that the column is computed again");
     } else if (kind == Kind.TABLE
         && (key.isEmpty() || has(Flag.IDENTITY_FULL))
         && columns.stream().anyMatch(column -> column.origin() == Origin.VIRTUAL)) {

@@ -23,6 +23,13 @@ final class InterferenceCheck {
   private static final Pattern TIDEMARKS_LOCK =
       Pattern.compile("tidemark|advisory lock|of class (6104|6106|6237) ");
 
+  /**
+   * Only a transaction that holds the table's lock deletes the table's row here. So the command
+   * waits for the same transaction that it would wait for without Tidemark.
+   */
+  private static final Pattern WAIT_FOR_SAME_TABLE =
+      Pattern.compile("while deleting tuple \\S+ in relation \"pg_publication_rel\"");
+
   private static final Pattern ENTRY_START =
       Pattern.compile("(?m)^(?=[^|\\n]*\\|(LOG|WARNING|ERROR|FATAL): )");
 
@@ -39,7 +46,14 @@ final class InterferenceCheck {
     // A serializable transaction that can no longer commit fails at its next read, whoever makes
     // it.
     boolean doomed = error.getMessage().contains("as a pivot, during conflict out checking");
-    if (enabled && !killed && !doomed && TIDEMARKS_ERROR.matcher(error.getMessage()).find()) {
+    boolean cancelledInRightfulWait =
+        "57014".equals(error.getSQLState())
+            && WAIT_FOR_SAME_TABLE.matcher(error.getMessage()).find();
+    if (enabled
+        && !killed
+        && !doomed
+        && !cancelledInRightfulWait
+        && TIDEMARKS_ERROR.matcher(error.getMessage()).find()) {
       throw new FindingException(
           Kind.SOURCE_ERROR,
           "%s%nfailed with %s: %s".formatted(statement, error.getSQLState(), error.getMessage()));
@@ -59,7 +73,8 @@ final class InterferenceCheck {
       boolean inWorkload = entry.startsWith(SourceSession.APPLICATION);
       if (inWorkload
           && entry.contains("still waiting for")
-          && TIDEMARKS_LOCK.matcher(entry).find()) {
+          && TIDEMARKS_LOCK.matcher(entry).find()
+          && !WAIT_FOR_SAME_TABLE.matcher(entry).find()) {
         throw new FindingException(Kind.SOURCE_WAIT, "the source logged:\n" + entry.strip());
       }
       if (entry.contains("LOG:  " + FOREIGN_DDL) && (inWorkload || !installing)) {

@@ -197,8 +197,8 @@ class SchemaTrackingTest {
       source.execute("INSERT INTO heir VALUES (1); UPDATE plain SET g = 7");
       replication.catchUp();
       assertThat(refusal(replication.replica(), "TABLE heir")).isEqualTo("40001");
+      source.execute("ALTER TABLE heir NO INHERIT plain; UPDATE heir SET k = k");
     }
-    source.execute("ALTER TABLE heir ALTER g DROP EXPRESSION");
     assertNeverWrong("TABLE heir");
   }
 

@@ -30,7 +30,7 @@ class SourceInterferenceTest {
   @SideBySide
   @Test
   void noStatementWaitsFailsOrFloodsTheWal() throws Exception {
-    try (Postgres server = Servers.small(Postgres.Version.V15)) {
+    try (Postgres server = Servers.small(Postgres.Version.OLDEST)) {
       Database source = server.createDatabase("source");
       source.execute(
           "CREATE TABLE jobs (id int PRIMARY KEY, runs int); INSERT INTO jobs VALUES (1, 0)",
@@ -46,6 +46,7 @@ class SourceInterferenceTest {
         createMoreTablesThanThereArePublications(source);
         dropTheIdentityIndexUnderAReader(source);
         keylessTablesLeaveNothingBehind(source);
+        setUnloggedBesideADrop(source);
         replication.awaitOpen();
         replication.assertSame();
       }
@@ -120,6 +121,19 @@ class SourceInterferenceTest {
     source.execute("UPDATE indexed SET v = 3");
   }
 
+  /** The command keeps its own lock timeout, and finds a table that its snapshot does not show. */
+  private static void setUnloggedBesideADrop(Database source) throws SQLException {
+    source.execute("CREATE TABLE remade (k int PRIMARY KEY)");
+    try (OpenTransaction old =
+            OpenTransaction.on(source, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+        OpenTransaction dropping = OpenTransaction.on(source, "BEGIN; DROP TABLE remade")) {
+      assertThat(refusal(source, "SET lock_timeout = '20ms'; ALTER TABLE remade SET UNLOGGED"))
+          .isEqualTo("55P03");
+      dropping.execute("CREATE TABLE remade (k int PRIMARY KEY); COMMIT");
+      old.execute("ALTER TABLE remade SET UNLOGGED; DROP TABLE remade; COMMIT");
+    }
+  }
+
   private static void keylessTablesLeaveNothingBehind(Database source) {
     String objects =
         "SELECT (SELECT count(*) FROM pg_type), (SELECT count(*) FROM pg_description WHERE objoid NOT IN (SELECT typarray FROM pg_type))";
@@ -137,7 +151,7 @@ class SourceInterferenceTest {
   @ParameterizedTest
   @ValueSource(strings = {"ENABLE", "ENABLE ALWAYS"})
   void aUsersEventTriggerSeesOnlyTheUsersCommandsInTheirTransactions(String mode) {
-    Database source = Servers.newDatabase(Postgres.Version.V15);
+    Database source = Servers.newDatabase(Postgres.Version.OLDEST);
     source.execute(
         "CREATE TABLE a (id int PRIMARY KEY, v int); INSERT INTO a VALUES (1, 1); CREATE TABLE ddl_log (tag text, application text)",
         """
@@ -166,11 +180,25 @@ class SourceInterferenceTest {
     }
   }
 
+  @SideBySide
+  @Test
+  void oneCommandAddsAVirtualColumnAndChangesItsExpression() {
+    Database source = Servers.newDatabase(Postgres.Version.NEWEST);
+    source.execute("CREATE TABLE a (id int PRIMARY KEY); INSERT INTO a VALUES (1)");
+    try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+      replication.catchUp();
+      source.execute(
+          "ALTER TABLE a ADD b int GENERATED ALWAYS AS (id * 2) VIRTUAL, ALTER b SET EXPRESSION AS (id * 3)");
+      replication.awaitOpen();
+      replication.assertSame();
+    }
+  }
+
   /** A database made from the source as a template has what a restored dump has, and no slot. */
   @SideBySide
   @Test
   void theTriggersAreInertInACopyOfTheSource() {
-    try (Postgres server = Servers.small(Postgres.Version.V15)) {
+    try (Postgres server = Servers.small(Postgres.Version.OLDEST)) {
       Database source = server.createDatabase("source");
       source.execute("CREATE TABLE a (id int PRIMARY KEY); INSERT INTO a VALUES (1)");
       try (Replication replication = Replication.between(source, Servers.newDatabase())) {

@@ -1,5 +1,5 @@
 -- Runs at the start of ALTER TABLE and DROP INDEX, for the three commands that cannot wait for their end. $1 is the caller's
--- search path, $2 the command's tag, and $3 the call stack.
+-- search path, $2 the command's tag, $3 the call stack, and $4 the caller's lock timeout.
 -- A trigger is not told what such a command is about, so this reads its text. That only ever closes a table:
 -- a wrong guess costs a new copy, and never a wrong answer.
 #variable_conflict use_column
@@ -36,8 +36,10 @@ BEGIN
     WHERE CASE action WHEN 'detach' THEN relkind = 'p'
                       WHEN 'drop index' THEN $2 = 'DROP INDEX' AND relkind = 'r' AND {published_as} <> 0
                       WHEN 'expression' THEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v')
+                        OR _text ~* '\mgenerated\M[^;]*\mexpression\s+as' -- The same command may add the column.
                       ELSE relkind = 'r' AND relpersistence = 'p' END
       AND (action = 'drop index') = ($2 = 'DROP INDEX')
+      AND c.oid::regclass::text !~ '^\d+$' -- An old snapshot still shows a table that has been dropped.
     UNION
     -- An old snapshot does not see a newer table, but the name still leads to it.
     SELECT to_regclass(concat(quote_ident(schema) || '.', found[1]))
@@ -60,7 +62,7 @@ BEGIN
       PERFORM {name}.announce('Close', json_build_object('tables', ARRAY[_table::int4], 'cause', 'DETACHING', 'detail', ''));
     ELSE
       -- PostgreSQL refuses SET UNLOGGED for a published table, and SET EXPRESSION for its virtual columns.
-      PERFORM {name}.unpublish(_table);
+      PERFORM {name}.unpublish(_table, false, $4);
     END IF;
   END LOOP;
 EXCEPTION WHEN OTHERS THEN

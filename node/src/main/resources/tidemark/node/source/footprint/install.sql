@@ -77,7 +77,7 @@ CREATE FUNCTION {name}.lock_briefly(oid, text) RETURNS void LANGUAGE plpgsql
 CREATE FUNCTION {name}.set_identity(oid, text, text, boolean) RETURNS void LANGUAGE plpgsql
   SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS {set_identity};
 CREATE FUNCTION {name}.restore_identity(oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {restore_identity};
-CREATE FUNCTION {name}.unpublish(oid, boolean DEFAULT false) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {unpublish};
+CREATE FUNCTION {name}.unpublish(oid, boolean DEFAULT false, text DEFAULT '0') RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {unpublish};
 CREATE FUNCTION {name}.prepare(oid, boolean, boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {prepare};
 CREATE FUNCTION {name}.withdraw() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER {settings} SET lock_timeout = '200ms' AS {withdraw};
 
@@ -101,7 +101,7 @@ CREATE FUNCTION {name}.describe_types(oid[]) RETURNS json LANGUAGE plpgsql AS {d
 -- in them, so no message may reach the client.
 CREATE FUNCTION {name}.after_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
   {settings} {spelling} SET client_min_messages = error AS {after_ddl};
-CREATE FUNCTION {name}.examine_command(name[], text, text) RETURNS void LANGUAGE plpgsql
+CREATE FUNCTION {name}.examine_command(name[], text, text, text) RETURNS void LANGUAGE plpgsql
   {settings} AS {before_ddl};
 -- It runs under the user's search path, so every name in it is qualified. Most commands need no closer look.
 CREATE FUNCTION {name}.before_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET client_min_messages = error AS $body$
@@ -111,7 +111,7 @@ BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
   IF pg_catalog.lower(pg_catalog.concat(context, pg_catalog.current_query()) COLLATE pg_catalog."C")
       OPERATOR(pg_catalog.~~) ANY (ARRAY['%unlogged%', '%expression%', '%concurrently%', '%sql function "%']) THEN
-    PERFORM {name}.examine_command(pg_catalog.current_schemas(true), tg_tag, context);
+    PERFORM {name}.examine_command(pg_catalog.current_schemas(true), tg_tag, context, pg_catalog.current_setting('lock_timeout'));
   END IF;
 END $body$;
 
