@@ -10,6 +10,7 @@ import tidemark.core.log.Lsn;
  * @param lsn the consistent LSN in that snapshot
  * @param lsnAfterwards the consistent LSN once the read had ended
  * @param refused the tables that raised an error worth retrying, such as 40001
+ * @param errors for the tables that were listed in the snapshot, but unknown when they were read
  * @param complete whether a table that neither answered nor refused is unknown on the replica
  */
 record ReplicaRead(
@@ -17,4 +18,5 @@ record ReplicaRead(
     Lsn lsnAfterwards,
     Map<String, TableContent> answers,
     Set<String> refused,
+    Map<String, String> errors,
     boolean complete) {}

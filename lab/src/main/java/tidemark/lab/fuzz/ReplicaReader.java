@@ -37,7 +37,8 @@ final class ReplicaReader implements AutoCloseable {
   /** Transaction rollbacks (40001 above all), lost connections, and servers that shut down. */
   private static final Pattern RETRYABLE = Pattern.compile("40...|08...|57P0.");
 
-  private static final Set<String> UNKNOWN_NAME = Set.of("42P01", "3F000");
+  /** No such table; no such schema; the name is now a composite type's. */
+  private static final Set<String> UNKNOWN_NAME = Set.of("42P01", "3F000", "42809");
 
   private final Database head;
   private final Random random;
@@ -73,12 +74,15 @@ final class ReplicaReader implements AutoCloseable {
           Wait.sleep(age);
           Map<String, TableContent> answers = new TreeMap<>();
           Set<String> refused = new HashSet<>();
+          Map<String, String> errors = new TreeMap<>();
           Queries.execute(connection, "SAVEPOINT reading");
           for (String table : tables) {
             try {
               answers.put(table, TableContent.read(connection, table));
             } catch (SQLException e) {
-              if (!UNKNOWN_NAME.contains(e.getSQLState())) {
+              if (UNKNOWN_NAME.contains(e.getSQLState())) {
+                errors.put(table, e.getMessage());
+              } else {
                 requireRetryable(e, table + " at " + lsn);
                 refused.add(table);
               }
@@ -86,7 +90,7 @@ final class ReplicaReader implements AutoCloseable {
             }
           }
           Queries.execute(connection, "COMMIT");
-          return Optional.of(new ReplicaRead(lsn, queryLsn(), answers, refused, true));
+          return Optional.of(new ReplicaRead(lsn, queryLsn(), answers, refused, errors, true));
         });
   }
 
@@ -111,7 +115,8 @@ final class ReplicaReader implements AutoCloseable {
                   .filter(row -> row.get(1) != null)
                   .map(row -> row.subList(2, width))
                   .toList());
-      return Optional.of(new ReplicaRead(lsn, lsn, Map.of(table, content), Set.of(), false));
+      return Optional.of(
+          new ReplicaRead(lsn, lsn, Map.of(table, content), Set.of(), Map.of(), false));
     } catch (SQLException e) {
       if (!UNKNOWN_NAME.contains(e.getSQLState())) {
         requireRetryable(e, table);

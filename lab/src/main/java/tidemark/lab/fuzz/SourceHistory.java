@@ -91,7 +91,9 @@ final class SourceHistory {
           && !read.answers().containsKey(name)
           && !read.refused().contains(name)
           && !goneBy(read.lsnAfterwards(), name, index)) {
-        return finding(Kind.MISSING_TABLE, name + " is unknown on the replica" + where);
+        String how = read.errors().getOrDefault(name, "it is not in pg_class");
+        return finding(
+            Kind.MISSING_TABLE, name + " is unknown on the replica" + where + ": " + how);
       }
     }
     return Optional.empty();

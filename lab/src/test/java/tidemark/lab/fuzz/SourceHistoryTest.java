@@ -56,7 +56,7 @@ class SourceHistoryTest {
   @Test
   void aTableIsMissingOrExtraUnlessItRefuses() {
     Map<String, TableContent> onlyA = Map.of("a", rows("1", "2"));
-    history.check(new ReplicaRead(new Lsn(40), new Lsn(40), onlyA, Set.of("b"), true));
+    history.check(new ReplicaRead(new Lsn(40), new Lsn(40), onlyA, Set.of("b"), Map.of(), true));
 
     assertFinds(Kind.MISSING_TABLE, read(40, onlyA));
     assertFinds(Kind.EXTRA_TABLE, read(60, Map.of("a", rows("1", "2"), "b", rows())));
@@ -65,15 +65,17 @@ class SourceHistoryTest {
   @Test
   void aNameMayBeGoneOnceTheConsistentLsnHasPassedItsDrop() {
     Map<String, TableContent> onlyA = Map.of("a", rows("1", "2"));
-    history.check(new ReplicaRead(new Lsn(40), new Lsn(60), onlyA, Set.of(), true));
+    history.check(new ReplicaRead(new Lsn(40), new Lsn(60), onlyA, Set.of(), Map.of(), true));
 
     assertFinds(
-        Kind.MISSING_TABLE, new ReplicaRead(new Lsn(40), new Lsn(50), onlyA, Set.of(), true));
+        Kind.MISSING_TABLE,
+        new ReplicaRead(new Lsn(40), new Lsn(50), onlyA, Set.of(), Map.of(), true));
   }
 
   @Test
   void aDroppedTableMayNotStayClosed() {
-    ReplicaRead read = new ReplicaRead(new Lsn(60), new Lsn(60), Map.of(), Set.of("a", "b"), true);
+    ReplicaRead read =
+        new ReplicaRead(new Lsn(60), new Lsn(60), Map.of(), Set.of("a", "b"), Map.of(), true);
 
     assertThat(history.wronglyClosed(read)).containsExactly("a", "b");
   }
@@ -96,6 +98,6 @@ class SourceHistoryTest {
   }
 
   private static ReplicaRead read(long lsn, Map<String, TableContent> answers) {
-    return new ReplicaRead(new Lsn(lsn), new Lsn(lsn), answers, Set.of(), true);
+    return new ReplicaRead(new Lsn(lsn), new Lsn(lsn), answers, Set.of(), Map.of(), true);
   }
 }
