@@ -79,7 +79,9 @@ public final class Difference {
     Sets.symmetricDifference(old, Set.copyOf(after.parents()))
         .forEach(parent -> changed.add(parent.id()));
     for (Parent parent : old) {
+      // A head may skip the catalogs in which the parent was closed for its type.
       if (renewed.contains(parent.id())
+          || (!brokenTypes.isEmpty() && parent.asTable().uses(brokenTypes))
           || before.closed().containsKey(parent.id()) != after.closed().containsKey(parent.id())
           || parent.members().stream().anyMatch(this::changesItsParents)) {
         changed.add(parent.id());

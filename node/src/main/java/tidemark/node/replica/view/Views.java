@@ -63,6 +63,9 @@ public final class Views {
   private final Map<Integer, View> after;
   private final List<String> grants = new ArrayList<>();
 
+  /** These wait for {@link #create}: until then a type that is on its way out may have the name. */
+  private final List<String> claimingNames = new ArrayList<>();
+
   public Views(Difference difference) {
     this.difference = difference;
     changed = difference.views();
@@ -208,10 +211,11 @@ public final class Views {
     after.forEach(
         (id, view) -> {
           if (!before.containsKey(id) || !before.get(id).qualified().equals(view.qualified())) {
-            aside.add("SELECT tidemark_data.require_free(" + Sql.literal(view.qualified()) + ")");
+            claimingNames.add(
+                "SELECT tidemark_data.require_free(" + Sql.literal(view.qualified()) + ")");
           }
         });
-    aside.addAll(inPlace);
+    claimingNames.addAll(inPlace);
     session.execute(String.join(";\n", aside));
   }
 
@@ -241,7 +245,7 @@ public final class Views {
    * @param shardGuard a head's condition for its shards; empty on a lone server
    */
   public List<String> create(Lsn since, String shardGuard) {
-    List<String> script = new ArrayList<>();
+    List<String> script = new ArrayList<>(claimingNames);
     after.keySet().forEach(id -> script.add(create(id, since, shardGuard)));
     script.addAll(grants);
     return script;
