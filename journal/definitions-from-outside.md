@@ -37,5 +37,7 @@ PostgreSQL 15; 2,000 tables of 8 columns, 500 views and 500 functions; 3 cores o
 
 At a fixed half second that fingerprint would have cost the source a tenth of a core for ever. So the pause is 40 times the last look, between 0.5 and 5 s.
 
+Beside the polling, four sessions ran 4,867 statements in 40 s, four in five of them DDL, on 100 tables and their views with `lock_timeout = 100ms`. None failed.
+
 ## Left open
 A partition that was created after the last reading has no known bound. Its parent is left out, and the partitions stay as plain tables.

@@ -57,7 +57,7 @@ class SourceLostTest {
     source.execute(BIG);
     try (Pairing.Running running = pairing.start(source, Promotions::counterApart);
         Trading trading = trade(running.replication());
-        Connection blocker = holdCounter(running.replication().replica());
+        Connection blocker = holdCounterOnceDefinitionsAreRead(running.replication());
         Connection reader = running.replication().replica().connect();
         Statement oldSnapshot = reader.createStatement()) {
       Replication replication = running.replication();
@@ -91,6 +91,13 @@ class SourceLostTest {
           .isEqualTo("t|t");
       assertWritable(replica);
     }
+  }
+
+  private static Connection holdCounterOnceDefinitionsAreRead(Replication replication)
+      throws SQLException {
+    awaitDefinitions(replication, replication.replica());
+    replication.catchUp();
+    return holdCounter(replication.replica());
   }
 
   /** A query whose answer changes if the table is rewritten or scanned. */

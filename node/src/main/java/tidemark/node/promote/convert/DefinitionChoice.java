@@ -2,8 +2,10 @@ package tidemark.node.promote.convert;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.node.promote.definitions.DefinitionReading;
@@ -31,7 +33,7 @@ public record DefinitionChoice(Outline outline, Certainty certainty, Optional<St
 
   /**
    * Takes the reading that is proven for the final LSN. If none is, takes the one whose tables are
-   * most like the catalog's, and of two that are equally so, the later.
+   * most like the catalog's, and of two that are equally so, the later, unless they say the same.
    *
    * @param readings those next to the final LSN, in order
    * @param catalogSince the commit that made the catalog of the final LSN
@@ -45,10 +47,13 @@ public record DefinitionChoice(Outline outline, Certainty certainty, Optional<St
             Optional.of(
                 "The source's definitions had never been read, so the tables have only their"
                     + " columns, rows and indexes."));
+    Set<String> bodies = new HashSet<>();
     int fewest = Integer.MAX_VALUE;
     for (DefinitionReading reading : readings) {
       if (reading.isExactAt(finalLsn)) {
         return exact(catalog, reading.body());
+      } else if (!bodies.add(reading.body())) {
+        continue;
       }
       Outline outline = new Outline(catalog, Definitions.parse(reading.body()));
       if (outline.mismatches().size() <= fewest) {

@@ -37,4 +37,5 @@ FROM (
   UNION ALL SELECT xmin FROM pg_ts_config WHERE oid >= 16384
   UNION ALL SELECT xmin FROM pg_database WHERE datname = current_database()
   UNION ALL SELECT hashtext(concat_ws(' ', oid, rolname, rolsuper) COLLATE "C")::oid::text::xid FROM pg_roles
+            WHERE oid IN (SELECT refobjid FROM pg_shdepend JOIN pg_database d ON d.oid = dbid WHERE datname = current_database())
 ) versions
