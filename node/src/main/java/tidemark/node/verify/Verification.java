@@ -86,6 +86,8 @@ public final class Verification {
         outcomes.put(id, result.outcome());
         if (result.isFinal()) {
           ids.remove(id);
+        } else {
+          result.outcome().unchecked().forEach(why -> progress.accept(names.get(id) + ": " + why));
         }
       }
     }

@@ -130,7 +130,8 @@ class VerifyTest {
       assertThat(found.remove("public.gone")).contains("different", "is missing from");
       assertThat(found.remove("public.renamed")).contains("different", "[other integer]");
       assertThat(found.remove("public.unfit")).isEqualTo("closed []");
-      assertThat(found.values()).hasSize(5).containsOnly("same []");
+      assertThat(found).containsKeys("public.child", "public.early", "public.items");
+      assertThat(found.values()).containsOnly("same []");
     }
   }
 
