@@ -59,3 +59,6 @@ in a snapshot that can look back to both LSNs. The price is two more scans of ea
 A head's snapshot cannot be exported, since the shards' snapshots belong to its session. One transaction therefore reads all views,
 and gives up its locks by rolling back to a savepoint. Views are resolved by their present definition whatever the snapshot, so a mismatch
 counts only if two passes find the same.
+
+The longer pass made an older race common: the collector adjusts the fillfactor of a busy table, and `verify` took that for DDL and compared the table
+again at a later LSN. `VerifyTest` failed on it. A copy's storage is now judged by its file and its columns.

@@ -104,6 +104,7 @@ class VerifyAcrossChangesTest {
       eventually(
           () -> assertThat(source.rows("SELECT FROM pg_locks WHERE NOT granted")).isNotEmpty());
       source.execute(CHANGES.values().toArray(String[]::new));
+      tamper(copy, "untouched", "ALTER TABLE %s SET (fillfactor = 70)");
       outcome(replication.cluster().command("resync", "--no-wait", "public.resynced"), 0);
       replication.catchUp();
     }
