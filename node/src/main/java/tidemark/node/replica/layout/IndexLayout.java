@@ -31,10 +31,12 @@ public record IndexLayout(Layout layout) {
             ? ""
             : "; ALTER TABLE ONLY %s ALTER %s SET (n_distinct_inherited = -1)"
                 .formatted(layout.versions(), key);
-    return "CREATE UNIQUE INDEX ON %s (%s); CREATE INDEX ON %s (%s)%s"
+    return "CREATE UNIQUE INDEX key_%s ON %s (%s); CREATE INDEX key_%s ON %s (%s)%s"
         .formatted(
+            newName(),
             layout.current(),
             key,
+            newName(),
             layout.undo(),
             hasRoom ? key + ", _tm_to, _tm_from" : key,
             unique);
@@ -49,12 +51,15 @@ public record IndexLayout(Layout layout) {
    * The name sets it apart from the key's indexes. {@code how} is empty or {@code CONCURRENTLY}.
    */
   String on(String how, String storage, String definition) {
-    return "CREATE INDEX %s index_%s_%s ON %s USING %s"
-        .formatted(
-            how,
-            UUID.randomUUID().toString().substring(0, 8),
-            layout.table().oid(),
-            storage,
-            definition);
+    return "CREATE INDEX %s %s ON %s USING %s".formatted(how, newName(), storage, definition);
+  }
+
+  /**
+   * A name that PostgreSQL chooses is cut to 63 bytes, which can lose the table's id. Two tables
+   * whose indexes are built at the same time could then be given the same one.
+   */
+  private String newName() {
+    return "index_%s_%s"
+        .formatted(UUID.randomUUID().toString().substring(0, 8), layout.table().oid());
   }
 }
