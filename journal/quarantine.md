@@ -19,6 +19,9 @@ A skipped change can still be waited for: a row whose key changes is handed over
 therefore leaves a handover without columns, and the taker closes the table too. For the same reason a quarantined table's deferred
 changes are still staged and replayed.
 
+The price is one more function call in each view on a lone server. In a PL/pgSQL loop of 20,000, on a machine that was busy with other work,
+the call took 6.8 and 9.7 µs, and a whole look-up by key through the view 27 and 29 µs (two runs).
+
 ## Which table is at fault
 
 Error texts name no table, or the wrong one. So both paths go by trials that are rolled back:
@@ -47,6 +50,13 @@ trial, and the pauses between copies double.
 - The list of indexes was read before the table was locked. The background builder added one in between, and the table was closed for
   what was an index's fault.
 - `CREATE OR REPLACE VIEW` does not fail when a user's view has the new table's name and columns: it replaces it. The name is now checked.
+
+## Under load
+
+Two runs of 75 s, on one server and on two shards: small transactions with key changes, updates of 40,000 rows, and two readers that
+compared each table with a counter in another. Every few seconds a constraint was added to a table's storage so that some rows failed,
+38 times in all, and Tidemark was killed 5 times and the replica crashed 3 times. Of 1,087 answers none was wrong, 3,948 reads were refused
+with 40001, and at the end the tables equalled the source's.
 
 ## Not done
 

@@ -277,7 +277,7 @@ public final class Worker {
         return false; // The old key's channel is under the same gate, so it will get there.
       }
       if (old.get().columns() == 0) {
-        String message = "a row whose key the source changed is missing from its former channel";
+        String message = "A row whose key the source changed is missing from its former channel";
         throw new TableFailureException(
             change.table(), commit, List.of(new Problem(message, "", "")));
       }

@@ -81,9 +81,7 @@ public record QuarantineTable(Session session) {
 
   private void put(Catalog catalog, int relation, Lsn from, ReducedCatalog.Reduction reduction)
       throws SQLException {
-    String error = reduction.error();
-    error =
-        error.length() > ERROR_CHARACTERS ? error.substring(0, ERROR_CHARACTERS) + "..." : error;
+    String error = asSentence(reduction.error());
     session.call(
         """
         INSERT INTO tidemark_data.quarantine AS q (relation, _tm_from, form, error) VALUES (?, ?, ?, ?)
@@ -101,6 +99,13 @@ public record QuarantineTable(Session session) {
         catalog.nameOf(relation),
         from,
         error);
+  }
+
+  private static String asSentence(String error) {
+    if (error.length() > ERROR_CHARACTERS) {
+      return error.substring(0, ERROR_CHARACTERS) + "...";
+    }
+    return error.endsWith(".") ? error : error + ".";
   }
 
   /** For a copy: the relations have got new storage at this commit, or are gone. */
