@@ -50,6 +50,8 @@ trial, and the pauses between copies double.
 - The list of indexes was read before the table was locked. The background builder added one in between, and the table was closed for
   what was an index's fault.
 - `CREATE OR REPLACE VIEW` does not fail when a user's view has the new table's name and columns: it replaces it. The name is now checked.
+- A new copy of the table of 1,017 columns held all tables up for seconds. The server was idle: writing a keyless table's functions took
+  time in the square of its columns. Copying its one row again took 2.2 and 3.1 s before, and 0.7 and 0.9 s after.
 
 ## Under load
 

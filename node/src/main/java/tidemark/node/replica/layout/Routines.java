@@ -93,7 +93,11 @@ public record Routines(Layout layout) {
     values.put("n_text", layout.keyMatch().text("n."));
     values.put("s_text", layout.keyMatch().text("s."));
     values.put("newest_of_key", layout.keyMatch().newestFirst());
-    values.put("passing_values", Sql.list(layout.each(i -> newOrKept(i, lookUp(i))), "n._tm_from"));
+    // Without a key this would name every column, and nothing is looked up.
+    String sameKey = table.isKeyless() ? "" : layout.keyMatch().same();
+    values.put(
+        "passing_values",
+        Sql.list(layout.each(i -> newOrKept(i, lookUp(i, sameKey))), "n._tm_from"));
     values.put("assignments", assignments());
     values.put("stored_size", storedSize(parked));
     values.put("copy", Sql.literal(copyToUndo(parked)));
@@ -111,9 +115,9 @@ public record Routines(Layout layout) {
         alias + "_tm_from");
   }
 
-  private String lookUp(int position) {
+  private String lookUp(int position, String sameKey) {
     return "(SELECT s.%s FROM %s s WHERE %s)"
-        .formatted(layout.column(position), layout.current(), layout.keyMatch().same());
+        .formatted(layout.column(position), layout.current(), sameKey);
   }
 
   private String assignments() {
@@ -126,7 +130,9 @@ public record Routines(Layout layout) {
   /** The source leaves a long value out of an update that does not change it. */
   private String newOrKept(int position, String stored) {
     String fresh = "n." + layout.column(position);
-    return layout.table().identity().contains(position) || layout.hasFixedLength(position)
+    return layout.table().isKeyless()
+            || layout.table().isKey(position)
+            || layout.hasFixedLength(position)
         ? fresh
         : "CASE WHEN %d = ANY (n._tm_kept) THEN %s ELSE %s END".formatted(position, stored, fresh);
   }
