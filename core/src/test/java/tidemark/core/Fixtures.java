@@ -72,7 +72,7 @@ public final class Fixtures {
         Catalog.of(tables),
         new Plan(Lsn.ZERO, channels, 1, slices),
         TRUNCATES,
-        (commit, catalog) -> {});
+        (commit, catalog, revisions) -> {});
   }
 
   public static Tuple row(String... columns) {

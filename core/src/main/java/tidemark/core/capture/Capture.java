@@ -3,7 +3,6 @@ package tidemark.core.capture;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tidemark.core.Problem;
 import tidemark.core.log.Frame;
@@ -12,6 +11,7 @@ import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.core.log.Tail;
 import tidemark.core.revision.Notice;
+import tidemark.core.revision.Revision;
 import tidemark.core.routing.Plan;
 import tidemark.core.routing.Share;
 import tidemark.core.schema.Catalog;
@@ -41,8 +41,13 @@ public final class Capture {
    * @param catalog as it was where this attempt begins to read
    * @param archive makes each new catalog durable, by its commit LSN, for the attempts to come
    */
-  public record Subject(
-      Catalog catalog, Plan plan, Notice.Codec notices, BiConsumer<Lsn, Catalog> archive) {}
+  public record Subject(Catalog catalog, Plan plan, Notice.Codec notices, CatalogArchive archive) {}
+
+  /** Takes each new catalog, with the revisions that lead to it from the one before. */
+  @FunctionalInterface
+  public interface CatalogArchive {
+    void add(Lsn commit, Catalog catalog, List<Revision> revisions);
+  }
 
   /**
    * What the queues held when this attempt took them over.

@@ -39,10 +39,14 @@ final class Draft {
       for (Made next : made.subList(known.count(), made.size())) {
         catalog = next.revision().applyTo(catalog).catalog();
       }
-      known = new Applied(base, made.size(), new Router(catalog, base.plan()));
+      known = new Applied(base, made.size(), known.result().revised(catalog));
       applied = Optional.of(known);
     }
     return known.result();
+  }
+
+  List<Revision> revisions() {
+    return made.stream().map(Made::revision).toList();
   }
 
   boolean isEmpty() {

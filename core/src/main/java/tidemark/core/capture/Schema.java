@@ -31,7 +31,7 @@ final class Schema {
     Draft draft = transaction.draft();
     Router revised = draft.over(committed);
     if (!draft.isEmpty() && !revised.catalog().equals(committed.catalog())) {
-      subject.archive().accept(commit, revised.catalog());
+      subject.archive().add(commit, revised.catalog(), draft.revisions());
       committed = revised;
     }
   }

@@ -23,11 +23,25 @@ public final class Router {
   private final Plan plan;
 
   public Router(Catalog catalog, Plan plan) {
+    this(catalog, plan, Map.of());
+  }
+
+  private Router(Catalog catalog, Plan plan, Map<Integer, Route> earlier) {
     this.catalog = catalog;
     this.plan = plan;
     for (Table table : catalog.tables()) {
-      routes.put(table.id(), new Route(table, new PartitionHash(table), plan.slicesOf(table)));
+      Route route = earlier.get(table.id());
+      routes.put(
+          table.id(),
+          route != null && route.table().equals(table)
+              ? route
+              : new Route(table, new PartitionHash(table), plan.slicesOf(table)));
     }
+  }
+
+  /** The router for a later catalog. It takes over the routes of the unchanged tables. */
+  public Router revised(Catalog later) {
+    return new Router(later, plan, routes);
   }
 
   public Optional<Route> route(int table) {

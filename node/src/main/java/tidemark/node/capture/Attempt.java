@@ -20,6 +20,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.log.Offset;
 import tidemark.core.log.Tail;
+import tidemark.core.revision.Revision;
 import tidemark.core.routing.Share;
 import tidemark.core.schema.Catalog;
 import tidemark.node.Notices;
@@ -138,7 +139,7 @@ final class Attempt {
                 archive.at(recovered.marks().lowest().lsn()),
                 setup.plan(),
                 Notices.CODEC,
-                (commit, catalog) -> keep(archive, commit, catalog)),
+                (commit, catalog, revisions) -> keep(archive, commit, catalog, revisions)),
             recovered,
             frame -> writers.get(share.indexOf(frame.queue())).append(frame));
     // Until the gate says more: what has been trimmed was applied.
@@ -155,9 +156,9 @@ final class Attempt {
     inflow.add(frame);
   }
 
-  private void keep(Archive archive, Lsn commit, Catalog catalog) {
+  private void keep(Archive archive, Lsn commit, Catalog catalog, List<Revision> revisions) {
     try {
-      archive.add(commit, catalog, pacer.durable().consistent());
+      archive.add(commit, catalog, revisions, pacer.durable().consistent());
     } catch (Exception e) {
       throw new CompletionException(e);
     }

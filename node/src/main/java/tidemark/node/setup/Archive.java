@@ -1,26 +1,49 @@
 package tidemark.node.setup;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 import tidemark.core.log.Lsn;
+import tidemark.core.revision.Revision;
 import tidemark.core.schema.Catalog;
+import tidemark.node.Notices;
 import tidemark.node.cluster.Coordinator;
 
 /**
  * The catalogs since the queues began, kept in ZooKeeper by their commit LSN, for whoever starts in
  * the middle of the log. Each is written before any frame of its commit. They follow from the log
  * alone, so a deposed capture can write nothing that its successor would not.
+ *
+ * <p>Among thousands of tables, writing a whole catalog would be most of what a schema change costs
+ * capture. So most entries hold only their commit's revisions, and name the entry before.
  */
 public final class Archive {
   /** A new attempt can resume a little below the gate that its predecessor knew. */
   private static final int KEPT = 16;
 
+  /** A catalog is written whole after so many commits, or so much text of revisions. */
+  private static final int LONGEST_CHAIN = 64;
+
+  private static final int MOST_CHAIN_CHARACTERS = 1 << 20;
+
+  /** Ends a delta's name. A deposed capture can thus never put one in place of a whole catalog. */
+  private static final String DELTA = "+";
+
+  /** The revisions of one commit, and the commit whose catalog they apply to. */
+  record Delta(long previous, List<String> revisions) {}
+
+  /** The entries that this instance has added since its last whole one. */
+  private record Chain(long last, int length, long characters) {}
+
   private final Coordinator coordinator;
   private final Setup setup;
   private final String folder;
+  private Optional<Chain> chain = Optional.empty();
 
   public Archive(Coordinator coordinator, Setup setup) {
     this.coordinator = coordinator;
@@ -36,18 +59,67 @@ public final class Archive {
    * The catalog at an LSN that capture has read, and that the source has not been told to release.
    */
   public Catalog at(Lsn lsn) throws Exception {
-    Optional<Long> since = Optional.ofNullable(commits().floor(lsn.bits()));
-    return since.isEmpty()
-        ? setup.catalog()
-        : coordinator.read(folder + "/" + since.get(), Catalog.class).orElseThrow();
+    NavigableMap<Long, Boolean> whole = entries();
+    Long since = whole.floorKey(lsn.bits());
+    if (since == null) {
+      return setup.catalog();
+    }
+    Deque<Delta> deltas = new ArrayDeque<>();
+    while (!whole.getOrDefault(since, false)) {
+      deltas.push(coordinator.read(folder + "/" + since + DELTA, Delta.class).orElseThrow());
+      since = deltas.element().previous();
+    }
+    Catalog catalog = coordinator.read(folder + "/" + since, Catalog.class).orElseThrow();
+    for (Delta delta : deltas) {
+      for (String revision : delta.revisions()) {
+        catalog = ((Revision) Notices.CODEC.read(revision)).applyTo(catalog).catalog();
+      }
+    }
+    return catalog;
   }
 
-  /** Also forgets all but the last few of those that were replaced at or below {@code passed}. */
-  public void add(Lsn commit, Catalog catalog, Lsn passed) throws Exception {
+  /**
+   * From time to time it also forgets the entries that were replaced at or below {@code passed}.
+   *
+   * @param revisions what leads to the catalog from the one that this instance was last given
+   */
+  public synchronized void add(Lsn commit, Catalog catalog, List<Revision> revisions, Lsn passed)
+      throws Exception {
+    Optional<Chain> before =
+        chain.filter(it -> it.length() < LONGEST_CHAIN && it.last() < commit.bits());
+    chain = Optional.empty(); // Until this entry is known to be there.
+    if (before.isPresent()) {
+      List<String> texts = new ArrayList<>();
+      long characters = before.get().characters();
+      for (int i = 0; i < revisions.size() && characters <= MOST_CHAIN_CHARACTERS; i++) {
+        texts.add(Notices.CODEC.write(revisions.get(i)));
+        characters += texts.get(i).length();
+      }
+      if (characters <= MOST_CHAIN_CHARACTERS) {
+        coordinator.write(
+            folder + "/" + commit.bits() + DELTA, new Delta(before.get().last(), texts));
+        chain = Optional.of(new Chain(commit.bits(), before.get().length() + 1, characters));
+        return;
+      }
+    }
     coordinator.write(folder + "/" + commit.bits(), catalog);
-    List<Long> old = List.copyOf(commits().headSet(passed.bits(), true));
-    for (long since : old.subList(0, Math.max(0, old.size() - KEPT))) {
-      coordinator.delete(folder + "/" + since);
+    chain = Optional.of(new Chain(commit.bits(), 0, 0));
+    forget(passed);
+  }
+
+  /** The last few stay, with those before them back to a whole catalog. */
+  private void forget(Lsn passed) throws Exception {
+    long oldestKept =
+        entries().headMap(passed.bits(), true).descendingMap().entrySet().stream()
+            .skip(KEPT - 1)
+            .filter(Map.Entry::getValue)
+            .mapToLong(Map.Entry::getKey)
+            .findFirst()
+            .orElse(0);
+    for (String name : coordinator.children(folder)) {
+      if (commitOf(name) < oldestKept) {
+        coordinator.delete(folder + "/" + name);
+      }
     }
   }
 
@@ -63,9 +135,16 @@ public final class Archive {
     coordinator.delete(folder);
   }
 
-  private NavigableSet<Long> commits() throws Exception {
-    return coordinator.children(folder).stream()
-        .map(Long::valueOf)
-        .collect(Collectors.toCollection(TreeSet::new));
+  /** For each commit that has an entry, whether its catalog is there whole. */
+  private NavigableMap<Long, Boolean> entries() throws Exception {
+    NavigableMap<Long, Boolean> whole = new TreeMap<>();
+    for (String name : coordinator.children(folder)) {
+      whole.merge(commitOf(name), !name.endsWith(DELTA), Boolean::logicalOr);
+    }
+    return whole;
+  }
+
+  private static long commitOf(String name) {
+    return Long.parseLong(name.replace(DELTA, ""));
   }
 }

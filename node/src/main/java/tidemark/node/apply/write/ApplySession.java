@@ -1,7 +1,9 @@
 package tidemark.node.apply.write;
 
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
@@ -36,6 +38,9 @@ public final class ApplySession implements Stage {
   private final long epoch;
   private final Barriers barriers;
   private long plannedFor;
+
+  /** All channels of a batch share one look at a barrier. */
+  private final Map<Long, Meeting> meetings = new HashMap<>();
 
   /** {@code epoch} numbers the placement under which this node has its channels. */
   public ApplySession(
@@ -72,13 +77,15 @@ public final class ApplySession implements Stage {
 
   /** For channels that have been claimed by now. */
   public Batch newBatch() {
+    meetings.clear();
     Barriers.Current current = barriers.current();
     return new Batch(current.catalog(), current.tables(), current.quarantined());
   }
 
   @Override
   public Meeting meeting(long barrier) {
-    return unchecked(() -> barriers.meeting(session, barrier));
+    return meetings.computeIfAbsent(
+        barrier, unused -> unchecked(() -> barriers.meeting(session, barrier)));
   }
 
   /**

@@ -3,6 +3,7 @@ package tidemark.node.apply.write;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringJoiner;
 import tidemark.core.apply.Batch;
 import tidemark.core.apply.Stage;
@@ -98,13 +99,27 @@ final class Script {
   }
 
   Script steps(List<Stage.Step> steps) throws SQLException {
+    List<Stage.Arrive> arrivals = new ArrayList<>();
+    // Several channels may carry the revision. A transaction has room for one step of it.
+    Optional<Stage.Revise> revision = Optional.empty();
     for (Stage.Step step : steps) {
       if (step instanceof Stage.Revise revise) {
-        flush();
-        barriers.revise(session, revise);
+        revision = Optional.of(revise);
+      } else if (step instanceof Stage.Arrive arrive) {
+        arrivals.add(arrive);
       } else {
         addStep(step);
       }
+    }
+    if (!arrivals.isEmpty()) {
+      add(
+          Barriers.ARRIVE,
+          arrivals.stream().mapToInt(Stage.Arrive::channel).toArray(),
+          arrivals.stream().mapToLong(Stage.Arrive::barrier).toArray());
+    }
+    if (revision.isPresent()) {
+      flush();
+      barriers.revise(session, revision.get());
     }
     return this;
   }
@@ -138,8 +153,6 @@ final class Script {
       add(CLEAR, clear.channel());
     } else if (step instanceof Stage.Defer defer) {
       add(DEFER, defer.channel(), defer.stream(), defer.encoded(), defer.channel(), defer.stream());
-    } else if (step instanceof Stage.Arrive arrive) {
-      add(Barriers.ARRIVE, arrive.channel(), arrive.barrier());
     } else if (step instanceof Stage.LoseHandover lost) {
       add(
           "INSERT INTO tidemark_data.handover VALUES (?, ?, '{}')",

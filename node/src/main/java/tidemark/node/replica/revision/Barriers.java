@@ -41,7 +41,7 @@ public final class Barriers {
   private static final String MEETING = Sql.load(Barriers.class, "meeting.sql");
 
   public static final String ARRIVE =
-      "INSERT INTO tidemark_data.arrival VALUES (?, ?) ON CONFLICT (channel) DO UPDATE SET barrier = excluded.barrier";
+      "INSERT INTO tidemark_data.arrival SELECT * FROM unnest(?::int4[], ?::int8[]) ON CONFLICT (channel) DO UPDATE SET barrier = excluded.barrier";
 
   /** Stands in the table of arrivals, like a channel, once a barrier's revision has been made. */
   private static final int EVERYONE = -1;
@@ -70,6 +70,9 @@ public final class Barriers {
 
   /** The last barrier that is known to be over. */
   private volatile long passed;
+
+  /** The barrier whose revision one of this node's lanes is making right now; 0 if none. */
+  private volatile long inProgress;
 
   /**
    * What the status calls the revision that is being made. The end of a transaction keeps the name
@@ -117,6 +120,9 @@ public final class Barriers {
   }
 
   public Stage.Meeting meeting(Session session, long barrier) throws SQLException {
+    if (barrier == inProgress) {
+      return Stage.Meeting.GATHERING; // Nothing to do but wait, and no need to ask the server.
+    }
     Stage.Meeting meeting = barrier == passed ? Stage.Meeting.OVER : lookUp(session, barrier);
     if (meeting == Stage.Meeting.OVER && barrier != passed) {
       refresh(session);
@@ -145,11 +151,13 @@ public final class Barriers {
     int silence = session.connection().getNetworkTimeout();
     session.impatient(Duration.ZERO); // Rewriting a table takes as long as it takes.
     Scope evicting = eviction.clearWayFor(session);
+    inProgress = step.barrier();
     try (evicting) {
       if (!migrate(session, revision, step.commit())) {
         return; // The meeting goes on, so the worker asks for the revision again.
       }
     } finally {
+      inProgress = 0;
       if (!session.connection().isClosed()) {
         session.impatient(Duration.ofMillis(silence));
       }
@@ -158,7 +166,7 @@ public final class Barriers {
         && !new Revisions(session).latest().source().isCopyingAny()) {
       session.execute(Fragments.DELETE_UNSPENT);
     }
-    session.call(ARRIVE, EVERYONE, step.barrier());
+    session.call(ARRIVE, new int[] {EVERYONE}, new long[] {step.barrier()});
     if (revision instanceof Revision.End) {
       eviction.succeeded();
     }

@@ -1,0 +1,99 @@
+package tidemark.node.setup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.core.log.Format;
+import tidemark.core.log.Lsn;
+import tidemark.core.revision.Revision;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Closure;
+import tidemark.core.schema.Table;
+import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.server.CoordinationServer;
+import tidemark.node.config.Config;
+import tidemark.node.config.ConfigFile;
+import tidemark.node.source.Source;
+import tidemark.node.task.Scope;
+
+/** Capture's catalogs in a real ZooKeeper. */
+@Timeout(120)
+class CatalogArchiveTest {
+  private static final int COMMITS = 200;
+
+  private static final String CLUSTER =
+      """
+      source = "generator://localhost:1"
+      replica = "postgresql://replica/db"
+      [nodes.z]
+      port = %d
+      roles = ["coordination", "queue", "capture", "gate", "apply"]
+      """;
+
+  @Test
+  void everyCatalogThatIsNotPassedCanBeReadAfterOverlappingAttempts(@TempDir Path folder)
+      throws Exception {
+    Path file = folder.resolve("cluster.toml");
+    try (ServerSocket free = new ServerSocket(0)) {
+      Files.writeString(file, CLUSTER.formatted(free.getLocalPort() - 2));
+    }
+    Config config = ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
+    Table table = new Table(1, "s", "t", List.of(), List.of(), List.of(), List.of(), 0);
+    List<Catalog> catalogs = new ArrayList<>(List.of(Catalog.of(List.of(table))));
+    for (int commit = 1; commit <= COMMITS; commit++) {
+      catalogs.add(revision(commit).applyTo(catalogs.get(commit - 1)).catalog());
+    }
+    Setup setup =
+        new Setup(
+            Format.STATE.written(),
+            "id",
+            new Source.Slot("", ""),
+            catalogs.get(0),
+            1,
+            1,
+            List.of(),
+            1,
+            Lsn.ZERO);
+
+    try (Scope scope = new Scope()) {
+      CoordinationServer.start(scope, config, config.member("z"));
+      Coordinator coordinator = scope.own(new Coordinator(config));
+      Archive deposed = new Archive(coordinator, setup);
+      Archive successor = new Archive(coordinator, setup);
+      add(deposed, catalogs, 1, 90);
+      add(successor, catalogs, 80, COMMITS);
+      add(deposed, catalogs, 91, 150);
+
+      for (int commit = COMMITS - 30; commit <= COMMITS; commit++) {
+        assertThat(new Archive(coordinator, setup).at(new Lsn(commit)))
+            .isEqualTo(catalogs.get(commit));
+      }
+      assertThat(coordinator.children("/catalogs/1"))
+          .contains(COMMITS + "+")
+          .doesNotContain("1", "2+");
+    }
+  }
+
+  private static void add(Archive archive, List<Catalog> catalogs, int from, int to)
+      throws Exception {
+    for (int commit = from; commit <= to; commit++) {
+      archive.add(
+          new Lsn(commit),
+          catalogs.get(commit),
+          List.of(revision(commit)),
+          new Lsn(Math.max(0, commit - 20)));
+    }
+  }
+
+  private static Revision revision(int commit) {
+    return new Revision.Close(List.of(1), Closure.Cause.REQUESTED, "commit " + commit);
+  }
+}
