@@ -87,7 +87,7 @@ idle source ([`Measure.java`](experiments/revisions/Measure.java), one run). Eve
 | `int` to `bigint` on 5 million rows, once | | **12.3 s** |
 
 On the source, on an overloaded machine, `ADD COLUMN` among 2,000 tables took about 20 ms against 0.2 without the trigger. The replica
-took 26 s for 66 such commands: each barrier reads and writes the whole catalog.
+took 26 s for 66 such commands: each barrier read and wrote the whole catalog, [which it no longer does](following-ddl.md).
 
 ## What went wrong
 - We first switched the views at each barrier, reasoning that a reader could not tell. `RevisionsUnderLoadTest` could: between the rename

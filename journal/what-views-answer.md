@@ -41,3 +41,15 @@ The former view keeps its privileges, so it checks that the owners of views on i
 ## Readers starved a schema change
 Blockers were ended *between* two tries, by a guess at what they had locked. New readers took their place before the next try, and one that held
 only the view was never found. Now a second connection ends whoever `pg_blocking_pids` names *during* the try, while new readers queue behind it.
+
+## A table was denied while it existed
+An outside check got 42P01 for a table that existed at the published LSN, 52 times. Its records are gone; by reading, there are two ways.
+- **A head dropped the name too early.** The active head made the change first, and then waited up to 3 s for a silent spare. A spare dropped
+  it while the active head was still held up. Now all heads first take the new catalog *with* the dropped tables (`CatalogSteps.keepingDropped`).
+  The active head drops them once the spares are ready, just before it publishes, and the spares afterwards (`KnownTablesTest`).
+- **A head that cannot be written to lacks a new name.** That is so with a full disk, and is **not fixed**: PostgreSQL looks the name up before any
+  code of ours runs, and closing the head to readers would itself be a write. The only cure is to hold the whole site for a broken spare.
+
+## A table of 600 columns without a key
+Its index's expression named every column, and did not fit into a row of `pg_index`. The index only narrows the search, since the whole row's text is
+compared afterwards. So it now covers the first 100 columns.

@@ -47,6 +47,9 @@ public final class Worker {
    */
   private boolean stageChanged;
 
+  /** The current batch has passed a barrier. Its catalog is out of date, so it takes no rows. */
+  private boolean passedBarrier;
+
   /** How many more bytes the current batch may take. */
   private long room;
 
@@ -103,6 +106,7 @@ public final class Worker {
   public Progress fill(Batch batch, Clearance clearance, Stage stage, long maxBytes) {
     stageChanged = false;
     mayFillAhead = false;
+    passedBarrier = false;
     room = maxBytes;
     while (!inbox.isEmpty() && room > 0 && step(batch, clearance, stage)) {
       // Each step finishes one item or one frame.
@@ -199,6 +203,9 @@ public final class Worker {
     if (part.changes().isEmpty() || part.changes().get(0).kind() != Change.Kind.REPLAY) {
       return true;
     }
+    if (passedBarrier) {
+      return false;
+    }
     Change replay = part.changes().get(0);
     XidSnapshot snapshot = XidSnapshot.of(replay);
     return !batch.catalog().isCopying(replay.table(), replay.token())
@@ -245,8 +252,11 @@ public final class Worker {
     while (ordinal - passed < changes.size()) {
       Change change = changes.get((int) (ordinal - passed));
       if (change.kind() == Change.Kind.BARRIER) {
-        meet(change, commit, batch, stage);
-        return false; // What follows needs a batch with the new catalog.
+        if (!meet(change, commit, batch, stage)) {
+          return false;
+        }
+      } else if (passedBarrier) {
+        return false;
       } else if (change.kind() == Change.Kind.REPLAY) {
         ordinal++;
       } else if (!replayed && !closed.isEmpty() && closed.containsKey(change.table())) {
@@ -290,21 +300,26 @@ public final class Worker {
     return change.kind() != Change.Kind.HAND_OVER;
   }
 
-  /** Every channel has this barrier in a part under the same gate, so all will get here. */
-  private void meet(Change barrier, Lsn commit, Batch batch, Stage stage) {
+  /**
+   * Every channel has this barrier in a part under the same gate, so all will get here. Returns
+   * whether it has been passed.
+   */
+  private boolean meet(Change barrier, Lsn commit, Batch batch, Stage stage) {
     long name = barrier.barrier();
     if (arrivedAt != name) {
       arrivedAt = name;
       batch.add(new Stage.Arrive(channel, name));
-      return;
+      return false;
     }
     Stage.Meeting meeting = stage.meeting(name);
     if (meeting == Stage.Meeting.OVER) {
       ordinal++;
       arrivedAt = 0;
+      passedBarrier = true;
     } else if (meeting == Stage.Meeting.COMPLETE && barrier.row().columns() > 0) {
       batch.add(new Stage.Revise(name, commit, barrier.row().text(0)));
     }
+    return meeting == Stage.Meeting.OVER;
   }
 
   private void changeStage(Batch batch, Stage.Step step) {

@@ -160,7 +160,7 @@ final class Channel {
 
   /** Roughly what a turn would take on; see {@link Batch#effort}. A staged part is of any size. */
   long backlog() {
-    if (claim.isEmpty()) {
+    if (claim.isEmpty() || worker().isAtBarrier()) {
       return 0;
     }
     return isAmidPart() ? Integer.MAX_VALUE : waitingEffort();
@@ -171,7 +171,10 @@ final class Channel {
     return (long) (effortPerByte * Math.max(0, grant.end().tail().bytes() - finishedBytes));
   }
 
+  /** Not while it waits at a barrier: all such channels then pass it in one transaction. */
   boolean isAmidPart() {
-    return claim.isPresent() && (position().progress().ordinal() > 0 || !relay().isEmpty());
+    return claim.isPresent()
+        && !worker().isAtBarrier()
+        && (position().progress().ordinal() > 0 || !relay().isEmpty());
   }
 }
