@@ -39,7 +39,10 @@ class OldSnapshotsTest {
             .as("a small table is truncated under its readers")
             .isEqualTo(2);
 
-        replication.assertSameAfter("ALTER TABLE t ADD c int");
+        // So soon after a TRUNCATE, the table's new filenode may make it be copied again.
+        source.execute("ALTER TABLE t ADD c int");
+        replication.awaitOpen();
+        replication.assertSame();
         assertThatThrownBy(() -> count(reading, "t"))
             .as("it was in the way")
             .isInstanceOf(SQLException.class);
