@@ -50,11 +50,12 @@ class RevisionRacesTest {
           "CREATE TYPE used AS ENUM ('a', 'b'); CREATE TYPE unused AS ENUM ('a', 'b'); CREATE SCHEMA one",
           "CREATE TABLE t (k int PRIMARY KEY, m used); INSERT INTO t VALUES (1, 'a')",
           "CREATE TABLE plain (k int PRIMARY KEY); INSERT INTO plain VALUES (1)");
+      List<List<String>> races = possibleRaces(source);
       try (Replication replication = Replication.between(source, Servers.newDatabase());
           Connection connection = source.connect();
           Statement open = connection.createStatement()) {
         replication.catchUp();
-        for (List<String> race : RACES) {
+        for (List<String> race : races) {
           open.execute("BEGIN; " + race.get(0));
           source.execute(race.get(1));
           open.execute("COMMIT");
@@ -62,6 +63,21 @@ class RevisionRacesTest {
           Revisions.assertAlike(replication, race.toString());
         }
       }
+    }
+  }
+
+  /** Recent releases make a schema's renaming wait for transactions that create something in it. */
+  private static List<List<String>> possibleRaces(Database source) throws SQLException {
+    try (Connection connection = source.connect();
+        Statement open = connection.createStatement()) {
+      open.execute("BEGIN; CREATE TABLE one.probe ()");
+      String rename =
+          "BEGIN; SET lock_timeout = '100ms'; ALTER SCHEMA one RENAME TO probe; ROLLBACK";
+      boolean waits = Replication.refusal(source, rename).equals("55P03");
+      open.execute("ROLLBACK");
+      return RACES.stream()
+          .filter(race -> !waits || !race.toString().contains("ALTER SCHEMA"))
+          .toList();
     }
   }
 
