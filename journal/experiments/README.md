@@ -19,4 +19,5 @@ all channels apply as one batch.
 [`audit`](audit/README.md) is the recorder of [the faults on separate machines](../../docs/faults.md).
 [`hot-path`](hot-path/trace.patch) times [each stage of the way](../hot-path.md).
 [`baseline-load.patch`](baseline-load.patch) gives the baseline's bench [the present load on PostgreSQL](../loading-the-source.md).
+[`keycloak`](keycloak/README.md) installs a real application, with its own migrations, on a replicated source.
 [`walsender`](walsender/README.md) has the ways of [reading a walsender](../reading-the-walsender.md), two at once among them.

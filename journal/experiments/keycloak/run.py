@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -127,7 +128,7 @@ def catch_up(source, replica, tidemark):
     return wait_for(lambda: sql(replica, query).endswith("t"), tidemark)
 
 
-def trial(launcher, binaries, folder, replicated):
+def trial(launcher, binaries, folder, replicated, frozen):
     with contextlib.ExitStack() as running:
         source = running.enter_context(postgres(binaries, folder / "source"))
         sql(source, "CREATE ROLE keycloak LOGIN; GRANT CREATE ON SCHEMA public TO keycloak")
@@ -137,6 +138,9 @@ def trial(launcher, binaries, folder, replicated):
             tidemark = running.enter_context(
                 background(folder / "tidemark.log", TIDEMARK, "run", "--source", source, "--replica", replica, *data))
             catch_up(source, replica, tidemark)
+            running.callback(tidemark.send_signal, signal.SIGCONT)
+            if frozen:
+                tidemark.send_signal(signal.SIGSTOP)
 
         start = sql(source, "SELECT pg_current_wal_insert_lsn()")
         port = free_port()
@@ -151,6 +155,7 @@ def trial(launcher, binaries, folder, replicated):
         figures["wal_mb"] = float(sql(source, f"SELECT (pg_current_wal_insert_lsn() - '{start}') / 1e6"))
         figures["tables"] = len(sql(source, TABLES).split())
         if replicated:
+            tidemark.send_signal(signal.SIGCONT)
             figures["catch_up_s"] = catch_up(source, replica, tidemark)
         use_keycloak(base)
         if replicated:
@@ -166,6 +171,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binaries", type=Path, help="the folder with PostgreSQL's initdb and pg_ctl")
     parser.add_argument("--runs", type=int, default=1)
+    parser.add_argument("--frozen", action="store_true", help="freeze Tidemark during the installation, so that only its triggers cost time")
     options = parser.parse_args()
     run(TIDEMARK, "--version")  # Builds it.
     with tempfile.TemporaryDirectory(prefix="keycloak-") as scratch:
@@ -175,7 +181,7 @@ def main():
             folder = Path(tempfile.mkdtemp(dir=scratch))
             if SERVER_USER:
                 shutil.chown(folder, SERVER_USER)
-            print("with Tidemark" if replicated else "without", trial(launcher, options.binaries, folder, replicated), flush=True)
+            print("with Tidemark" if replicated else "without", trial(launcher, options.binaries, folder, replicated, options.frozen), flush=True)
 
 
 if __name__ == "__main__":
