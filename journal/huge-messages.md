@@ -21,6 +21,8 @@ The SQL decoders needed no change: the source already sends them null for anythi
 A row above 45% of the heap closes its table, and so does one whose values below the fragment size add up to more than a 32nd of it, since those are copied
 several times. The copy that follows is refused likewise until the row is gone.
 
+With the usual heap of 512 MB, on loopback and three busy cores, the replica was past a message of 600 MB after 9.0 s, and past a prefix of 1 GB after 10.2 s (one run each).
+
 ## What is left
 The limits follow the heap, so that a larger heap is a fix. If capture is replaced by one with another heap just while such a transaction is partly queued, the two
 may judge the row differently. That was not tested; the docs ask for equal heaps.

@@ -12,3 +12,11 @@ What 19 showed:
 - `wal_level = replica` is enough; `HostedSourceTest` runs that way.
 
 The `seg` extension of 15.14 drops a `~` before an upper bound when it prints a value, and newer releases do not. The sample value in `types.sql` now avoids that.
+
+What 16 and 17 showed:
+- In 16.16, 17.12 and 19.0, `ALTER SCHEMA ... RENAME` waits for a transaction that has created something in the schema, also without Tidemark. Two races of
+  `RevisionRacesTest` cannot happen there, and are skipped where a probe finds that lock.
+- A replica on 16 or 17 plans `TablesTest`'s small join as a hash join, since it takes the never-analyzed undo table for 561 rows. That test keeps its replica on 18.
+
+Only some of the data and schema tests have been run on each of 16, 17 and 19. `RevisionsUnderLoadTest`, `FullResyncTest`, `ViewsTest`, `LargeSchemaChangeTest`,
+`QuarantineTest` and most of `AnyDataTest` have not been run to the end with `-Dpostgres`.
