@@ -186,9 +186,11 @@ public final class HeadKeeper {
     Moment next = site.publishable(reached);
     Revisions.Entry revision = site.catalogs().at(next.lsn());
     boolean hasTables =
-        session.prepare(revision)
+        session.prepareAllButLastStep(revision)
             && spares.have(revision, next, publisher.consistent())
-            && session.follow(revision);
+            && session.followAndPublish(
+                revision,
+                Optional.of(next).filter(it -> site.canShow(it) && publisher.wouldAdvance(it)));
     site.setQuarantinedOnHead(session.quarantined());
     // A site that waits for closed tables also waits for those that its head has just closed.
     hasTables &= site.publishable(next).covers(next);

@@ -26,6 +26,8 @@ final class HeadMigrator {
   enum Reached {
     /** The change is too large for one transaction, and goes on in the next. */
     SOME_TABLES,
+    /** What is left fits into one transaction, unless it drops very many tables. */
+    ALL_BUT_LAST_STEP,
     ALL_BUT_DROPS,
     ALL
   }
@@ -51,7 +53,7 @@ final class HeadMigrator {
   /**
    * A head that has a later catalog keeps that.
    *
-   * @param goal at least {@link Reached#ALL_BUT_DROPS}
+   * @param goal at least {@link Reached#ALL_BUT_LAST_STEP}
    * @param retry whether to try the quarantined relations again
    */
   Reached follow(Revisions.Entry revision, Reached goal, boolean retry) throws SQLException {
@@ -78,6 +80,9 @@ final class HeadMigrator {
     List<Integer> independent = steps.independentTables(Set.of());
     int most = LockBudget.tablesOnHead(session, layout.site().shards());
     boolean last = independent.size() <= most;
+    if (last && goal == Reached.ALL_BUT_LAST_STEP && !retry) {
+      return goal;
+    }
     Catalog next = last ? target : steps.advancing(independent.subList(0, most));
     ReducedCatalog present =
         ReducedCatalog.of(stored.source(), stored.held(), quarantine.inForce());

@@ -125,7 +125,22 @@ public final class HeadSession {
    * way or the change is large.
    */
   public boolean follow(Revisions.Entry revision) throws SQLException {
-    return advance(revision, Reached.ALL);
+    return followAndPublish(revision, Optional.empty());
+  }
+
+  /**
+   * The same, and the transaction that completes the change also publishes {@code next}, so that no
+   * name goes before its LSN has come. It does not if the head has a table in quarantine, for which
+   * its site may have to wait.
+   */
+  public boolean followAndPublish(Revisions.Entry revision, Optional<Moment> next)
+      throws SQLException {
+    return advance(revision, Reached.ALL, next);
+  }
+
+  /** Makes as much of a large change as will not fit into the transaction that publishes it. */
+  public boolean prepareAllButLastStep(Revisions.Entry revision) throws SQLException {
+    return advance(revision, Reached.ALL_BUT_LAST_STEP, Optional.empty());
   }
 
   /**
@@ -133,17 +148,18 @@ public final class HeadSession {
    * not be published they still exist, and a head must not deny them.
    */
   public boolean prepare(Revisions.Entry revision) throws SQLException {
-    return advance(revision, Reached.ALL_BUT_DROPS);
+    return advance(revision, Reached.ALL_BUT_DROPS, Optional.empty());
   }
 
-  private boolean advance(Revisions.Entry revision, Reached goal) throws SQLException {
+  private boolean advance(Revisions.Entry revision, Reached goal, Optional<Moment> next)
+      throws SQLException {
     boolean retry = !quarantined.isEmpty() && retries.isDue(System.nanoTime());
     if (has(revision, goal) && !retry) {
       return true;
     }
     long started = System.nanoTime();
     try {
-      migrate(revision, goal, retry);
+      migrate(revision, goal, retry, next);
       return has(revision, goal);
     } finally {
       if (quarantined.isEmpty()) {
@@ -154,7 +170,8 @@ public final class HeadSession {
     }
   }
 
-  private void migrate(Revisions.Entry revision, Reached goal, boolean retry) throws SQLException {
+  private void migrate(Revisions.Entry revision, Reached goal, boolean retry, Optional<Moment> next)
+      throws SQLException {
     session.impatient(SILENCE).execute("BEGIN; " + Eviction.SHORT_SPELL);
     HeadMigrator migrator = new HeadMigrator(session, layout);
     Scope evicting = eviction.clearWayFor(session);
@@ -162,7 +179,6 @@ public final class HeadSession {
     try (evicting) {
       now = migrator.follow(revision, goal, retry);
       quarantined = new QuarantineTable(session).inForce();
-      session.impatient(silence).execute("COMMIT");
     } catch (SQLException e) {
       if (!Database.isLockWait(e)) {
         throw Database.isAway(e) ? e : Barriers.cannotFollow("on the head", e);
@@ -171,6 +187,11 @@ public final class HeadSession {
       eviction.blocked(session, migrator.attempted());
       return;
     }
+    session.impatient(silence);
+    if (now == Reached.ALL && quarantined.isEmpty() && next.isPresent()) {
+      publish(next.get());
+    }
+    session.execute("COMMIT");
     if (now == Reached.ALL) {
       eviction.succeeded();
     }
@@ -178,7 +199,8 @@ public final class HeadSession {
   }
 
   private boolean has(Revisions.Entry revision, Reached goal) {
-    return Stream.of(goal, Reached.ALL)
+    return Stream.of(Reached.values())
+        .filter(extent -> extent.compareTo(goal) >= 0)
         .filter(reached::containsKey)
         .anyMatch(extent -> reached.get(extent).covers(revision.since()));
   }
