@@ -23,14 +23,17 @@ import tidemark.lab.rig.Database;
  * cancelled instead, so the committed state never changes between calls.
  */
 final class SourceDriver implements AutoCloseable {
-  /** A wait counts once it has outlasted the workload's lock timeout and the deadlock timeout. */
+  /**
+   * A wait counts once it has outlasted the workload's lock timeout and the deadlock timeout.
+   * PostgreSQL can leave {@code waitstart} null for the whole of a wait.
+   */
   private static final String LOCK_WAIT =
       """
       SELECT l.locktype, l.mode,
              bool_or(blocker = 0 OR a.application_name LIKE '%s%%'),
              string_agg(format('pid %%s (%%s), %%s in: %%s', blocker, a.application_name, a.state, a.query), '; ')
       FROM pg_locks l, unnest(pg_blocking_pids(l.pid)) blocker LEFT JOIN pg_stat_activity a ON a.pid = blocker
-      WHERE l.pid = %d AND NOT l.granted AND l.waitstart < clock_timestamp() - interval '40 ms'
+      WHERE l.pid = %d AND NOT l.granted AND coalesce(l.waitstart, '-infinity') < clock_timestamp() - interval '40 ms'
       GROUP BY 1, 2""";
 
   private static final Duration POLL = Duration.ofMillis(10);
@@ -112,12 +115,17 @@ final class SourceDriver implements AutoCloseable {
 
   /** Empty once the statement has ended; otherwise it waits for another of the workload's. */
   private Optional<LockWait> awaitEndOrWait(SourceSession session) throws SQLException {
-    long deadline = System.nanoTime() + timeout.toNanos() / 4;
+    long started = System.nanoTime();
     boolean counted = false;
     Duration poll = linesThatWaited.contains(session.line()) ? Duration.ZERO : POLL;
     for (; !session.endsWithin(poll); poll = POLL) {
       Optional<LockWait> wait = lockWait(session);
       if (wait.isEmpty()) {
+        if (System.nanoTime() - started > timeout.toNanos()) {
+          throw new FindingException(
+              Kind.SOURCE_WAIT,
+              "%s%nneither ends nor waits for a lock".formatted(log.line(session.line())));
+        }
         continue;
       }
       if (wait.get().forWorkload()) {
@@ -129,7 +137,7 @@ final class SourceDriver implements AutoCloseable {
       }
       counts.add(Count.STATEMENTS_WAITED_FOR_TIDEMARK, counted ? 0 : 1);
       counted = true;
-      if (System.nanoTime() - deadline > 0) {
+      if (System.nanoTime() - started > timeout.toNanos() / 4) {
         throw new FindingException(
             Kind.SOURCE_WAIT,
             "%s%nhas waited %d s for %s on a %s, behind %s"
