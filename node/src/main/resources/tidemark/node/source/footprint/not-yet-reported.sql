@@ -13,7 +13,9 @@ BEGIN
            -- An old snapshot does not see all that the transaction has changed: it may have deleted a newer row.
            CASE WHEN relkind IN ('r', 'p', 'f') AND current_setting('transaction_isolation') = 'read committed' THEN {version} END AS version
     FROM pg_class c WHERE c.oid = id ORDER BY c.xmax::text <> '0' LIMIT 1) seen ON true
-  WHERE coalesce(is_table, (pg_identify_object('pg_class'::regclass, id, 0)).type IN ('table', 'foreign table'));
+  WHERE coalesce(is_table, (pg_identify_object('pg_class'::regclass, id, 0)).type IN ('table', 'foreign table'))
+    -- An old snapshot may still see a table that this transaction has dropped. In the latest catalog it has no name.
+    AND id::regclass::text <> id::text;
   PERFORM set_config('{name}.reported', coalesce(versions, '{}')::text, true);
   RETURN changed;
 END
