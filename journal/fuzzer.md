@@ -1,0 +1,73 @@
+# The differential fuzzer
+
+**The problem.** Every defect in schema tracking had been found from outside, by DDL that the tests did not have. Hand-written cases
+show only that those cases pass. [`tidemark fuzz`](../docs/fuzzing.md) draws the DDL at random, and needs to know the right answer to
+every read while transactions overlap.
+
+## Knowing the right answer
+
+These were weighed on paper, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A model of PostgreSQL's DDL | It would repeat the product's own misunderstandings |
+| Compare only when all is quiet | Misses whatever is wrong for a moment, or is repaired by the next copy. Most findings below are of that kind |
+| An exported snapshot for each commit, read later | `TRUNCATE` and rewrites are not MVCC-safe, and names are looked up outside the snapshot |
+| The same statements on a second source without Tidemark | Timeouts, deadlock victims and random defaults make the two diverge by themselves |
+| **Statements overlap, commits take turns** | After each commit the fuzzer reads all tables, between two readings of the WAL position |
+
+A statement that waits inside a transaction is left waiting, since it commits nothing when it wakes. One that would commit is
+cancelled. `CONCURRENTLY` commands may wait on, because they have by then made the one commit that readers can see. The price: two commits
+never race each other, and a table that is locked against readers cannot be recorded. That left 4 to 6% of the answers uncompared in
+runs on the new design.
+
+Harm to the source is recognised by its context. With `log_lock_waits` and a `deadlock_timeout` of 15 ms the server logs each wait with
+the functions that it happened in; errors carry the same. A shorter wait goes unnoticed.
+
+## On `995185f`
+
+With PostgreSQL 15 on both sides, `./tidemark fuzz --seed 1 --postgres V15 --timeout 40 --launcher OLD/tidemark`. Every round ended in
+a finding: 12 of 12 after 1,590 statements in all, and with `--reads-only` 8 of 8 after 2,713. Timing can change which finding a seed meets first.
+
+| Seeds | Finding |
+|---|---|
+| 1, 5, 7, 10, 11 | DDL waits for an unrelated transaction, in `ALTER PUBLICATION` |
+| 3, 6, 8, 9, 12 | The user's audit trigger fires for Tidemark's `CREATE TYPE` and `ALTER PUBLICATION` |
+| 2; 1 with `--reads-only` | A committed table is unknown on the replica |
+| 4; 3 with `--reads-only` | A table stays closed while an unrelated transaction is open |
+| 5 with `--reads-only` | A wrong answer: 69 rows where the source has 50 |
+| 7 with `--reads-only` | A wrong answer: no rows where the source has 2 |
+| 6 with `--reads-only` | The replica stops: the event trigger failed in `DROP TABLE` |
+| 8 with `--reads-only` | The replica stops: a schema change names a column that does not exist |
+
+The versions are pinned because a replica on 18 mostly ends in the first finding below, which hides the others.
+
+## Found since
+
+`past-findings.log` replays those that a few statements can show.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| **A closed table answered as empty** on the nullable side of a `LEFT JOIN`, on replicas from 16 on. Also on `995185f` | The planner merges a lone `WHERE` into the outer join's condition, which is tested only for rows that match. So no guard ran | A semijoin in `view.sql` that the planner drops, but that keeps the two apart. Plans are unchanged |
+| A child kept a column's old name | The renaming transaction's snapshot was older than the parent's first child, and the trigger trusted `relhassubclass` | In an old snapshot every locked table is examined |
+| A table was unknown while it existed | An old snapshot still saw a table that its transaction had dropped. That came back under a former name, and displaced the name's owner | Only relations that the latest catalog has are described |
+| `SET UNLOGGED` failed on `"a""b"` | Removing comments put a blank after each quoted piece | Quoted names are kept as they are |
+| A head lost the view of a parent without partitions | It skipped the catalogs in which the parent was closed for a changed type, and dropped the view with the old type | `Difference` counts such a parent as changed |
+| A head could not give a view the name that a type had had | It renamed views before it retired types | Names are claimed last |
+| A head denied a renamed table a moment before the LSN of the rename | It changed its views in one transaction, and published in the next | One transaction does both, unless the head has a table in quarantine or drops more tables than one transaction can lock |
+| `verify` called a parent with an unlogged partition different | Only the replica counts that partition as a member | It is called closed |
+| The replica stood still during an open `ALTER TYPE` of a composite | PostgreSQL's walsender locks the type to print a value | None; [documented](../docs/schema-changes.md#what-holds-the-replica). The status does not name the lock |
+
+## False alarms
+
+- A serializable transaction that is already doomed fails at its next read, which may be in Tidemark's trigger. It could not have committed.
+- A name that has gone can come back as a composite type's, and then gives 42809 and not 42P01. It is judged like any unknown name.
+- PostgreSQL can corrupt its own catalog: `INHERIT` beside an open `ALTER COLUMN TYPE` appears to be one way. Such a round is abandoned. Types and
+  schemas are dropped only while no other transaction uses the schema, for the same reason.
+- With a timeout of 20 s, restarts on starved cores looked like stops. The default is 60 s.
+- `pg_locks.waitstart` can apparently stay null throughout a wait, which hung the fuzzer once.
+
+## Not covered
+
+Commits that race each other, several copies or heads, `include` and `exclude`, a Tidemark role that is no superuser, `resync --all`, promotion,
+extensions, and DDL that fires no event trigger.
