@@ -48,7 +48,7 @@ The versions are pinned because a replica on 18 mostly ends in the first finding
 
 | Finding | Cause | Fix |
 |---|---|---|
-| **A closed table answered as empty** on the nullable side of a `LEFT JOIN`, on replicas from 16 on. Also on `995185f` | The planner merges a lone `WHERE` into the outer join's condition, which is tested only for rows that match. So no guard ran | A semijoin in `view.sql` that the planner drops, but that keeps the two apart. Plans are unchanged |
+| **A closed table answered as empty** on the nullable side of a `LEFT JOIN`, on replicas from 16 on. Also on `995185f` | The planner merges a lone `WHERE` into the outer join's condition, which is tested only for rows that match. So no guard ran | A semijoin in `view.sql` that the planner drops, but that keeps the two apart. |
 | A child kept a column's old name | The renaming transaction's snapshot was older than the parent's first child, and the trigger trusted `relhassubclass` | In an old snapshot every locked table is examined |
 | A table was unknown while it existed | An old snapshot still saw a table that its transaction had dropped. That came back under a former name, and displaced the name's owner | Only relations that the latest catalog has are described |
 | `SET UNLOGGED` failed on `"a""b"` | Removing comments put a blank after each quoted piece | Quoted names are kept as they are |
@@ -63,7 +63,7 @@ The versions are pinned because a replica on 18 mostly ends in the first finding
 - A serializable transaction that is already doomed fails at its next read, which may be in Tidemark's trigger. It could not have committed.
 - A name that has gone can come back as a composite type's, and then gives 42809 and not 42P01. It is judged like any unknown name.
 - PostgreSQL can corrupt its own catalog: `INHERIT` beside an open `ALTER COLUMN TYPE` appears to be one way. Such a round is abandoned. Types and
-  schemas are dropped only while no other transaction uses the schema, for the same reason.
+  schemas are dropped only when the other sessions are idle, for the same reason.
 - With a timeout of 20 s, restarts on starved cores looked like stops. The default is 60 s.
 - `pg_locks.waitstart` can apparently stay null throughout a wait, which hung the fuzzer once.
 
