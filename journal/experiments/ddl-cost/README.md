@@ -3,8 +3,9 @@
 From a checkout's root, as root, with Debian's `postgresql-15`:
 
 ```sh
-journal/experiments/ddl-cost/measure.sh load     # 150 tables and 1,950 statements: time, WAL, and the replica's delay
-journal/experiments/ddl-cost/measure.sh alter    # one ALTER TABLE among 2,000 tables
+journal/experiments/ddl-cost/measure.sh load          # 150 tables and 1,950 statements: time and WAL; FOLLOW=1 adds the replica's delay
+journal/experiments/ddl-cost/measure.sh load-at-once  # the same in one transaction
+journal/experiments/ddl-cost/measure.sh alter         # one ALTER TABLE among 2,000 tables
 ```
 
 It needs nothing but `./tidemark`, so it also runs from a checkout of `995185f`. The figures are in [schema-tracking.md](../../schema-tracking.md#what-it-costs).

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # What DDL costs a source with Tidemark running, beside a twin without it. Run it as root from a checkout's root.
 # PGBIN names PostgreSQL's binaries. The three servers use the ports from PORT on, with fsync on.
+# With FOLLOW=1, a load also waits for the replica.
 set -euo pipefail
 PGBIN=${PGBIN:-/usr/lib/postgresql/15/bin} PORT=${PORT:-15431}
 folder=$(mktemp -d)
@@ -48,8 +49,10 @@ load() {
     sql $name "${@:2}" -f "$folder/schema.sql"
     echo -n "$1 $name: $(($(millis) - began)) ms, $(sql $name -c "SELECT ((pg_current_wal_insert_lsn() - '$lsn') / 1000)::int") kB of WAL; "
   done
+  echo
+  [ -n "${FOLLOW:-}" ] || return 0
   began=$(millis)
-  catch_up
+  catch_up 2>/dev/null
   echo "the replica had it $(($(millis) - began)) ms later"
 }
 
@@ -69,7 +72,8 @@ alter() {
 }
 
 case ${1:-load} in
-  load) start; load statement_by_statement; load one_transaction --single-transaction ;;
+  load) start; load statement_by_statement ;;
+  load-at-once) start; load one_transaction --single-transaction ;;
   alter)
     for name in twin source; do
       for t in $(seq 2000); do echo "CREATE TABLE m$t (id int PRIMARY KEY, a text, b int);"; done | sql $name
