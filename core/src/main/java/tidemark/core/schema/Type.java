@@ -13,7 +13,7 @@ import java.util.List;
  * @param parts the types and collations that it is built from
  * @param collation whether it is a collation and not a type
  * @param definition what decides the text of its values, if the statement does not show that: the
- *     columns of a table's row type
+ *     numbers of a composite's attributes, or of a table's columns
  * @param keptAsText why the replica holds its values, or a field of them, as text; empty if it does
  *     not
  */

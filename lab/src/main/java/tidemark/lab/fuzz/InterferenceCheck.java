@@ -23,12 +23,9 @@ final class InterferenceCheck {
   private static final Pattern TIDEMARKS_LOCK =
       Pattern.compile("tidemark|advisory lock|of class (6104|6106|6237) ");
 
-  /**
-   * Only a transaction that holds the table's lock deletes the table's row here. So the command
-   * waits for the same transaction that it would wait for without Tidemark.
-   */
-  private static final Pattern WAIT_FOR_SAME_TABLE =
-      Pattern.compile("while deleting tuple \\S+ in relation \"pg_publication_rel\"");
+  /** Before SET UNLOGGED, Tidemark takes the very lock that the command would take next. */
+  private static final Pattern COMMANDS_OWN_LOCK =
+      Pattern.compile("IN ACCESS EXCLUSIVE MODE /\\* as the command will");
 
   private static final Pattern ENTRY_START =
       Pattern.compile("(?m)^(?=[^|\\n]*\\|(LOG|WARNING|ERROR|FATAL): )");
@@ -47,8 +44,7 @@ final class InterferenceCheck {
     // it.
     boolean doomed = error.getMessage().contains("as a pivot, during conflict out checking");
     boolean cancelledInRightfulWait =
-        "57014".equals(error.getSQLState())
-            && WAIT_FOR_SAME_TABLE.matcher(error.getMessage()).find();
+        "57014".equals(error.getSQLState()) && COMMANDS_OWN_LOCK.matcher(error.getMessage()).find();
     if (enabled
         && !killed
         && !doomed
@@ -74,7 +70,7 @@ final class InterferenceCheck {
       if (inWorkload
           && entry.contains("still waiting for")
           && TIDEMARKS_LOCK.matcher(entry).find()
-          && !WAIT_FOR_SAME_TABLE.matcher(entry).find()) {
+          && !COMMANDS_OWN_LOCK.matcher(entry).find()) {
         throw new FindingException(Kind.SOURCE_WAIT, "the source logged:\n" + entry.strip());
       }
       if (entry.contains("LOG:  " + FOREIGN_DDL) && (inWorkload || !installing)) {

@@ -77,8 +77,12 @@ final class SourceDriver implements AutoCloseable {
     counts.add(Count.STATEMENTS, 1);
     session.start(sql, line);
     Optional<LockWait> wait = awaitEndOrWait(session);
-    // Only CONCURRENTLY waits for a virtualxid, and by then it has committed all that readers see.
-    while (mayCommit && wait.isPresent() && !wait.get().lockType().equals("virtualxid")) {
+    // When CONCURRENTLY waits for a virtualxid, it has committed all that readers see. FINALIZE has
+    // not.
+    boolean concurrently = sql.contains("CONCURRENTLY");
+    while (mayCommit
+        && wait.isPresent()
+        && !(concurrently && wait.get().lockType().equals("virtualxid"))) {
       signal("pg_cancel_backend", session);
       wait = awaitEndOrWait(session);
     }

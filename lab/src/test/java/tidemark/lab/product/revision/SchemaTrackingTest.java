@@ -203,6 +203,14 @@ class SchemaTrackingTest {
   }
 
   @Test
+  void anAttributeThatIsDroppedAndAddedByOneCommandLosesItsValues() {
+    source.execute(
+        "CREATE TYPE pair AS (a int, b int); CREATE TABLE pairs (k int PRIMARY KEY, p pair); INSERT INTO pairs VALUES (1, '(1,2)')",
+        "ALTER TYPE pair DROP ATTRIBUTE b, ADD ATTRIBUTE b int");
+    assertNeverWrong("TABLE pairs");
+  }
+
+  @Test
   void theComparisonFindsWhatNoTriggerReported() {
     String triggers =
         "DO $$ DECLARE t name; BEGIN FOR t IN SELECT evtname FROM pg_event_trigger LOOP EXECUTE format('ALTER EVENT TRIGGER %%I %s', t); END LOOP; END $$";

@@ -47,6 +47,7 @@ class SourceInterferenceTest {
         dropTheIdentityIndexUnderAReader(source);
         keylessTablesLeaveNothingBehind(source);
         setUnloggedBesideADrop(source);
+        setUnloggedBehindAnotherCommand(source);
         replication.awaitOpen();
         replication.assertSame();
       }
@@ -132,6 +133,25 @@ class SourceInterferenceTest {
       dropping.execute("CREATE TABLE remade (k int PRIMARY KEY); COMMIT");
       old.execute("ALTER TABLE remade SET UNLOGGED; DROP TABLE remade; COMMIT");
     }
+  }
+
+  private static void setUnloggedBehindAnotherCommand(Database source) throws Exception {
+    source.execute(
+        "CREATE TABLE contended (k int PRIMARY KEY); CREATE TABLE heir (k int PRIMARY KEY)");
+    try (OpenTransaction first =
+        OpenTransaction.on(
+            source,
+            "BEGIN; ALTER TABLE contended ADD c text DEFAULT 'alter table heir set unlogged'")) {
+      source.execute(LIMITED + "ALTER TABLE heir ADD c text");
+      CompletableFuture<String> second =
+          CompletableFuture.supplyAsync(
+              () -> refusal(source, "ALTER TABLE contended SET UNLOGGED"),
+              task -> new Thread(task).start());
+      eventually(() -> assertThat(source.rows(WAITING.formatted("SET UNLOGGED"))).isNotEmpty());
+      first.execute("DROP TABLE contended; ALTER TABLE heir RENAME TO contended; COMMIT");
+      assertThat(second.get()).isEmpty();
+    }
+    source.execute("DROP TABLE contended");
   }
 
   private static void keylessTablesLeaveNothingBehind(Database source) {

@@ -6,6 +6,7 @@
 DECLARE
   _text text := coalesce(substring($3 FROM '\n(.*)'), ''); -- The first line is the trigger itself.
   _table oid;
+  _locking text;
   _until timestamptz := clock_timestamp() + interval '1 s';
 BEGIN
   _text := CASE WHEN _text = '' THEN current_query()
@@ -14,8 +15,9 @@ BEGIN
   IF {name}.is_own_ddl() THEN
     RETURN;
   END IF;
-  -- Comments become blanks, and quoted names stay as they are. Each match is marked first, to tell the two apart.
-  _text := regexp_replace(_text, '("[^"]*")|--[^\n]*\n|/\*(?:[^*]|\*(?!/))*\*/', chr(1) || '\1', 'g');
+  -- Comments and strings become blanks, and quoted names stay as they are. Each match is marked first, to tell the two apart.
+  _text := regexp_replace(_text, 
+    $pattern$("[^"]*")|--[^\n]*\n|/\*(?:[^*]|\*(?!/))*\*/|\m[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'|\$\$(?:[^$]|\$(?!\$))*[$][$]$pattern$, chr(1) || '\1', 'g');
   _text := replace(replace(_text, chr(1) || '"', '"'), chr(1), ' ');
 
   FOR _table IN
@@ -59,12 +61,24 @@ BEGIN
       END LOOP;
     ELSIF (SELECT relkind = 'p' FROM pg_class WHERE oid = _table LIMIT 1) THEN
       -- The first transaction of DETACH CONCURRENTLY hides the partition, and ends without an event.
+      -- The first notice keeps a description from before that commit from opening the parent again. The second gives the reason.
+      PERFORM {name}.announce('Ddl', json_build_object('origin', 'TRIGGER', 'command', $2, 'snapshot', {snapshot},
+        'relations', json_build_array(json_build_object('id', _table::int4, 'kind', 'INVISIBLE', 'parents', '{}'::int[]))));
       PERFORM {name}.announce('Close', json_build_object('tables', ARRAY[_table::int4], 'cause', 'DETACHING', 'detail', ''));
     ELSE
       -- PostgreSQL refuses SET UNLOGGED for a published table, and SET EXPRESSION for its virtual columns.
-      PERFORM {name}.unpublish(_table, false, $4);
+      -- First wait as the command would: for the same lock, under the same timeout, and for whichever table then has the name.
+      _locking := _table::regclass;
+      PERFORM set_config('lock_timeout', $4, true);
+      EXECUTE format('LOCK ONLY %s IN ACCESS EXCLUSIVE MODE /* as the command will */', _locking);
+      _table := _locking::regclass;
+      _locking := NULL;
+      PERFORM {name}.unpublish(_table);
     END IF;
   END LOOP;
 EXCEPTION WHEN OTHERS THEN
-  NULL; -- All of this is undone, and the command fares as it would have without it.
+  -- All of this is undone, and the command fares as it would have without it.
+  IF _locking IS NOT NULL AND SQLSTATE IN ('55P03', '40P01') THEN
+    RAISE '%', SQLERRM USING ERRCODE = SQLSTATE;
+  END IF;
 END

@@ -77,7 +77,7 @@ CREATE FUNCTION {name}.lock_briefly(oid, text) RETURNS void LANGUAGE plpgsql
 CREATE FUNCTION {name}.set_identity(oid, text, text, boolean) RETURNS void LANGUAGE plpgsql
   SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS {set_identity};
 CREATE FUNCTION {name}.restore_identity(oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {restore_identity};
-CREATE FUNCTION {name}.unpublish(oid, boolean DEFAULT false, text DEFAULT '0') RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {unpublish};
+CREATE FUNCTION {name}.unpublish(oid, boolean DEFAULT false) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {unpublish};
 CREATE FUNCTION {name}.prepare(oid, boolean, boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {prepare};
 CREATE FUNCTION {name}.withdraw() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER {settings} SET lock_timeout = '200ms' AS {withdraw};
 

@@ -50,7 +50,7 @@ WITH RECURSIVE used(oid, whole, depth) AS (
 ), described(oid, name, is_collation, schema, own, kept_as_text, definition, labels, statement) AS (
   SELECT y.oid, name, false, coalesce(extnamespace, typnamespace), extname IS NULL AND statement IS NOT NULL,
          coalesce(reason, CASE WHEN extname IS NULL THEN 'it holds values of type ' || field_as_text END),
-         CASE WHEN is_row_type THEN field_types END,
+         CASE WHEN typtype = 'c' THEN field_types END,
          ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = y.oid AND extname IS NULL ORDER BY enumsortorder), statement
   FROM types y, LATERAL (
     SELECT coalesce(obstacle, CASE WHEN typtype IN ('r', 'm') AND extname IS NULL AND y.oid = ANY (ARRAY(TABLE with_text))

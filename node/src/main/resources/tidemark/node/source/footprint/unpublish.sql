@@ -1,5 +1,5 @@
 -- Takes the table $1 out of Tidemark's publications, and closes it on the replica, since the WAL no longer has its changes.
--- $2 says that it can be tried again later, and so may fail. $3 is the lock timeout for a wait that cannot be avoided.
+-- $2 says that it can be tried again later, and so may fail.
 DECLARE
   publication name;
   statement text;
@@ -20,10 +20,10 @@ BEGIN
       IF $2 THEN
         RAISE;
       END IF;
-      PERFORM set_config('lock_timeout', $3, true);
+      PERFORM set_config('lock_timeout', '0', true);
       IF has_table_privilege('pg_publication_rel', 'DELETE') THEN
         -- The last resort of a superuser, who must neither wait for another transaction nor set off the user's trigger.
-        -- The command would delete the same rows. This waits only for a transaction that drops or unpublishes the same table.
+        -- The command would delete the same rows.
         WITH gone AS (DELETE FROM pg_publication_rel WHERE prrelid = $1
                       AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = publication) RETURNING oid)
         DELETE FROM pg_depend WHERE classid = 'pg_publication_rel'::regclass AND objid IN (TABLE gone);
