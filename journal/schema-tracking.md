@@ -61,6 +61,33 @@ Three commands need something done at their *start*, when a trigger knows only t
   *ends*, which is where the next row begins, and merges savepoints by LSN. An empty message now follows each notice. A row of an unknown table also closes it, should it become known in that transaction.
 - That the old `lock_briefly` was harmless. It waited for `ACCESS EXCLUSIVE` while it held `SHARE UPDATE EXCLUSIVE`, so a reader that went on to alter the table
   closed a cycle with it. It now waits holding nothing.
+- That Tidemark's own connection could judge a table's replica identity first and lock it afterwards. A user's `REPLICA IDENTITY DEFAULT` came in between,
+  and her next `DELETE` failed. It now looks again under the lock.
+- That deleting a table's row from `pg_publication_rel` waits for no one who matters. Without the table's lock it deadlocked with a `DROP TABLE`, and a table
+  that took over the name during the wait stayed published. The trigger now first takes the lock that `SET UNLOGGED` will take, by name and under the user's timeout.
+- That closing a parent is enough for `DETACH CONCURRENTLY`. A description that was read before that commit, and written after it, opened the parent again
+  with the partition in it. The trigger now also counts as a change to the parent, which outdates such a description.
+- That a composite's `CREATE TYPE` statement says all about it. `DROP ATTRIBUTE b, ADD ATTRIBUTE b int` leaves the statement as it was and the values null.
+  The attribute numbers are now compared too.
+- That a generated column always equals its expression. PostgreSQL 15 lets an `UPDATE` of a parent assign it in a child. Such a child is closed.
 
 ## What it costs
-FIGURES
+PostgreSQL 15 with fsync on, on a quiet machine of 32 cores, beside a twin without Tidemark. [The script](experiments/ddl-cost) has the commands.
+
+| | Without | With | Goal | `995185f` |
+|---|---|---|---|---|
+| 150 tables and 1,950 statements, three runs | 1.52, 1.87, 2.07 s | 4.51, 5.07, 5.57 s: **2.7 to 3.0 times** | 3 times | Not done after 75 s, in all three |
+| Their WAL | 7.7 MB | 10.1 MB: 1.3 times | 2 times | |
+| One `ALTER TABLE` among 2,000 tables, six medians | 0.4 to 0.5 ms | 1.3 to 2.0 ms | 5 ms more | |
+| The same as the first DDL of its session | 1.3 to 1.6 ms | **20 to 23 ms** | Missed | |
+
+Where the goal for the load is missed:
+- On 4 cores that the source shares with Tidemark and the replica, 3.8 times (one run). In the source's processor time alone, which counts without fsync, 4.7 times.
+- In one transaction, 5.7 times on those 4 cores. `pg_lock_status()` copies every lock, and such a transaction ends up with thousands. It is the only way
+  found to learn the present savepoint's transaction id.
+
+A session's first DDL pays for compiling the trigger's functions and planning their queries; planning the description alone takes 4.6 ms. What was tried:
+index probes in place of joins, a second plan that leaves out all that only rare columns need, and a start trigger that looks at the text before it calls anything.
+Of what is left in a load, `CREATE TABLE` and `ADD PRIMARY KEY` are nearly half: each changes the replica identity, and the first also a publication.
+
+**The replica is much slower than the source at DDL,** about 30 ms for each statement. It had the load above 58 s after the source, on 4 cores, and 70 s after when it was one transaction.
