@@ -33,7 +33,7 @@ class FullResyncTest {
       CREATE TYPE mood AS ENUM ('sad', 'glad');
       CREATE TABLE moods (k int PRIMARY KEY, m mood); INSERT INTO moods VALUES (1, 'sad');
       CREATE TABLE narrowed (k int PRIMARY KEY, gone int, kept int); INSERT INTO narrowed VALUES (1, 2, 3);
-      CREATE TABLE dropped (k int PRIMARY KEY)
+      CREATE TYPE size AS ENUM ('small'); CREATE TABLE dropped (k int PRIMARY KEY, s size)
       """;
 
   private static final String UNSEEN_CHANGES =
@@ -47,6 +47,7 @@ class FullResyncTest {
       GRANT SELECT ON accounts, narrowed TO pg_monitor; GRANT SELECT (m) ON moods TO pg_monitor;
       CREATE TYPE colour AS ENUM ('red');
       CREATE TABLE own_notes (c colour, m mood); INSERT INTO own_notes VALUES ('red', 'glad');
+      CREATE TABLE own_sizes (s size); INSERT INTO own_sizes VALUES ('small');
       CREATE VIEW own_moods AS SELECT m FROM moods;
       CREATE VIEW own_narrowed AS SELECT kept FROM narrowed
       """;
@@ -176,6 +177,7 @@ class FullResyncTest {
                     + " AND NOT has_table_privilege('pg_monitor', 'moods', 'SELECT')"))
         .isEqualTo("t");
     assertThat(replica.value("SELECT c || ' ' || m FROM own_notes")).isEqualTo("red glad");
+    assertThat(replica.rows("TABLE own_sizes")).containsExactly("small");
     assertThat(replica.rows("TABLE own_moods")).isEqualTo(source.rows("SELECT m FROM moods"));
     assertThat(replica.rows("TABLE own_narrowed")).containsExactly("3");
   }

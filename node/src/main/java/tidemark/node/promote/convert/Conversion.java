@@ -16,6 +16,7 @@ import tidemark.node.promote.convert.Definitions.Relation;
 import tidemark.node.promote.convert.Definitions.Sequence;
 import tidemark.node.promote.convert.Definitions.Stage;
 import tidemark.node.promote.convert.Definitions.Statement;
+import tidemark.node.replica.revision.Retirement;
 
 /**
  * Plans the steps that give one server the source's definitions. A lone server gets them all. With
@@ -82,7 +83,8 @@ public final class Conversion {
       }
     }
     add(Stage.REFRESH);
-    steps.add(Phase.TIDY, "Tidemark's schemas", Sql.load(getClass(), "tidy.sql"));
+    steps.add(
+        Phase.TIDY, "Tidemark's schemas", Retirement.sparingUsersTables(getClass(), "tidy.sql"));
     if (role != Role.SHARD) {
       reportWhatCannotBe();
     }

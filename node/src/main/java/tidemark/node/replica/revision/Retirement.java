@@ -117,8 +117,15 @@ public record Retirement(Lsn since, long number) {
         layout.versions());
   }
 
+  /** Loads SQL that asks, by {@code {needed_by_user}}, whether a retired schema has to stay. */
+  public static String sparingUsersTables(Class<?> owner, String resource) {
+    String needed = Sql.load(Retirement.class, "needed-by-user.sql");
+    return Sql.template(owner, resource, Map.of("needed_by_user", needed));
+  }
+
   /**
-   * Destroys all that was retired at or below the bound. The caller holds off barriers.
+   * Destroys all that was retired at or below the bound, except types and collations that users
+   * still need. The caller holds off barriers.
    *
    * @param most how many objects to drop at most; each takes a dozen locks or more
    */
@@ -127,7 +134,7 @@ public record Retirement(Lsn since, long number) {
     record Drop(int table, String column, String statement) {}
     List<Drop> drops =
         session.list(
-            Sql.load(Retirement.class, "retired.sql"),
+            sparingUsersTables(Retirement.class, "retired.sql"),
             row -> new Drop((int) row.getLong(1), row.getString(2), row.getString(3)),
             bound.bits(),
             most);

@@ -2,7 +2,9 @@ DO $$
 DECLARE
   retired regnamespace;
 BEGIN
-  FOR retired IN SELECT oid FROM pg_namespace WHERE nspname ~ '^tidemark_(data$|portions$|retired_\d)' LOOP
+  FOR retired IN SELECT oid FROM pg_namespace n
+                 WHERE CASE WHEN nspname ~ '^tidemark_retired_\d' THEN NOT {needed_by_user}
+                            ELSE nspname IN ('tidemark_data', 'tidemark_portions') END LOOP
     EXECUTE format('DROP SCHEMA %s CASCADE', retired);
   END LOOP;
   -- The former views stay if users have built on one of them.

@@ -11,12 +11,14 @@ SELECT id, name, statement FROM (
   SELECT 3, 0, '', substring(nspname FROM '^tidemark_retired_(\d+)_')::int8, format('DROP SCHEMA %I CASCADE', nspname)
   FROM pg_namespace n WHERE nspname ~ '^tidemark_retired_\d'
     -- Types and collations stay while a former view has a column of one: users' own views would go with it.
+    -- They also stay while a user's own table needs them.
     AND (EXISTS (SELECT FROM pg_depend JOIN pg_class ON oid = objid AND relkind <> 'c'
                  WHERE (classid, refclassid, refobjid) = ('pg_class'::regclass, 'pg_namespace'::regclass, n.oid))
          OR NOT EXISTS (
            SELECT FROM pg_depend member JOIN pg_depend used USING (classid, objid)
            WHERE (classid, member.refclassid) = ('pg_class'::regclass, 'pg_namespace'::regclass)
              AND member.refobjid = 'tidemark_retired_views'::regnamespace AND used.objsubid > 0
-             AND (pg_identify_object(used.refclassid, used.refobjid, 0)).schema ~ '^tidemark_retired_\d'))
+             AND (pg_identify_object(used.refclassid, used.refobjid, 0)).schema ~ '^tidemark_retired_\d')
+           AND NOT {needed_by_user})
 ) retired(turn, id, name, since, statement)
 WHERE since <= ? ORDER BY turn, id LIMIT ?

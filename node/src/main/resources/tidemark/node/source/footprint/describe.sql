@@ -70,7 +70,10 @@ LATERAL (
                WITH RECURSIVE below(oid, depth) AS (
                  SELECT atttypid, 0 FROM pg_attribute WHERE attrelid = id AND attnum = indkey[i]
                  UNION ALL SELECT (SELECT typbasetype FROM pg_type WHERE oid = below.oid LIMIT 1), depth + 1 FROM below WHERE oid <> 0)
-               SELECT CASE depth WHEN 0 THEN '' ELSE format_type(oid, -1) END FROM below WHERE oid <> 0 ORDER BY depth DESC LIMIT 1) ELSE '' END))
+               -- A domain's base type as the replica has it, which may be text.
+               SELECT CASE depth WHEN 0 THEN '' ELSE {column} ->> 'type' END
+               FROM (SELECT depth, 0 AS attnum, '' AS attname, oid AS atttypid, -1 AS atttypmod, 0::oid AS attcollation
+                     FROM below WHERE oid <> 0 ORDER BY depth DESC LIMIT 1) base) ELSE '' END))
            FROM generate_series(0, indnkeyatts - 1) i)) FILTER (WHERE is_key))[1] AS key,
          bool_and(16384 > ALL (indclass::oid[])) FILTER (WHERE is_key) AS common,
          array_remove(array_agg(substr(pg_get_indexdef(indexrelid), 1 + length(format('CREATE %sINDEX %I ON %s USING ',

@@ -80,9 +80,16 @@ WITH RECURSIVE used(oid, whole, depth) AS (
       ' IF to_regtype(%3$L) IS NULL THEN ALTER EXTENSION %1$I SET SCHEMA %2$s; END IF;'
       ' EXCEPTION WHEN feature_not_supported OR undefined_file OR insufficient_privilege OR object_not_in_prerequisite_state'
       ' OR duplicate_object THEN NULL; END;'
-      ' IF to_regtype(%3$L) IS NULL THEN %4$s; END IF; END', extname, extnamespace::regnamespace, name,
+      ' IF to_regtype(%3$L) IS NULL THEN %4$s;'
+      -- A type that only has the same name could compare and sort differently.
+      ' ELSIF NOT EXISTS (SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid WHERE classid = ''pg_type''::regclass'
+      ' AND objid = to_regtype(%3$L) AND deptype = ''e'' AND extname = %1$L)'
+      ' AND (obj_description(to_regtype(%3$L), ''pg_type'') ^@ ''Kept as text by Tidemark: '') IS NOT TRUE'
+      ' THEN RAISE duplicate_object USING MESSAGE = %5$L; END IF; END', extname, extnamespace::regnamespace, name,
       CASE WHEN has_modifier THEN format('IF current_setting(''is_superuser'')::bool THEN %s ELSE %s END IF;', as_base_type, as_domain)
-           ELSE as_domain END || with_equality))
+           ELSE as_domain END || with_equality,
+      format('type %s belongs to the extension %s on the source, but the replica has another type of that name.'
+        ' Rename or drop the type on the replica.', name, extname)))
     WHEN typtype = 'e' THEN format('CREATE TYPE %s AS ENUM (%s)', name,
       (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = y.oid))
     WHEN typtype = 'd' THEN format('CREATE DOMAIN %s AS %s', name, fields)
