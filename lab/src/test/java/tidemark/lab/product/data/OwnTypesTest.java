@@ -99,9 +99,12 @@ class OwnTypesTest {
       eventually(() -> assertThat(replica.rows(types)).doesNotContain("unused"));
       assertThat(replica.rows("TABLE own")).containsExactly("a|(1,{a})|c");
 
-      replica.execute("DROP TABLE own");
+      replica.execute("ALTER TABLE own DROP p");
       assertSameAfter(replication, "ALTER TABLE t DROP d");
       eventually(() -> assertThat(replica.rows(types)).isEmpty());
+
+      finish(replication.cluster().command("promote", "--yes"), 0);
+      assertThat(replica.rows("TABLE own")).containsExactly("a|c");
     }
   }
 
