@@ -49,6 +49,10 @@ filled the queues to their cap while another site is ahead.
   `REPEATABLE READ`.
 - Readers moved to another copy whenever theirs trailed by 200 ms, which on a busy machine was several times a second.
 - Nothing probed the way from a head to a copy, so if only that was cut, reads failed until it healed. See [failover](failover.md).
+- "Any copy is safe" held for rows, but not for names. Under schema changes, one copy returned with an old disk and then the other was
+  emptied and built from it. Both lacked views that the head asked for, and 362 reads got 42P01 in 15 s. It looked as if the new copy were
+  ahead of the head, but the log showed it replaying changes from half a minute before. The gate now has the head refuse while a copy
+  that it reads is below the last published schema change. That also refuses look-ups on healthy shards, so a copy that lacks only rows does not cause it.
 
 ## Not measured
 The options above were reasoned about, not built. A look-up through a head took 2.5 ms on a busy machine, against 0.3 on one server;

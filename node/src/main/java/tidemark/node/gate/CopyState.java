@@ -290,6 +290,11 @@ public final class CopyState {
     return phase == Phase.FOLLOWING ? consistent : Moment.ZERO;
   }
 
+  /** Nothing is known of a copy that is away, or whose build has not yet chosen where to start. */
+  synchronized boolean isKnownToBeBelow(Lsn lsn) {
+    return phase != Phase.AWAY && !consistent.equals(Moment.ZERO) && !consistent.lsn().covers(lsn);
+  }
+
   public synchronized Phase phase() {
     return phase;
   }

@@ -147,6 +147,16 @@ public final class SiteState {
   }
 
   /**
+   * Whether the head reads a copy that has yet to reach the last published schema change, as after
+   * an old disk or a build from a peer that was behind. Such a copy cannot refuse for itself: it
+   * lacks views that the head asks for, and would answer 42P01, which no client retries.
+   */
+  public boolean readsCopyWithOlderSchema(Moment published) {
+    Lsn revised = catalogs.at(published.lsn()).since().min(published.lsn());
+    return read.values().stream().anyMatch(copy -> copy.isKnownToBeBelow(revised));
+  }
+
+  /**
    * All shards have come this far, though the site cannot show it yet. In-step mode counts its
    * limit from here meanwhile, or they could never get to where it can.
    */
@@ -218,7 +228,7 @@ public final class SiteState {
     open = true;
   }
 
-  /** Its only server has failed. */
+  /** Its only server has failed, or its head has been told to refuse readers. */
   public void closed() {
     open = false;
   }

@@ -117,11 +117,19 @@ public final class HeadKeeper {
     }
     LOG.info("site {} is consistent and open for reading at {}", site.site().name(), head);
     while (true) {
-      serve(session);
-      site.opened();
-      for (long renewed = System.nanoTime(); System.nanoTime() - renewed < RENEW_NANOS; ) {
-        publish(session, publisher, choosers);
+      boolean refusing = site.readsCopyWithOlderSchema(publisher.consistent());
+      if (refusing) {
+        session.refuseReaders();
+        site.closed();
+      } else {
+        serve(session);
+        site.opened();
       }
+      long renewed = System.nanoTime();
+      do {
+        publish(session, publisher, choosers);
+      } while (System.nanoTime() - renewed < RENEW_NANOS
+          && refusing == site.readsCopyWithOlderSchema(publisher.consistent()));
     }
   }
 

@@ -18,6 +18,7 @@ import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wire;
@@ -148,6 +149,38 @@ class LostCopyOrHeadTest {
         for (int read = 0; read < 20; read++) {
           assertThat(refusal(replication.replica(), "TABLE items")).matches("40001|08...|57P0.");
         }
+      }
+      eventually(() -> assertThat(refusal(replication.replica(), "TABLE items")).isEmpty());
+      replication.assertSameAfter("UPDATE items SET later = k");
+    }
+  }
+
+  /** The copy lacks the view that the head asks for, so it cannot refuse for itself. */
+  @SideBySide
+  @Test
+  void aHeadRefusesWhileItsOnlyCopyIsBelowAPublishedSchemaChange() throws SQLException {
+    try (Site site = Site.start(new Site.Layout(1, 1, 1, true), Site::smallServer);
+        Replication replication = replicate(site, each -> each)) {
+      replication.assertSame();
+      Site.Server copy = site.copies().get(0);
+      Disk disk = new Disk(copy.postgres().dataFolder());
+      copy.postgres().stop();
+      disk.keepImage();
+      copy.postgres().restart();
+      replication.source().execute("ALTER TABLE items ADD later int");
+      eventually(
+          () -> assertThat(refusal(replication.replica(), "SELECT later FROM items")).isEmpty());
+
+      copy.wire().orElseThrow().set(Wire.Cut.NODES);
+      copy.postgres().halt();
+      disk.restoreImage();
+      copy.postgres().restart();
+      try (Connection client = copy.database().connect();
+          Statement lock = client.createStatement()) {
+        lock.execute("BEGIN; LOCK tidemark_data.channel IN SHARE MODE");
+        copy.wire().orElseThrow().set(Wire.Cut.NONE);
+        eventually(
+            () -> assertThat(refusal(replication.replica(), "TABLE items")).isEqualTo("40001"));
       }
       eventually(() -> assertThat(refusal(replication.replica(), "TABLE items")).isEmpty());
       replication.assertSameAfter("UPDATE items SET later = k");

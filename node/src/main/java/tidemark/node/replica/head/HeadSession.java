@@ -272,6 +272,11 @@ public final class HeadSession {
     session.call("SELECT tidemark_data.serve(?, 'Infinity')", keeper);
   }
 
+  /** Refuses new snapshots until it is told to serve again. The turn goes on. */
+  public void refuseReaders() throws SQLException {
+    session.call("SELECT tidemark_data.serve(?, '-Infinity')", keeper);
+  }
+
   /**
    * Lets readers in until this time on our clock. It is counted from a time that the head has
    * already told us: a request that lay in a paused head's socket must not open it when it wakes.
