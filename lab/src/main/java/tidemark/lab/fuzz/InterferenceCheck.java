@@ -1,6 +1,7 @@
 package tidemark.lab.fuzz;
 
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import tidemark.lab.fuzz.FindingException.Kind;
@@ -43,12 +44,13 @@ final class InterferenceCheck {
     // A serializable transaction that can no longer commit fails at its next read, whoever makes
     // it.
     boolean doomed = error.getMessage().contains("as a pivot, during conflict out checking");
-    boolean cancelledInRightfulWait =
-        "57014".equals(error.getSQLState()) && COMMANDS_OWN_LOCK.matcher(error.getMessage()).find();
+    boolean endedRightfulWait =
+        List.of("57014", "55P03", "40P01").contains(String.valueOf(error.getSQLState()))
+            && COMMANDS_OWN_LOCK.matcher(error.getMessage()).find();
     if (enabled
         && !killed
         && !doomed
-        && !cancelledInRightfulWait
+        && !endedRightfulWait
         && TIDEMARKS_ERROR.matcher(error.getMessage()).find()) {
       throw new FindingException(
           Kind.SOURCE_ERROR,

@@ -34,7 +34,11 @@ final class SourceDriver implements AutoCloseable {
              string_agg(format('pid %%s (%%s), %%s in: %%s', blocker, a.application_name, a.state, a.query), '; ')
       FROM pg_locks l, unnest(pg_blocking_pids(l.pid)) blocker LEFT JOIN pg_stat_activity a ON a.pid = blocker
       WHERE l.pid = %d AND NOT l.granted AND coalesce(l.waitstart, '-infinity') < clock_timestamp() - interval '40 ms'
-      GROUP BY 1, 2""";
+      GROUP BY 1, 2
+      UNION ALL
+      -- VACUUM waits for a page that a waiting statement has pinned. Tidemark's own pins are brief.
+      SELECT 'buffer pin', '', true, '' FROM pg_stat_activity
+      WHERE pid = %2$d AND wait_event_type IN ('BufferPin', 'Buffer') AND query_start < clock_timestamp() - interval '1 s'""";
 
   private static final Duration POLL = Duration.ofMillis(10);
 

@@ -49,7 +49,7 @@ final class PostgresLog implements Source.Log {
         database
             .open(examining, "check", PostgresSource.REPLICATION)
             .impatient(PostgresSource.SILENCE);
-    SlotProblems.checkSystem(slot, PostgresSource.system(session));
+    SlotProblems.checkSystemWhileRunning(slot, PostgresSource.system(session));
     if (session.holds("SELECT pg_is_in_recovery()")) {
       throw SlotProblems.standby();
     }

@@ -39,7 +39,7 @@ public final class Recopying {
     session = database.open(scope, "resync").impatient(PostgresSource.SILENCE);
     this.database = database;
     this.slot = slot;
-    SlotProblems.checkSystem(slot, PostgresSource.system(session));
+    SlotProblems.checkSystemWhileRunning(slot, PostgresSource.system(session));
     footprint = slot.name();
     catalog = new SourceCatalog(footprint);
     session.execute("SET plan_cache_mode = force_generic_plan");

@@ -28,7 +28,7 @@ public final class SchemaProbe {
 
   SchemaProbe(Scope scope, Database database, Source.Slot slot) throws SQLException {
     session = database.open(scope, "schema").impatient(PostgresSource.SILENCE);
-    SlotProblems.checkSystem(slot, PostgresSource.system(session));
+    SlotProblems.checkSystemWhileRunning(slot, PostgresSource.system(session));
     // Printing an index's expression locks its table, behind which others would queue.
     session.execute(
         "SET lock_timeout = '50ms'; SET plan_cache_mode = force_generic_plan; SET synchronous_commit = local");

@@ -25,6 +25,17 @@ final class SlotProblems {
     }
   }
 
+  /**
+   * The same, but no reason to exit: the right server may come back, and the replica has readers.
+   */
+  static void checkSystemWhileRunning(Source.Slot slot, String system) {
+    try {
+      checkSystem(slot, system);
+    } catch (ConfigException e) {
+      throw new ProblemException(e.problems());
+    }
+  }
+
   static void checkNotAhead(Lsn released, Lsn needed) {
     if (!needed.covers(released)) {
       throw new ProblemException(

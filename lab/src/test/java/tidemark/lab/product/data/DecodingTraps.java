@@ -132,8 +132,11 @@ final class DecodingTraps {
     assertSame();
   }
 
+  /** A full disk is no table's fault, so no table is closed for it. */
   private void aFailedApplyMovesNoPosition() {
-    onStorageOfTally("ALTER TABLE %s ADD CONSTRAINT picky CHECK (what <> 'refused')");
+    onStorageOfTally(
+        "CREATE FUNCTION public.fill_disk() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN RAISE disk_full USING MESSAGE = 'picky'; END $$;"
+            + " ALTER TABLE %s ADD CONSTRAINT picky CHECK (what <> 'refused' OR public.fill_disk())");
     source.execute(tally("beside it") + tally("refused"));
     Lsn after = replication.sourceLsn();
     eventually(() -> assertThat(replication.run().log()).contains("picky"));
@@ -151,7 +154,7 @@ final class DecodingTraps {
         "SELECT pid FROM pg_stat_replication WHERE reply_time > timestamptz '%s' + interval '11 s'";
     eventually(() -> assertThat(source.rows(answeredSince.formatted(since))).isNotEmpty());
     assertThat(source.value("SELECT pid FROM pg_stat_replication")).isEqualTo(walsender);
-    onStorageOfTally("ALTER TABLE %s DROP CONSTRAINT picky");
+    onStorageOfTally("ALTER TABLE %s DROP CONSTRAINT picky; DROP FUNCTION public.fill_disk");
     assertSame();
   }
 

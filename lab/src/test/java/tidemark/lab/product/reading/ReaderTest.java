@@ -66,7 +66,7 @@ class ReaderTest {
           List.of("k = 5", "v = 5", "lower(name) = 'n5' AND v > 0", "tags @> '5'")) {
         assertThat(replica.rows("SELECT k FROM t WHERE " + condition)).containsExactly("5");
         assertThat(String.join("\n", replica.rows("EXPLAIN SELECT k FROM t WHERE " + condition)))
-            .containsPattern("Index Scan (using|on) (current_t|index_)")
+            .containsPattern("Index Scan (using|on) (key_index_|index_)")
             .doesNotContain("Seq Scan on current_t");
       }
       for (String write :

@@ -124,13 +124,16 @@ class SourceInterferenceTest {
 
   /** The command keeps its own lock timeout, and finds a table that its snapshot does not show. */
   private static void setUnloggedBesideADrop(Database source) throws SQLException {
-    source.execute("CREATE TABLE remade (k int PRIMARY KEY)");
+    source.execute(
+        "CREATE TABLE remade (k int PRIMARY KEY); CREATE TABLE moved (k int PRIMARY KEY); CREATE SCHEMA elsewhere");
     try (OpenTransaction old =
             OpenTransaction.on(source, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
         OpenTransaction dropping = OpenTransaction.on(source, "BEGIN; DROP TABLE remade")) {
       assertThat(refusal(source, "SET lock_timeout = '20ms'; ALTER TABLE remade SET UNLOGGED"))
           .isEqualTo("55P03");
       dropping.execute("CREATE TABLE remade (k int PRIMARY KEY); COMMIT");
+      source.execute("ALTER TABLE moved SET SCHEMA elsewhere");
+      old.execute("ALTER TABLE elsewhere.moved SET UNLOGGED; DROP TABLE elsewhere.moved");
       old.execute("ALTER TABLE remade SET UNLOGGED; DROP TABLE remade; COMMIT");
     }
   }
@@ -141,7 +144,7 @@ class SourceInterferenceTest {
     try (OpenTransaction first =
         OpenTransaction.on(
             source,
-            "BEGIN; ALTER TABLE contended ADD c text DEFAULT 'alter table heir set unlogged'")) {
+            "BEGIN; ALTER TABLE contended ADD c text DEFAULT 'alter table heir set unlogged' || $x$it's alter table heir set unlogged$x$")) {
       source.execute(LIMITED + "ALTER TABLE heir ADD c text");
       CompletableFuture<String> second =
           CompletableFuture.supplyAsync(

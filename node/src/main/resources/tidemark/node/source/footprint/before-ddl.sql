@@ -17,7 +17,10 @@ BEGIN
   END IF;
   -- Comments and strings become blanks, and quoted names stay as they are. Each match is marked first, to tell the two apart.
   _text := regexp_replace(_text, 
-    $pattern$("[^"]*")|--[^\n]*\n|/\*(?:[^*]|\*(?!/))*\*/|\m[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'|\$\$(?:[^$]|\$(?!\$))*[$][$]$pattern$, chr(1) || '\1', 'g');
+    $pattern$("[^"]*")|--[^\n]*\n|/\*(?:[^*]|\*(?!/))*\*/|\m[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'$pattern$ || (
+      SELECT coalesce(string_agg(format('|[$]%1$s[$](?:[^$]|[$](?!%1$s[$]))*[$]%1$s[$]', tag), ''), '')
+      FROM (SELECT DISTINCT found[1] FROM regexp_matches(_text, '[$]([[:alpha:]_]\w*|)[$]', 'g') found LIMIT 50) dollar_quotes(tag)),
+    chr(1) || '\1', 'g');
   _text := replace(replace(_text, chr(1) || '"', '"'), chr(1), ' ');
 
   FOR _table IN
@@ -43,13 +46,13 @@ BEGIN
       AND (action = 'drop index') = ($2 = 'DROP INDEX')
       AND c.oid::regclass::text !~ '^\d+$' -- An old snapshot still shows a table that has been dropped.
     UNION
-    -- An old snapshot does not see a newer table, but the name still leads to it.
+    -- An old snapshot does not see a newer table or name, but the name still leads to it.
     SELECT to_regclass(concat(quote_ident(schema) || '.', found[1]))
     FROM regexp_matches(_text, '\malter\s+table\s+(?:if\s+exists\s+)?(?:only\s+)?((?:"[^"]*"|[^\s"*;()])+)[^;]*\mset\s+unlogged\M', 'gi') found,
          unnest(CASE WHEN cardinality(parse_ident(found[1], false)) > 1 THEN '{NULL}' ELSE $1 END) schema,
          to_regclass(concat(quote_ident(schema) || '.', found[1])) newer
     WHERE current_setting('transaction_isolation') <> 'read committed' AND newer IS NOT NULL AND NOT EXISTS (
-      SELECT FROM pg_class WHERE oid = newer AND relname = (parse_ident(found[1], false))[cardinality(parse_ident(found[1], false))])
+      SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = newer AND format('%I.%I', nspname, relname) = newer::text)
       AND has_table_privilege(session_user, newer, 'TRUNCATE')
   LOOP
     IF $2 = 'DROP INDEX' THEN
@@ -79,6 +82,6 @@ BEGIN
 EXCEPTION WHEN OTHERS THEN
   -- All of this is undone, and the command fares as it would have without it.
   IF _locking IS NOT NULL AND SQLSTATE IN ('55P03', '40P01') THEN
-    RAISE '%', SQLERRM USING ERRCODE = SQLSTATE;
+    RAISE; -- As the command's own wait would have ended.
   END IF;
 END
