@@ -3,6 +3,7 @@ package tidemark.lab.fuzz;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tidemark.lab.fuzz.FindingException.Kind;
 
@@ -26,7 +27,7 @@ final class InterferenceCheck {
 
   /** Before SET UNLOGGED, Tidemark takes the very lock that the command would take next. */
   private static final Pattern COMMANDS_OWN_LOCK =
-      Pattern.compile("IN ACCESS EXCLUSIVE MODE /\\* as the command will");
+      Pattern.compile("LOCK ONLY (.+) IN ACCESS EXCLUSIVE MODE /\\* as the command will");
 
   private static final Pattern ENTRY_START =
       Pattern.compile("(?m)^(?=[^|\\n]*\\|(LOG|WARNING|ERROR|FATAL): )");
@@ -46,7 +47,7 @@ final class InterferenceCheck {
     boolean doomed = error.getMessage().contains("as a pivot, during conflict out checking");
     boolean endedRightfulWait =
         List.of("57014", "55P03", "40P01").contains(String.valueOf(error.getSQLState()))
-            && COMMANDS_OWN_LOCK.matcher(error.getMessage()).find();
+            && isCommandsOwnLock(error.getMessage(), statement);
     if (enabled
         && !killed
         && !doomed
@@ -72,7 +73,7 @@ final class InterferenceCheck {
       if (inWorkload
           && entry.contains("still waiting for")
           && TIDEMARKS_LOCK.matcher(entry).find()
-          && !COMMANDS_OWN_LOCK.matcher(entry).find()) {
+          && !isCommandsOwnLock(entry, entry)) {
         throw new FindingException(Kind.SOURCE_WAIT, "the source logged:\n" + entry.strip());
       }
       if (entry.contains("LOG:  " + FOREIGN_DDL) && (inWorkload || !installing)) {
@@ -80,5 +81,13 @@ final class InterferenceCheck {
       }
     }
     charactersChecked = log.length();
+  }
+
+  /** SET EXPRESSION goes on to the table's children, which the statement does not name. */
+  private static boolean isCommandsOwnLock(String context, String statement) {
+    Matcher lock = COMMANDS_OWN_LOCK.matcher(context.replace("\"", ""));
+    return lock.find()
+        && (statement.replace("\"", "").contains(lock.group(1) + " SET UNLOGGED")
+            || statement.contains("SET EXPRESSION"));
   }
 }

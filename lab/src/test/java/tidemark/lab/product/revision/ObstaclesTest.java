@@ -48,7 +48,10 @@ class ObstaclesTest {
               "DO $$ BEGIN EXECUTE format('ALTER PUBLICATION %I SET (publish = insert)', (SELECT min(pubname) FROM pg_publication)); END $$",
               "INSERT INTO witness VALUES (5)");
       replication.assertStoppedBecause("publication", "tidemark resync --all");
-      assertThat(replica.rows("TABLE witness")).doesNotContain("5");
+      eventually(
+          () ->
+              assertThat(replica.rows("TABLE witness"))
+                  .containsExactlyInAnyOrder("1", "2", "3", "4"));
     }
   }
 

@@ -107,7 +107,8 @@ BEGIN
           _described := {name}.describe_thoroughly(_examined, _exclusive);
         END IF;
         EXIT WHEN _round = 2 OR _described._unprepared IS NULL;
-        PERFORM {name}.prepare(id, _installed AND CASE WHEN id = ANY (_exclusive) THEN pg_relation_size(id) = 0 ELSE false END, false)
+        -- A drop publishes nothing: it may be a second Tidemark that lets go of the table for SET UNLOGGED.
+        PERFORM {name}.prepare(id, _installed AND tg_event <> 'sql_drop' AND CASE WHEN id = ANY (_exclusive) THEN pg_relation_size(id) = 0 ELSE false END, false)
         FROM unnest(_described._unprepared) id;
       END LOOP;
       _relations := _described._relations;
