@@ -237,9 +237,13 @@ class QuarantineTest {
       awaitLogged("left out the index", "division by zero");
       assertThat(replication.run().log()).doesNotContain("closed public.indexed");
       for (Database copy : copies) {
-        assertThat(
-                copy.rows("SELECT indexdef FROM pg_indexes WHERE tablename ~ '^current_indexed'"))
-            .anyMatch(index -> index.endsWith("(v)"));
+        // A copy that the head does not read may be behind it.
+        eventually(
+            () ->
+                assertThat(
+                        copy.rows(
+                            "SELECT indexdef FROM pg_indexes WHERE tablename ~ '^current_indexed'"))
+                    .anyMatch(index -> index.endsWith("(v)")));
       }
     }
 
