@@ -13,11 +13,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidemark.core.ProblemException;
 import tidemark.lab.product.fixture.Commands;
 import tidemark.lab.product.fixture.Copies;
 import tidemark.lab.product.fixture.Replication;
@@ -212,8 +214,7 @@ class QuarantineTest {
       replication.source().execute("UPDATE ledger SET k = k + 1000 WHERE k > 20");
       awaitLogged("closed public.postings", "missing from");
       awaitOpen("ledger");
-      assertThat(replication.replica().value("SELECT count(note) FROM ledger WHERE k > 1000"))
-          .isEqualTo("20");
+      assertThat(firstAnswer("SELECT count(note) FROM ledger WHERE k > 1000")).isEqualTo("20");
     }
 
     private void rejectedValues() {
@@ -323,13 +324,22 @@ class QuarantineTest {
       replication.catchUp();
       for (String table : tables) {
         String count = "SELECT count(*) FROM " + table;
-        eventually(
-            () ->
-                assertThat(refusal(replication.replica(), count))
-                    .as(() -> table + "\n" + replication.cluster().logTails())
-                    .isEmpty());
-        assertThat(replication.replica().value(count)).isEqualTo(replication.source().value(count));
+        assertThat(firstAnswer(count)).isEqualTo(replication.source().value(count));
       }
+    }
+
+    /** A table can close once more for a copy that was asked for before it opened. */
+    private String firstAnswer(String query) {
+      AtomicReference<String> answer = new AtomicReference<>();
+      eventually(
+          () -> {
+            try {
+              answer.set(replication.replica().value(query));
+            } catch (ProblemException refused) {
+              throw new AssertionError(query + "\n" + replication.cluster().logTails(), refused);
+            }
+          });
+      return answer.get();
     }
 
     /** Whatever is read of the ledger, through its parent, agrees with the table that goes on. */
