@@ -67,6 +67,13 @@ The versions are pinned because a replica on 18 mostly ends in the first finding
 - With a timeout of 20 s, restarts on starved cores looked like stops. The default is 60 s.
 - `pg_locks.waitstart` can apparently stay null throughout a wait, which hung the fuzzer once.
 
+## Long runs
+
+An hour without a finding has not been shown. On `df8a7c9`, five runs of 16 minutes made 84 rounds, with 119,555 statements, 898 kills and
+1,550,881 compared reads. They had **one finding, which is not explained:** `--seed 72015` on one server, where a table was unknown on the replica while it existed.
+One run of an hour on `cc7910b`, on two shards, had one finding in 47 rounds (`--seed 47041`). It looks like a false alarm that has been removed since,
+in which the fuzzer missed the commit of a `DETACH PARTITION FINALIZE` that had waited.
+
 ## Not covered
 
 Commits that race each other, several copies or heads, `include` and `exclude`, a Tidemark role that is no superuser, `resync --all`, promotion,
