@@ -70,7 +70,7 @@ The versions are pinned because a replica on 18 mostly ends in the first finding
 ## Long runs
 
 An hour without a finding has not been shown. On `df8a7c9`, five runs of 16 minutes made 84 rounds, with 119,555 statements, 898 kills and
-1,550,881 compared reads. They had **one finding, which is not explained:** `--seed 72015` on one server, where a table was unknown on the replica while it existed.
+1,550,881 compared reads. They had **one finding, which is not explained:** `--seed 72015` on one server, where a table was unknown on the replica just after the commit of its `SET LOGGED`.
 One run of an hour on `cc7910b`, on two shards, had one finding in 47 rounds (`--seed 47041`). It looks like a false alarm that has been removed since,
 in which the fuzzer missed the commit of a `DETACH PARTITION FINALIZE` that had waited.
 
