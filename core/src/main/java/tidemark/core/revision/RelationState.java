@@ -3,6 +3,7 @@ package tidemark.core.revision;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,9 +40,19 @@ public record RelationState(
     name = requireNonNullElse(name, "");
     storage = requireNonNullElse(storage, new Storage(0, 0, 0));
     flags = requireNonNullElse(flags, List.of());
-    columns = requireNonNullElse(columns, List.of());
+    columns = withDistinctNames(requireNonNullElse(columns, List.of()));
     key = requireNonNullElse(key, List.of());
     indexes = requireNonNullElse(indexes, List.of());
+  }
+
+  /**
+   * An old snapshot can show a column that has been dropped or renamed since, beside the one that
+   * has taken its name. Such a relation is closed, but the replica must be able to create it.
+   */
+  private static List<ColumnState> withDistinctNames(List<ColumnState> columns) {
+    Map<String, ColumnState> lastByName = new HashMap<>();
+    columns.forEach(column -> lastByName.put(column.name(), column));
+    return columns.stream().filter(column -> lastByName.get(column.name()).equals(column)).toList();
   }
 
   /** For the last two kinds, only the id and the parents are known. */

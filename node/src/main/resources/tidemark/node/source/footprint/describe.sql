@@ -2,8 +2,7 @@
 -- are quick to plan, and it locks no table that the transaction has not locked.
 -- Where "thorough" is the constant false, the planner leaves out all that only rare columns need, which halves the time.
 -- The result then counts only if it is "complete".
--- An old snapshot can see two versions of a catalog row: the one of its own time, and the one that the transaction wrote.
--- "ORDER BY xmax" picks the second. age(xmin) is not positive for the rows that the transaction wrote.
+-- Of two versions of a catalog row it takes the one that the transaction wrote; see is-own-row.sql.
 SELECT id, json_build_object(
     'id', id::int4, 'kind', coalesce(c.kind, {if_absent}), 'schema_id', c.relnamespace::int4, 'name', CASE WHEN described THEN c.relname END,
     'parents', ARRAY(SELECT inhparent::int4 FROM pg_inherits WHERE inhrelid = id AND NOT inhdetachpending ORDER BY inhseqno),
@@ -31,7 +30,8 @@ FROM unnest({among}) id
 LEFT JOIN LATERAL (
   SELECT c.xmin, relname, relnamespace, relkind, relpersistence, reltype, relfilenode, relreplident, relhassubclass,
          {kind} AS kind, {published_as} AS published_as
-  FROM pg_class c WHERE c.oid = id ORDER BY {thorough} AND c.xmax <> 0 LIMIT 1) c ON true,
+  FROM pg_class c WHERE c.oid = id AND (NOT {thorough} OR NOT {in_trigger} OR {has_latest_name})
+  ORDER BY {thorough} AND NOT {is_own_row} LIMIT 1) c ON true,
 LATERAL (SELECT c.kind <> 'NOT_REPLICATED', CASE WHEN id = ANY ({locked_exclusively}) THEN pg_relation_size(id) = 0 ELSE false END OFFSET 0)
   facts(described, is_empty),
 LATERAL (
@@ -57,7 +57,7 @@ LATERAL (
                attcollation, attgenerated, attisdropped, atthasdef, atthasmissing, attmissingval,
                -- Printing a value of a row type locks the table that it belongs to. If that is taken, this table is closed instead.
                CASE WHEN {in_trigger} AND atttypid >= 16384 AND atthasmissing THEN set_config('lock_timeout', '1ms', true) END
-        FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND described ORDER BY attnum, {thorough} AND xmax <> 0) attribute
+        FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND described ORDER BY attnum, {thorough} AND NOT {is_own_row}) attribute
   WHERE NOT attisdropped) columns,
 LATERAL (
   SELECT (array_agg((

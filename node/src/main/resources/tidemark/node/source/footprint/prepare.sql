@@ -10,7 +10,7 @@ DECLARE
 BEGIN
   SELECT c.relkind, c.relpersistence, c.relreplident, {kind} = 'TABLE' AS selected, {published_as} <> 0 AS published, identity.*,
          age(c.xmin) BETWEEN -100000000 AND 0 AS own, {name}.identity_note(c.oid) AS note
-  INTO t FROM pg_class c, LATERAL ({identity}) identity WHERE c.oid = $1 ORDER BY c.xmax::text <> '0' LIMIT 1;
+  INTO t FROM pg_class c, LATERAL ({identity}) identity WHERE c.oid = $1 ORDER BY NOT {is_own_row} LIMIT 1;
   known := FOUND;
   IF t.relkind <> 'r' OR t.relpersistence <> 'p' THEN
     RETURN;
