@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import tidemark.core.ProblemException;
+import tidemark.node.member.PortBlock;
 
 /**
  * A temporary folder with the processes and ports that belong to it. All are gone once it is closed
@@ -33,7 +34,7 @@ public final class Scratch implements AutoCloseable {
 
   private final Path folder;
   private final Process sweeper;
-  private final List<Ports> reserved = new ArrayList<>();
+  private final List<PortBlock> reserved = new ArrayList<>();
   private boolean closed;
 
   private Scratch(Path folder, Process sweeper) {
@@ -94,7 +95,7 @@ public final class Scratch implements AutoCloseable {
 
   /** The first of seven consecutive loopback ports that stay ours until the close. */
   public synchronized int reservePorts() {
-    Ports ports = Ports.reserve();
+    PortBlock ports = PortBlock.claim();
     reserved.add(ports);
     return ports.first();
   }
@@ -152,7 +153,7 @@ public final class Scratch implements AutoCloseable {
     beginSweep();
     Host.awaitExit(sweeper);
     synchronized (this) {
-      reserved.forEach(Ports::close);
+      reserved.forEach(PortBlock::close);
     }
     OPEN.remove(this);
   }

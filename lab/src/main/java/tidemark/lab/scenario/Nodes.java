@@ -84,9 +84,9 @@ record Nodes(Run run, Member.Role role) implements Crew {
         .toList();
   }
 
-  private static boolean tellsTheStatus(Member gate) {
+  private boolean tellsTheStatus(Member gate) {
     try {
-      StatusClient.ask(gate);
+      StatusClient.ask(run.scene().cluster().config(), gate);
       return true;
     } catch (IOException spareOrGone) {
       return false;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
@@ -27,6 +28,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Shape;
 import tidemark.lab.workload.Workload;
 import tidemark.node.cluster.Message;
+import tidemark.node.cluster.ReplicatorIdentity;
 import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.security.Authority;
@@ -154,7 +156,10 @@ class StrangersTest {
 
   /** Speaks each port's own protocol. A member shows that the words are right. */
   private void knock(Caller caller, Member leader, boolean welcome) throws IOException {
-    byte[] status = Caller.framed(new Message.StatusRequest().encode());
+    byte[] status =
+        Bytes.concat(
+            Caller.framed(ReplicatorIdentity.of(config).introduction().encode()),
+            Caller.framed(new Message.StatusRequest().encode()));
     byte[] voter = ByteBuffer.allocate(8).putLong(99).array();
     byte[] line = "srvr\n".getBytes(US_ASCII); // TLS judges nothing shorter than its header.
     int wait = welcome ? 300 : 8000;

@@ -35,17 +35,17 @@ final class FeedLinks {
     for (Member capture : config.membersWith(Member.Role.CAPTURE)) {
       if (channels.keySet().stream()
           .anyMatch(id -> id % config.captures() == config.shareOf(capture))) {
-        scope.spawn("feed from " + capture.name(), () -> keepCalling(capture));
+        scope.spawn("feed from " + capture.name(), () -> keepCalling(config, capture));
       }
     }
   }
 
   /** Its failures are no news: the queues stand in, and others report a capture that is away. */
-  private void keepCalling(Member capture) throws InterruptedException {
+  private void keepCalling(Config config, Member capture) throws InterruptedException {
     for (; ; Thread.sleep(PAUSE_MILLIS)) {
       Set<Channel> fed = ConcurrentHashMap.newKeySet();
       try (Scope scope = new Scope()) {
-        scope.runAside("feed", () -> listen(scope, capture, fed));
+        scope.runAside("feed", () -> listen(scope, config, capture, fed));
       } catch (InterruptedException e) {
         throw e;
       } catch (Exception e) {
@@ -56,8 +56,9 @@ final class FeedLinks {
     }
   }
 
-  private void listen(Scope scope, Member capture, Set<Channel> fed) throws IOException {
-    Link link = Link.connect(scope, capture.linkAddress());
+  private void listen(Scope scope, Config config, Member capture, Set<Channel> fed)
+      throws IOException {
+    Link link = Link.connect(scope, config, capture);
     link.send(new Message.FeedHello(queues));
     link.expectRegularly(false);
     scope.spawn("wanted", () -> keepAsking(link));

@@ -33,11 +33,12 @@ final class FullResyncRun {
   /** A {@code run} that is restarted meanwhile has a new port. */
   private final Supplier<Optional<Config>> replicator;
 
-  private volatile List<String> runsHere = List.of();
+  /** Present once stopped nodes run in this process. */
+  private volatile Optional<Config> runsHere = Optional.empty();
 
   FullResyncRun(Config config, Supplier<Optional<Config>> replicator) {
     this.config = config;
-    this.replicator = () -> runsHere.isEmpty() ? replicator.get() : Optional.of(config);
+    this.replicator = () -> runsHere.or(replicator);
   }
 
   void request(Consent consent) throws IOException, InterruptedException {
@@ -77,9 +78,11 @@ final class FullResyncRun {
         if (!LocalNodes.areAllHere(config)) {
           return Optional.empty();
         }
-        runsHere = LocalNodes.start(scope, config);
-        runsHere.forEach(
-            name -> System.err.println("running the stopped node " + name + " meanwhile"));
+        LocalNodes.Started local = LocalNodes.start(scope, config);
+        runsHere = local.names().isEmpty() ? Optional.empty() : Optional.of(local.config());
+        local
+            .names()
+            .forEach(name -> System.err.println("running the stopped node " + name + " meanwhile"));
       }
       scope.runAside("resync", this::awaitCopies);
       Lsn start =

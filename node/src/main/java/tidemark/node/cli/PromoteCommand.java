@@ -99,9 +99,11 @@ final class PromoteCommand implements Callable<Integer> {
         sourceLost
             ? "What has not reached the queues will be lost."
             : "The source will be made read-only, and its clients disconnected.");
-    Config config = given.orElseThrow();
     try (Scope scope = new Scope()) {
-      LocalNodes.start(scope, config)
+      LocalNodes.Started local = LocalNodes.start(scope, given.orElseThrow());
+      Config config = local.config();
+      local
+          .names()
           .forEach(name -> System.err.println("running the stopped node " + name + " meanwhile"));
       Drain drain = promotion.drain(config);
       AtomicReference<Basis> basis = new AtomicReference<>();

@@ -2,7 +2,6 @@ package tidemark.node.cli;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
@@ -14,7 +13,6 @@ import tidemark.node.config.Member;
 import tidemark.node.config.ReloadedSelection;
 import tidemark.node.member.DataDir;
 import tidemark.node.member.Node;
-import tidemark.node.member.Ports;
 import tidemark.node.setup.Preflight;
 import tidemark.node.setup.Reservation;
 import tidemark.node.task.Scope;
@@ -55,12 +53,12 @@ final class RunCommand implements Callable<Integer> {
     }
     try (Scope scope = new Scope()) {
       Reservation.take(scope, given.replica(), resuming);
-      run(given, resuming, address);
+      run(scope, given, resuming, address);
     }
     return 0;
   }
 
-  private void run(Config given, boolean resuming, Optional<InetSocketAddress> address)
+  private void run(Scope scope, Config given, boolean resuming, Optional<InetSocketAddress> address)
       throws Exception {
     Path dataDir = location.dataDir();
     try (DataDir folder = new DataDir(dataDir)) {
@@ -70,9 +68,8 @@ final class RunCommand implements Callable<Integer> {
         Preflight.check(given, true)
             .forEach(outage -> LoggerFactory.getLogger(getClass()).warn("{}", outage));
       }
-      Member self = DataDir.member(dataDir, Ports.freeRange());
-      Config config = given.withMembers(List.of(self));
-      folder.remember(config);
+      Config config = folder.assignPorts(scope, given);
+      Member self = config.members().get(0);
       Node.run(config, self, address, new ReloadedSelection(given, () -> databases.read(location)));
     }
   }

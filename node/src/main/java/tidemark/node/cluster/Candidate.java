@@ -29,6 +29,7 @@ public final class Candidate {
   /** A leader that has lost ZooKeeper for this long, while we have it, cannot do all its work. */
   private static final long STRANDED_NANOS = Duration.ofSeconds(15).toNanos();
 
+  private final Config config;
   private final Coordinator coordinator;
   private final Office office;
   private final Post post;
@@ -39,6 +40,7 @@ public final class Candidate {
   private long pulseNanos = System.nanoTime();
 
   public Candidate(Config config, Member self, Member.Role role, Coordinator coordinator) {
+    this.config = config;
     this.coordinator = coordinator;
     post = Post.of(config, self, role);
     this.self = self;
@@ -99,7 +101,7 @@ public final class Candidate {
     latestTerm = term.number();
     long heardNanos = pulseNanos - beatNanos > 0 ? pulseNanos : beatNanos;
     Leadership leadership = new Leadership(coordinator, post, term, heardNanos);
-    leadership.hold(scope, rivals);
+    leadership.hold(scope, config, rivals);
     return leadership;
   }
 

@@ -36,12 +36,13 @@ public final class GateLinks {
   public void keep(Scope scope, Config config, String who) {
     for (Member gate : config.membersWith(Member.Role.GATE)) {
       scope.keep(
-          new Retry("%s's link to gate %s".formatted(who, gate.name())), link -> call(link, gate));
+          new Retry("%s's link to gate %s".formatted(who, gate.name())),
+          link -> call(link, config, gate));
     }
   }
 
-  private void call(Scope scope, Member gate) throws Exception {
-    Link link = Link.connect(scope, gate.linkAddress());
+  private void call(Scope scope, Config config, Member gate) throws Exception {
+    Link link = Link.connect(scope, config, gate);
     link.send(hello);
     link.expectRegularly(false); // A new gate speaks up by itself.
     Message answer = link.receive(Message.class);

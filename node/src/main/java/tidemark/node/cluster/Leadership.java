@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.curator.framework.CuratorFramework;
+import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -45,12 +46,15 @@ public final class Leadership {
   }
 
   /** Shows the rivals that this node lives, for as long as the scope does. */
-  void hold(Scope scope, List<Member> rivals) {
+  void hold(Scope scope, Config config, List<Member> rivals) {
     rivals.forEach(rival -> confirmedNanos.put(rival, beatNanos));
     scope.own(this::resign);
     keep(scope, "holding the lead of " + post, unused -> keepBeating(!rivals.isEmpty()));
     for (Member rival : rivals) {
-      keep(scope, "the spare %s %s".formatted(post, rival.name()), link -> pulse(link, rival));
+      keep(
+          scope,
+          "the spare %s %s".formatted(post, rival.name()),
+          link -> pulse(link, config, rival));
     }
   }
 
@@ -174,8 +178,9 @@ public final class Leadership {
   }
 
   /** Each pulse waits for its answer, so a leader that can only send falls silent too. */
-  private void pulse(Scope scope, Member rival) throws IOException, InterruptedException {
-    Link link = Link.connect(scope, rival.linkAddress());
+  private void pulse(Scope scope, Config config, Member rival)
+      throws IOException, InterruptedException {
+    Link link = Link.connect(scope, config, rival);
     Message.Pulse pulse = new Message.Pulse(post.toString(), term.number());
     for (; ; Thread.sleep(PULSE_MILLIS)) {
       long sentNanos = System.nanoTime();

@@ -6,13 +6,14 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import tidemark.node.config.Config;
+import tidemark.node.config.Member;
 import tidemark.node.security.Identity;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Signal;
@@ -46,10 +47,16 @@ public final class Link {
     return new Link(socket, true);
   }
 
-  public static Link connect(Scope scope, InetSocketAddress address) throws IOException {
+  /**
+   * If another replicator's node has that address, it acts on no message, and the first {@link
+   * #receive} throws {@link OtherReplicatorException}.
+   */
+  public static Link connect(Scope scope, Config config, Member node) throws IOException {
     Socket socket = scope.own(new Socket());
-    socket.connect(address, HANDSHAKE_MILLIS);
-    return new Link(socket, false);
+    socket.connect(node.linkAddress(), HANDSHAKE_MILLIS);
+    Link link = new Link(socket, false);
+    link.write(ReplicatorIdentity.of(config).introduction()); // It leaves with the first request.
+    return link;
   }
 
   /** Sets how soon silence ends the link: sooner if another node is waiting to do the work. */
@@ -63,10 +70,14 @@ public final class Link {
   }
 
   public void send(Message message) throws IOException {
+    write(message);
+    out.flush();
+  }
+
+  private void write(Message message) throws IOException {
     byte[] bytes = message.encode();
     out.writeInt(bytes.length);
     out.write(bytes);
-    out.flush();
   }
 
   /** Sends the current state for ever: when {@code changed} is raised, and regularly besides. */
@@ -89,9 +100,20 @@ public final class Link {
     }
   }
 
-  /** The first message, which may come from anyone and so must be small. */
-  public Message receiveHello() throws IOException {
-    return receive(Message.class, MAX_HELLO_BYTES);
+  /**
+   * The caller's first request, which may come from anyone and so must be small. A caller that
+   * belongs to another replicator is told so, and this throws.
+   */
+  Message receiveHello(ReplicatorIdentity own) throws IOException {
+    Message.Introduction caller = receive(Message.Introduction.class, MAX_HELLO_BYTES);
+    // Read even if it is refused: closing a socket with unread bytes could discard our answer.
+    Message hello = receive(Message.class, MAX_HELLO_BYTES);
+    if (!own.matches(caller)) {
+      send(new Message.OtherReplicator());
+      throw new OtherReplicatorException(
+          "the caller at " + socket.getInetAddress().getHostAddress());
+    }
+    return hello;
   }
 
   public <T extends Message> T receive(Class<T> expected) throws IOException {
@@ -105,7 +127,9 @@ public final class Link {
         throw new IOException(this + " does not speak Tidemark's protocol");
       }
       Message message = Message.decode(in.readNBytes(length));
-      if (!expected.isInstance(message)) {
+      if (message instanceof Message.OtherReplicator) {
+        throw new OtherReplicatorException(toString());
+      } else if (!expected.isInstance(message)) {
         throw new IOException(this + " sent an unexpected " + message.getClass().getSimpleName());
       }
       return expected.cast(message);

@@ -22,6 +22,12 @@ public sealed interface Message {
     }
   }
 
+  /** Opens every link, ahead of the caller's first request. See {@link ReplicatorIdentity}. */
+  record Introduction(List<Long> databases) implements Message {}
+
+  /** The only answer to a caller that belongs to another replicator. */
+  record OtherReplicator() implements Message {}
+
   /** From capture, first: the id of its queues and its attempt. */
   record CaptureHello(String node, long queues, long attempt) implements Message {}
 

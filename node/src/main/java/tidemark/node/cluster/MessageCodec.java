@@ -15,7 +15,11 @@ final class MessageCodec {
 
   static byte[] encode(Message message) {
     ByteWriter out = new ByteWriter(2048).int8(Format.MESSAGE.written());
-    if (message instanceof Message.CaptureHello hello) {
+    if (message instanceof Message.Introduction introduction) {
+      out.int8('i').list(introduction.databases(), (database, to) -> to.int64(database));
+    } else if (message instanceof Message.OtherReplicator) {
+      out.int8('o');
+    } else if (message instanceof Message.CaptureHello hello) {
       out.int8('c').text(hello.node()).int64(hello.queues()).varint(hello.attempt());
     } else if (message instanceof Message.ApplyHello hello) {
       out.int8('a').text(hello.node()).int64(hello.queues());
@@ -58,6 +62,8 @@ final class MessageCodec {
     int tag = in.int8();
     Message message =
         switch (tag) {
+          case 'i' -> new Message.Introduction(in.list(ByteReader::int64));
+          case 'o' -> new Message.OtherReplicator();
           case 'c' -> new Message.CaptureHello(in.text(), in.int64(), in.varint());
           case 'a' -> new Message.ApplyHello(in.text(), in.int64());
           case 'w' -> new Message.Wait();

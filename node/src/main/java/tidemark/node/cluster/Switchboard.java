@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
 import tidemark.core.log.VersionException;
 import tidemark.node.Complaint;
+import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.security.Lobby;
 import tidemark.node.task.Retry;
@@ -33,6 +34,12 @@ public final class Switchboard {
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   private final Lobby lobby = new Lobby(256);
   private final Complaint strangers = new Complaint(LOG);
+
+  private final ReplicatorIdentity identity;
+
+  public Switchboard(Config config) {
+    identity = ReplicatorIdentity.of(config);
+  }
 
   public void route(Predicate<Message> greeting, Line line) {
     routes.add(new Route(greeting, line));
@@ -73,7 +80,10 @@ public final class Switchboard {
   /** Both ends learn of a release that they cannot meet: our answer shows the other our version. */
   private Message greeting(Link link, Socket socket) throws IOException {
     try {
-      return link.receiveHello();
+      return link.receiveHello(identity);
+    } catch (OtherReplicatorException e) {
+      strangers.warn(e.getMessage());
+      throw e;
     } catch (VersionException e) {
       strangers.warn(socket.getInetAddress().getHostAddress() + ": " + e.getMessage());
       link.send(new Message.Wait());

@@ -23,6 +23,7 @@ import tidemark.node.config.Selection;
 import tidemark.node.config.Site;
 import tidemark.node.config.SourceUri;
 import tidemark.node.security.WholeFile;
+import tidemark.node.task.Scope;
 
 /** A node's folder, held by one process at a time. */
 public final class DataDir implements AutoCloseable {
@@ -93,7 +94,7 @@ public final class DataDir implements AutoCloseable {
   public static Member member(Path path, int port) {
     return new Member(
         "tidemark",
-        Ports.LOOPBACK,
+        PortBlock.LOOPBACK,
         port,
         Optional.empty(),
         Optional.empty(),
@@ -101,7 +102,17 @@ public final class DataDir implements AutoCloseable {
         path);
   }
 
-  public void remember(Config config) throws IOException {
+  /**
+   * Gives a {@code run} in this folder ports that stay its own until the scope ends, and records
+   * them for the other commands. Its last ones may belong to anyone by now.
+   */
+  public Config assignPorts(Scope scope, Config given) throws IOException {
+    Config config = given.withMembers(List.of(member(path, scope.own(PortBlock.claim()).first())));
+    remember(config);
+    return config;
+  }
+
+  private void remember(Config config) throws IOException {
     Run run =
         new Run(
             config.source() instanceof DatabaseUri database ? database : null,

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tidemark.node.config.Config;
@@ -17,13 +18,25 @@ import tidemark.node.task.Scope;
 public final class LocalNodes {
   private static final int CONNECT_MILLIS = 2000;
 
+  /**
+   * The nodes that now run in this process.
+   *
+   * @param config how to reach the replicator from now on: a {@code run} gets new ports
+   */
+  public record Started(Config config, List<String> names) {}
+
   private LocalNodes() {}
 
-  /** False only if no queue node has left a folder here, and none listens anywhere. */
+  /**
+   * False only if no queue node has left a folder here, and none listens anywhere. What listens on
+   * the last port of a {@code run} says nothing.
+   */
   public static boolean mayHaveQueues(Config config) {
     return config.membersWith(Member.Role.QUEUE).parallelStream()
         .anyMatch(
-            member -> Files.isDirectory(member.dataDir().resolve("queue")) || listens(member));
+            member ->
+                Files.isDirectory(member.dataDir().resolve("queue"))
+                    || (!isRun(config) && listens(member)));
   }
 
   public static boolean areAllHere(Config config) {
@@ -31,32 +44,51 @@ public final class LocalNodes {
         && config.members().stream().allMatch(member -> mayRunHere(config, member));
   }
 
-  /** They stop with the scope. Returns their names. */
-  public static List<String> start(Scope scope, Config config) {
-    return config.members().stream()
-        .filter(member -> mayRunHere(config, member) && start(scope, config, member))
-        .map(Member::name)
-        .toList();
+  /** They stop with the scope. */
+  public static Started start(Scope scope, Config given) throws IOException {
+    Config config = given;
+    List<String> names = new ArrayList<>();
+    for (Member member : given.members()) {
+      Optional<DataDir> folder = mayRunHere(given, member) ? lock(scope, member) : Optional.empty();
+      if (folder.isPresent()) {
+        if (isRun(given)) {
+          config = folder.get().assignPorts(scope, given);
+        }
+        start(scope, config, config.member(member.name()));
+        names.add(member.name());
+      }
+    }
+    return new Started(config, names);
+  }
+
+  private static boolean isRun(Config config) {
+    Member first = config.members().get(0);
+    return config.isAlone()
+        && first.equals(DataDir.member(first.dataDir(), first.port()))
+        && DataDir.wasUsed(first.dataDir());
   }
 
   /** Beyond loopback, only the operator may decide to do without TLS. */
   private static boolean mayRunHere(Config config, Member member) {
     InetSocketAddress address = member.linkAddress();
     return Files.isDirectory(member.dataDir())
-        && Ports.isFree(member.host(), 0)
+        && PortBlock.isFree(member.host(), 0)
         && (config.tls().isPresent() || address.getAddress().isLoopbackAddress());
   }
 
-  private static boolean start(Scope scope, Config config, Member member) {
+  /** Empty if the node is running. */
+  private static Optional<DataDir> lock(Scope scope, Member member) {
     try {
-      scope.own(new DataDir(member.dataDir()));
+      return Optional.of(scope.own(new DataDir(member.dataDir())));
     } catch (ConfigException running) {
-      return false;
+      return Optional.empty();
     }
+  }
+
+  private static void start(Scope scope, Config config, Member member) {
     Optional<CertificateFolder> certificates = config.tls().map(CertificateFolder::new);
     certificates.ifPresent(folder -> Identity.assume(folder, folder.node(member.name())));
     Node.runWithin(scope, config, member);
-    return true;
   }
 
   private static boolean listens(Member member) {

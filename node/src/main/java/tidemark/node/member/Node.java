@@ -76,6 +76,7 @@ public final class Node {
   private static void start(
       Config config, Member self, Supplier<Selection> selection, Scope servers, Scope roles)
       throws Exception {
+    PeerAddressCheck.refuseOtherReplicators(config, self);
     if (self.roles().contains(Member.Role.COORDINATION)) {
       CoordinationServer.start(servers, config, self);
     }
@@ -84,7 +85,7 @@ public final class Node {
     if (!config.isAlone()) {
       Presence.announce(roles, coordinator, self);
     }
-    Switchboard switchboard = new Switchboard();
+    Switchboard switchboard = new Switchboard(config);
     for (Member.Role role : self.roles()) {
       switch (role) {
         case COORDINATION -> {}
@@ -129,7 +130,7 @@ public final class Node {
             Member.Role.QUEUE, self.queuePort(),
             Member.Role.COORDINATION, self.coordinationPort());
     for (Member.Role role : self.roles()) {
-      if (ports.containsKey(role) && !Ports.isFree(self.host(), ports.get(role))) {
+      if (ports.containsKey(role) && !PortBlock.isFree(self.host(), ports.get(role))) {
         throw new ConfigException(
             "cannot listen on %s:%d".formatted(self.host(), ports.get(role)),
             "The %s role needs it, but it is in use, or the host is not this machine."

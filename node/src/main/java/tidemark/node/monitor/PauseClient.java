@@ -30,7 +30,7 @@ public final class PauseClient {
   private static Lsn ask(Config config, boolean pause) throws InterruptedException {
     String failure = pause ? "cannot pause" : "cannot resume";
     Message.PauseAnswer answer =
-        Gates.askLeader(config, gate -> ask(gate, pause))
+        Gates.askLeader(config, gate -> ask(config, gate, pause))
             .orElseThrow(
                 () ->
                     new ProblemException(
@@ -44,9 +44,10 @@ public final class PauseClient {
     return answer.at();
   }
 
-  private static Message.PauseAnswer ask(Member gate, boolean pause) throws IOException {
+  private static Message.PauseAnswer ask(Config config, Member gate, boolean pause)
+      throws IOException {
     try (Scope scope = new Scope()) {
-      Link link = Link.connect(scope, gate.linkAddress());
+      Link link = Link.connect(scope, config, gate);
       link.send(new Message.PauseRequest(pause));
       link.expectWithin(PATIENCE);
       return link.receive(Message.PauseAnswer.class);

@@ -18,9 +18,9 @@ public final class StatusClient {
   }
 
   /** Fails unless this node leads the gate. */
-  public static Report ask(Member gate) throws IOException {
+  public static Report ask(Config config, Member gate) throws IOException {
     try (Scope scope = new Scope()) {
-      Link link = Link.connect(scope, gate.linkAddress());
+      Link link = Link.connect(scope, config, gate);
       link.send(new Message.StatusRequest());
       return Json.read(link.receive(Message.StatusAnswer.class).json(), Report.class);
     }
@@ -33,6 +33,6 @@ public final class StatusClient {
   }
 
   private static Optional<Report> askGates(Config config) throws InterruptedException {
-    return Gates.askLeader(config, StatusClient::ask);
+    return Gates.askLeader(config, gate -> ask(config, gate));
   }
 }

@@ -111,7 +111,7 @@ class CandidateTest {
     Node node =
         new Node(
             scope.own(new Coordinator(config)), scope.own(new Scope()), new CompletableFuture<>());
-    Switchboard switchboard = new Switchboard();
+    Switchboard switchboard = new Switchboard(config);
     Candidate candidate =
         new Candidate(config, self, Member.Role.GATE, node.coordinator()).listen(switchboard);
     if (listens) {

@@ -32,6 +32,8 @@ class MessageFuzzTest {
 
   static List<Message> messages() {
     return List.of(
+        new Message.Introduction(List.of(-5L, 7L)),
+        new Message.OtherReplicator(),
         new Message.CaptureHello("zürich", -5, 7),
         new Message.ApplyHello("a1", 5),
         new Message.Wait(),

@@ -1,0 +1,27 @@
+# Telling replicators apart
+
+## The problem
+`PauseAndWaitTest` once stopped its replicator, ran `resume`, and got an answer. `run` picked five free ports at random in 24000-32000, the lab
+took blocks in 20000-31999, and neither knew of the other's claims. A command trusted whatever answered at the port in `run.json`. So `status` could show
+another replicator's LSN, and `pause` could pause it. `promote` and `resync --all` also restarted a stopped `run` on its last ports, and failed if they were taken.
+
+## What identifies a replicator
+These were reasoned through; nothing was measured.
+
+| Option | Why not |
+|---|---|
+| The set-up's id | It lies in ZooKeeper and on the replica, and `status` has to work while those are away. There is none before the first start |
+| A random id in the data directory | A cluster's commands run on machines that have only the cluster file |
+| A name in the cluster file | With a default it protects no one, and a copied file has the same name |
+| A hash of the configuration | It changes when a copy is added, which nodes learn one restart at a time |
+| **The addresses of the copies and heads; one in common is enough** | Chosen. A database belongs to one replicator. The source would not do: several may share it |
+
+Every link opens with hashes of those addresses, in the same packet as its first request, so it costs no round trip. The called node acts on nothing from a stranger.
+
+## Ports
+`run` and the lab now claim blocks in the same way (`PortBlock`): by listening on the block's lowest port for as long as the process lives. So no Tidemark
+process can pick another's port between the choice and the bind, or while its ZooKeeper or bookie restarts. A command that runs a stopped `run` claims a new block.
+
+## What is left
+ZooKeeper's and BookKeeper's own protocols carry no such identity. With TLS each cluster has its own authority. Without, `PeerAddressCheck` catches two cluster
+files with the same ports when the second one starts, but not a stranger that takes a single stopped node's ports while the others keep running.
