@@ -240,11 +240,14 @@ public final class Loader {
     }
   }
 
-  /** These come after the indexes, whose expressions have statistics of their own. */
+  /**
+   * These come after the indexes, whose expressions have statistics of their own. Before PostgreSQL
+   * 18 a parent's children have to be named too, or the planner takes an empty undo for ten pages.
+   */
   public List<Task> analyzeTasks() {
     return created.held().tables().stream()
         .map(Layout::new)
-        .flatMap(layout -> Stream.of(layout.current(), layout.versions()))
+        .flatMap(layout -> Stream.of(layout.current(), layout.undo(), layout.versions()))
         .<Task>map(table -> () -> execute("ANALYZE " + table))
         .toList();
   }

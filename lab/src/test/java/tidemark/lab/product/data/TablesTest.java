@@ -12,6 +12,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
@@ -129,17 +131,16 @@ class TablesTest {
   }
 
   @SideBySide
-  @Test
-  void aJoinToAPartitionedTableUsesItsIndexes() {
-    Database source = Servers.newDatabase();
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
+  void aJoinToAPartitionedTableUsesItsIndexes(Pairing pairing) {
+    Database source = Servers.newDatabase(pairing.from);
     source.execute(
         "CREATE TABLE t (k int PRIMARY KEY) PARTITION BY RANGE (k)",
         "CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (20000); CREATE TABLE high PARTITION OF t DEFAULT",
         "INSERT INTO t SELECT generate_series(1, 40000)",
         "CREATE TABLE few AS SELECT 7 AS k");
-    // The plan is the replica's. For tables this small, 16 and 17 choose a hash join.
-    try (Replication replication =
-        Replication.between(source, Servers.newDatabase(Postgres.Version.V18))) {
+    try (Replication replication = Replication.between(source, Servers.newDatabase(pairing.to))) {
       replication.catchUp();
       List<String> plan = replication.replica().rows("EXPLAIN SELECT * FROM few JOIN t USING (k)");
       assertThat(plan)
