@@ -16,6 +16,9 @@ final class Host {
   private static final String UNPRIVILEGED_USER = "nobody";
   private static final long USER_ID = Long.parseLong(run(List.of("id", "-u")).strip());
 
+  private static final boolean ENV_RESETS_SIGNALS =
+      run(List.of("env", "--default-signal=INT", "echo", "yes")).strip().equals("yes");
+
   private Host() {}
 
   static long userId() {
@@ -25,6 +28,14 @@ final class Host {
   /** Runs in a session of its own, where Ctrl-C at the terminal does not reach. */
   static List<String> detached(List<String> command) {
     return onPath("setsid") ? prefixed(command, "setsid") : command;
+  }
+
+  /**
+   * A shell starts a background job with SIGINT ignored, and all its descendants inherit that.
+   * Neither {@code sh} nor a JVM can take it back, but GNU {@code env} can.
+   */
+  static List<String> interruptible(List<String> command) {
+    return ENV_RESETS_SIGNALS ? prefixed(command, "env", "--default-signal=INT") : command;
   }
 
   /** PostgreSQL refuses to run as root. Both wrappers exec, so the pid stays the server's. */

@@ -110,7 +110,7 @@ public final class Scratch implements AutoCloseable {
     held.addAll(command);
     try {
       Process process =
-          new ProcessBuilder(Host.detached(held))
+          new ProcessBuilder(Host.detached(Host.interruptible(held)))
               .directory(folder.toFile())
               .redirectErrorStream(true)
               .redirectOutput(Redirect.appendTo(log.toFile()))
