@@ -136,4 +136,5 @@ CALL add_column('lo', '12345');
 CALL add_column('ltree', 'a.b', '');
 CALL add_column('lquery', '*.b{1,2}');
 CALL add_column('ltxtquery', 'a & !b*');
-CALL add_column('seg', '<1.50 .. >2.000');
+-- Older releases print the ~ of an upper bound only if the lower bound has one too.
+CALL add_column('seg', '<1.50 .. >2.000', '~1.50 .. ~2.000');

@@ -12,6 +12,7 @@ import java.sql.Statement;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidemark.lab.product.fixture.OpenTransaction;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.rig.Database;
@@ -95,6 +96,15 @@ class ObstaclesTest {
         reader.execute("CREATE TEMP TABLE own (whole t)");
         replication.assertSameAfter(
             "ALTER TABLE t ADD d int DEFAULT 1", "ALTER TABLE t ALTER c TYPE varchar(9)");
+      }
+      // This change has the table copied again, which replaces its storage.
+      try (OpenTransaction reader =
+          OpenTransaction.on(replication.replica(), "CREATE TEMP TABLE own (whole t)")) {
+        replication.source().execute("ALTER TABLE t ALTER d TYPE int8");
+        replication.awaitOpen();
+        replication.assertSame();
+        assertThat(replication.replica().rows("SELECT DISTINCT pg_typeof(d) FROM t"))
+            .containsExactly("bigint");
       }
     }
   }

@@ -19,7 +19,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tidemark.core.ProblemException;
 import tidemark.lab.product.fixture.Commands;
 import tidemark.lab.product.fixture.Copies;
 import tidemark.lab.product.fixture.Replication;
@@ -39,6 +38,8 @@ class QuarantineTest {
       IntStream.range(0, 1017)
           .mapToObj(i -> "c" + i + " int8 DEFAULT 1")
           .collect(Collectors.joining(", "));
+
+  private static final String RETRYABLE = "40001|40P01";
 
   private static final String SCHEMA =
       """
@@ -236,7 +237,6 @@ class QuarantineTest {
               "INSERT INTO indexed SELECT generate_series(1, 20), 0");
       awaitOpen("indexed");
       awaitLogged("left out the index", "division by zero");
-      assertThat(replication.run().log()).doesNotContain("closed public.indexed");
       for (Database copy : copies) {
         // A copy that the head does not read may be behind it.
         eventually(
@@ -246,6 +246,7 @@ class QuarantineTest {
                             "SELECT indexdef FROM pg_indexes WHERE tablename ~ '^current_indexed'"))
                     .anyMatch(index -> index.endsWith("(v)")));
       }
+      assertThat(replication.run().log()).doesNotContain("closed public.indexed");
     }
 
     private void whatCannotBeCreated() {
@@ -284,6 +285,7 @@ class QuarantineTest {
       front.execute("DROP VIEW taken");
       onCopies(copy -> twice);
       onCopies(copy -> "DROP TYPE IF EXISTS colour");
+      awaitViewOf("taken");
       awaitOpen("early", "generated", "taken WHERE k = 1", "colours");
     }
 
@@ -293,6 +295,7 @@ class QuarantineTest {
       replication
           .source()
           .execute("INSERT INTO innocent VALUES (2); ALTER TABLE moods RENAME m TO n");
+      awaitViewOf("moods");
       awaitOpen("innocent", "moods");
     }
 
@@ -328,15 +331,33 @@ class QuarantineTest {
       }
     }
 
-    /** A table can close once more for a copy that was asked for before it opened. */
+    /** For a view that this test has dropped: until Tidemark has made it again, it is unknown. */
+    private void awaitViewOf(String table) {
+      eventually(
+          () ->
+              assertThat(refusal(replication.replica(), "SELECT FROM " + table))
+                  .as(replication.cluster()::logTails)
+                  .isNotEqualTo("42P01"));
+    }
+
+    /**
+     * A table can close once more for a copy that was asked for before it opened. Only an error
+     * that tells a reader to try again is tried again.
+     */
     private String firstAnswer(String query) {
       AtomicReference<String> answer = new AtomicReference<>();
       eventually(
           () -> {
-            try {
-              answer.set(replication.replica().value(query));
-            } catch (ProblemException refused) {
-              throw new AssertionError(query + "\n" + replication.cluster().logTails(), refused);
+            try (Connection connection = replication.replica().connect();
+                Statement statement = connection.createStatement();
+                ResultSet row = statement.executeQuery(query)) {
+              row.next();
+              answer.set(row.getString(1));
+            } catch (SQLException e) {
+              if (!String.valueOf(e.getSQLState()).matches(RETRYABLE)) {
+                throw e;
+              }
+              throw new AssertionError(query + "\n" + replication.cluster().logTails(), e);
             }
           });
       return answer.get();
@@ -353,7 +374,7 @@ class QuarantineTest {
           row.next();
           assertThat(row.getLong(1)).as("the sum of the ledger").isEqualTo(row.getLong(2));
         } catch (SQLException e) {
-          assertThat(e.getSQLState()).as("a read failed: %s", e).matches("40001|40P01");
+          assertThat(e.getSQLState()).as("a read failed: %s", e).matches(RETRYABLE);
         }
         Wait.sleep(Duration.ofMillis(50));
       }

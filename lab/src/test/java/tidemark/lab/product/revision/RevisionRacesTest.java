@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
@@ -50,15 +51,19 @@ class RevisionRacesTest {
           "CREATE TYPE used AS ENUM ('a', 'b'); CREATE TYPE unused AS ENUM ('a', 'b'); CREATE SCHEMA one",
           "CREATE TABLE t (k int PRIMARY KEY, m used); INSERT INTO t VALUES (1, 'a')",
           "CREATE TABLE plain (k int PRIMARY KEY); INSERT INTO plain VALUES (1)");
-      List<List<String>> races = possibleRaces(source);
+      boolean locksSchemas = locksSchemas(source);
       try (Replication replication = Replication.between(source, Servers.newDatabase());
           Connection connection = source.connect();
           Statement open = connection.createStatement()) {
         replication.catchUp();
-        for (List<String> race : races) {
+        for (List<String> race : RACES) {
           open.execute("BEGIN; " + race.get(0));
-          source.execute(race.get(1));
-          open.execute("COMMIT");
+          if (locksSchemas && race.toString().contains("ALTER SCHEMA")) {
+            commitAheadOf(race.get(1), open, source);
+          } else {
+            source.execute(race.get(1));
+            open.execute("COMMIT");
+          }
           replication.awaitOpen();
           Revisions.assertAlike(replication, race.toString());
         }
@@ -66,8 +71,21 @@ class RevisionRacesTest {
     }
   }
 
+  /** The statements wait for the open transaction. They fail if that takes their schema's name. */
+  private static void commitAheadOf(String statements, Statement open, Database source)
+      throws SQLException {
+    CompletableFuture<String> waiting =
+        CompletableFuture.supplyAsync(
+            () -> Replication.refusal(source, statements), task -> new Thread(task).start());
+    String waitsForASchema =
+        "SELECT FROM pg_locks WHERE classid = 'pg_namespace'::regclass AND NOT granted";
+    eventually(() -> assertThat(source.rows(waitsForASchema)).isNotEmpty());
+    open.execute("COMMIT");
+    assertThat(waiting.join()).isEqualTo(statements.startsWith("ALTER SCHEMA") ? "" : "3F000");
+  }
+
   /** Recent releases make a schema's renaming wait for transactions that create something in it. */
-  private static List<List<String>> possibleRaces(Database source) throws SQLException {
+  private static boolean locksSchemas(Database source) throws SQLException {
     try (Connection connection = source.connect();
         Statement open = connection.createStatement()) {
       open.execute("BEGIN; CREATE TABLE one.probe ()");
@@ -75,9 +93,7 @@ class RevisionRacesTest {
           "BEGIN; SET lock_timeout = '100ms'; ALTER SCHEMA one RENAME TO probe; ROLLBACK";
       boolean waits = Replication.refusal(source, rename).equals("55P03");
       open.execute("ROLLBACK");
-      return RACES.stream()
-          .filter(race -> !waits || !race.toString().contains("ALTER SCHEMA"))
-          .toList();
+      return waits;
     }
   }
 

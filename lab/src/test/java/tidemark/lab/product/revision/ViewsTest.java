@@ -108,6 +108,8 @@ class ViewsTest {
     replication.source().execute("ALTER TABLE p ADD u uuid DEFAULT gen_random_uuid()");
     replication.awaitOpen();
     replication.assertSame();
+    finish(replication.cluster().command("resync", "p"), 0);
+    replication.assertSame();
     assertThat(
             replication
                 .replica()
