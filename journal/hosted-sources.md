@@ -14,14 +14,31 @@ The alternatives were judged from PostgreSQL's behaviour; only the chosen one wa
 | A sequence or a large object | An ordinary user's `pg_dump` fails, and a superuser's contains the secret |
 | A user mapping | Needs a foreign-data wrapper, is in a superuser's dump, and is invisible to a snapshot older than the installation |
 | The progress of two replication origins | The only store found that keeps out `pg_read_all_data`, since a function guards it. Rejected: a server has 10 origin slots by default, which its subscriptions need; monitoring tools export the values; and a hosted role may not have the functions |
-| **A materialized view that only its owner can read** | Chosen. Not published, not dumped, no predicate locks, and `REFRESH` writes the row frozen, so every snapshot sees it. Its query returns the present secret, so a refresh changes nothing |
+| **A materialized view that only its owner can read** | Chosen. Not published, not dumped, and `REFRESH` writes the row frozen, so every snapshot sees it. Its query returns the present secret, so a refresh changes nothing |
 
-Two things are worse than with `pg_control`:
-- **`pg_read_all_data` can read the secret,** as it can read the password hashes in `pg_authid`. `check` names the members that could
-  use it. `ForgedNoticeTest` used to require that no relation shows the secret; it now requires that only this view does, and that `check` warns.
-- An uncommitted plain `REFRESH` of the view makes DDL wait. The reverse is avoided: `secret()` gives its lock back at once.
+One thing is worse than with `pg_control`: an uncommitted plain `REFRESH` of the view makes DDL wait. The reverse is avoided: `secret()` gives its lock back at once.
+From PostgreSQL 16 on, a serializable transaction takes a predicate lock on the view, which holds up no one.
 
 `ALTER DEFAULT PRIVILEGES` would have opened the view to whoever is granted all new tables, so the installation revokes those grants.
+
+## Keeping out pg_read_all_data
+At first the secret was a plain value in that view. `pg_read_all_data` has `SELECT` on every relation, so a backup role could forge a notice and run SQL
+on the replica. The promise that it cannot was withdrawn for a while. These ways back were weighed, from PostgreSQL's behaviour:
+
+| Way | Verdict |
+|---|---|
+| No secret; a row in a table vouches for each notice, and a `CHECK` on `current_user` keeps out `pg_write_all_data` | Any table whose rows Tidemark can decode is in other people's `FOR ALL TABLES` too, and their subscribers stop at a table that they lack |
+| A table with row security | The same, and backup roles have `BYPASSRLS` |
+| A large object | `pg_largeobject` is a relation like any other |
+| A guard function in an index expression | The planner folds it once and keeps the result for the session, so a `CREATE TEMP TABLE`, which runs our trigger, would open the view |
+| **A guard function in a statistics expression** | Chosen. It is folded anew for every plan, with the asker's rights, and `pg_read_all_data` has no `EXECUTE` |
+
+That stops every query. `COPY view TO` makes no plan, and reads materialized views from PostgreSQL 18 on. So the values themselves say nothing: each of the
+24 rows has a composite value whose only attribute has been dropped, and the secret is a hash of their stored sizes, 6 random bits each. Only
+`pg_column_size`, in a query, shows those. Statistics of single columns would hold copies of the values, so they are turned off.
+
+Both defences rest on behaviour that PostgreSQL does not promise. `SigningSecretTest` therefore attacks them on each of 15 to 19, and must be run on any new release.
+A role that may call `pgstattuple` can learn the sum of the sizes, which is a few of the 144 bits. An emptied view can no longer make itself a new secret, so a restored dump has none; its triggers sign nothing anyway.
 
 ## Rights are tried, not read
 `SourceRights` decodes from a slot that does not exist, and creates an event trigger on a function that does not exist. PostgreSQL checks the right

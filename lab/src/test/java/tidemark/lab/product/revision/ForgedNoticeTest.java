@@ -1,7 +1,6 @@
 package tidemark.lab.product.revision;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tidemark.lab.product.fixture.Commands.finish;
 import static tidemark.lab.product.fixture.Replication.refusal;
 import static tidemark.lab.product.revision.Revisions.SCHEMA;
 import static tidemark.lab.product.revision.Revisions.count;
@@ -44,7 +43,7 @@ class ForgedNoticeTest {
       }
       assertThat(
               source.rows(
-                  "SELECT FROM pg_class WHERE relnamespace = '%s'::regnamespace AND relkind NOT IN ('m', 'i')"
+                  "SELECT FROM pg_class WHERE relnamespace = '%s'::regnamespace AND relkind NOT IN ('m', 'i', 'c')"
                       .formatted(footprint)))
           .as("a table or sequence that the user cannot read would make their pg_dump fail")
           .isEmpty();
@@ -66,22 +65,23 @@ class ForgedNoticeTest {
 
   @SideBySide
   @Test
-  void aReaderOfTheWalCannotForgeANoticeAndCheckNamesWhoCanReadTheSecret() {
+  void whoeverMayReadAndWriteAllDataAndTheLogCannotForgeANotice() {
     try (Replication replication = Replication.of(SCHEMA)) {
       replication.catchUp();
       Database source = replication.source();
       String footprint = source.value("SELECT min(pubname) FROM pg_publication");
       String secret = source.value("SELECT %s.secret()".formatted(footprint));
-      source.execute(
-          "CREATE ROLE backup LOGIN BYPASSRLS IN ROLE pg_read_all_data, pg_write_all_data");
-      assertThat(source.rows(RELATIONS_THAT_SHOW.formatted(secret)))
-          .containsExactly(footprint + ".signing_secret");
-      assertThat(replication.replica().rows(RELATIONS_THAT_SHOW.formatted(secret))).isEmpty();
-      assertThat(finish(replication.cluster().command("check"), 0))
-          .contains("can read the secret", "backup");
-      assertThat(refusal(source, "SET ROLE backup; DELETE FROM " + footprint + ".signing_secret"))
-          .isEqualTo("42809");
-      for (String probe : List.of("SELECT %s.secret()", "UPDATE pg_proc SET proacl = NULL")) {
+      source.execute("CREATE ROLE backup BYPASSRLS IN ROLE pg_read_all_data, pg_write_all_data");
+      // Roles belong to a server, and the replica may be in the same one.
+      for (Database database : List.of(source, replication.replica())) {
+        assertThat(database.rows(RELATIONS_THAT_SHOW.formatted(secret))).isEmpty();
+      }
+      for (String probe :
+          List.of(
+              "SELECT %s.secret()",
+              "TABLE %s.signing_secret",
+              "DELETE FROM %s.signing_secret",
+              "UPDATE pg_proc SET proacl = NULL")) {
         assertThat(refusal(source, "SET ROLE backup; " + probe.formatted(footprint)))
             .isEqualTo("42501");
       }

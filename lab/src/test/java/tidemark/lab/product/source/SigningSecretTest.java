@@ -6,8 +6,12 @@ import static tidemark.lab.product.fixture.Replication.refusal;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.Tools;
 import tidemark.lab.rig.Child;
@@ -62,6 +66,63 @@ class SigningSecretTest {
     }
   }
 
+  /** The view's defences rest on how the planner and COPY behave, so each release is tried. */
+  @ParameterizedTest
+  @EnumSource(Postgres.Version.class)
+  void aRoleThatMayReadAllDataLearnsNothingOfTheSecret(Postgres.Version version) throws Exception {
+    try (Postgres server = Servers.small(version)) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          "CREATE TABLE t (k int PRIMARY KEY)",
+          "CREATE ROLE backup BYPASSRLS IN ROLE pg_read_all_data, pg_write_all_data, pg_monitor");
+      try (Scope scope = new Scope()) {
+        install(scope, source);
+      }
+      String secret = source.value(READ);
+      source.execute("REFRESH MATERIALIZED VIEW " + VIEW, "ANALYZE " + VIEW);
+      assertThat(source.value(READ)).isEqualTo(secret);
+      assertThat(source.rows("SELECT DISTINCT pg_column_size(digit) FROM " + VIEW))
+          .hasSizeGreaterThan(8);
+      assertThat(source.rows("SELECT attname FROM pg_stats WHERE tablename = 'signing_secret'"))
+          .containsExactly("place");
+
+      // Our trigger has read the view in the same session, so whatever can be cached is cached.
+      String asBackup = "SET ROLE backup; CREATE TEMP TABLE warm (k int); ";
+      for (String probe :
+          List.of(
+              "SELECT pg_column_size(digit) FROM %s",
+              "COPY (TABLE %s) TO STDOUT",
+              "EXPLAIN ANALYZE SELECT FROM %s WHERE ctid = '(0,1)'",
+              "CREATE TEMP VIEW mine AS TABLE %s; TABLE mine",
+              "SELECT table_to_xml('%s', true, true, '')",
+              "SELECT " + FOOTPRINT + ".secret_digits()")) {
+        assertThat(refusal(source, READ + "; " + asBackup + probe.formatted(VIEW)))
+            .as(probe)
+            .isEqualTo("42501");
+      }
+      assertCopyShowsEqualDigits(source, "text");
+      assertCopyShowsEqualDigits(source, "binary");
+    }
+  }
+
+  private static void assertCopyShowsEqualDigits(Database source, String format) throws Exception {
+    try (Connection connection = source.connect()) {
+      Session session = new Session(connection);
+      session.execute("SET ROLE backup");
+      List<String> rows = new ArrayList<>();
+      try {
+        session.copyOut(
+            "COPY %s (digit) TO STDOUT (FORMAT %s)".formatted(VIEW, format),
+            row -> rows.add(HexFormat.of().formatHex(row)));
+        // The binary format's header comes with the first row, and its trailer after the last.
+        assertThat(rows.subList(1, 24)).containsOnly(rows.get(1));
+        assertThat(rows.get(0)).endsWith(rows.get(1));
+      } catch (SQLException e) {
+        assertThat(e.getSQLState()).as("before 18, COPY reads no such view").isEqualTo("42809");
+      }
+    }
+  }
+
   /**
    * Returns the secret as a serializable transaction that began before the installation sees it.
    */
@@ -70,15 +131,19 @@ class SigningSecretTest {
         Scope scope = new Scope()) {
       Session older = new Session(connection);
       older.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1");
-      DatabaseUri uri = DatabaseUri.parse(source.uri());
-      Source.of(ConfigFile.defaults(uri, DatabaseUri.parse("postgresql://nowhere")))
-          .snapshot(scope, "0123456789ab", 1);
+      install(scope, source);
       // Names are looked up in the latest catalog only once a lock has been taken.
       older.execute("LOCK t IN ACCESS SHARE MODE");
       String secret = older.text(READ);
       assertNoLockOnTheView(older);
       return secret;
     }
+  }
+
+  private static void install(Scope scope, Database source) throws Exception {
+    DatabaseUri uri = DatabaseUri.parse(source.uri());
+    Source.of(ConfigFile.defaults(uri, DatabaseUri.parse("postgresql://nowhere")))
+        .snapshot(scope, "0123456789ab", 1);
   }
 
   private static void assertNoLockOnTheView(Session session) throws SQLException {

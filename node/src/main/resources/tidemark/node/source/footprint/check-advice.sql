@@ -12,14 +12,6 @@ FROM (VALUES
    'Without a primary key that is FULL, which logs the whole old row at each update. "tidemark destroy" takes it back.'),
   ('unlogged and foreign tables are not replicated',
    ARRAY(SELECT c.oid::regclass::text FROM ({selected}) c WHERE c.relkind = 'f' OR c.relkind = 'r' AND c.relpersistence = 'u' ORDER BY 1),
-   'Make them logged, or name them in "exclude".'),
-  -- Those who can become Tidemark's role, as every superuser can, are trusted anyway.
-  ('members of pg_read_all_data can read the secret that signs schema changes, and so run SQL on the replica',
-   ARRAY(SELECT r.oid::regrole::text FROM pg_roles r
-         WHERE rolcanlogin AND has_database_privilege(r.oid, current_database(), 'CONNECT')
-           AND pg_has_role(r.oid, 'pg_read_all_data', 'MEMBER') AND NOT pg_has_role(r.oid, current_user, 'MEMBER')
-           AND EXISTS (SELECT FROM pg_proc f WHERE proname = 'pg_logical_emit_message' AND has_function_privilege(r.oid, f.oid, 'EXECUTE'))
-         ORDER BY 1),
-   'Unless you trust them that far, grant them SELECT on schemas instead, or revoke both forms of pg_logical_emit_message from PUBLIC and grant them to Tidemark''s role.')
+   'Make them logged, or name them in "exclude".')
 ) advice(message, names, hint)
 WHERE cardinality(names) > 0
