@@ -1,6 +1,7 @@
 package tidemark.node.postgres;
 
 import java.sql.SQLException;
+import java.util.List;
 
 /**
  * A table's pages, cut into pieces that can be read side by side. A piece keeps its bounds while
@@ -10,6 +11,22 @@ import java.sql.SQLException;
  */
 public record Pages(long count, int perPiece, long tableBytes) {
   private static final int MOST_PER_PIECE = 4096;
+
+  /** The pages from {@code first} up to, but not including, {@code end}. */
+  public record Range(long first, long end) {
+    public String condition() {
+      return between(first, end);
+    }
+
+    public boolean canBeHalved() {
+      return end - first > 1;
+    }
+
+    public List<Range> halves() {
+      long middle = (first + end) / 2;
+      return List.of(new Range(first, middle), new Range(middle, end));
+    }
+  }
 
   /** {@code table} is a name, or an OID in digits. */
   public static Pages of(Session session, String table) throws SQLException {
@@ -52,8 +69,8 @@ public record Pages(long count, int perPiece, long tableBytes) {
     return pages * (tableBytes / Math.max(1, count));
   }
 
-  public String condition(int piece) {
-    return between(first(piece), first(piece + 1));
+  public Range range(int piece) {
+    return new Range(first(piece), first(piece + 1));
   }
 
   /** Numbers the row at this {@code ctid} within its piece. Full pages give dense numbers. */

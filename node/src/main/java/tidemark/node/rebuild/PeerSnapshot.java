@@ -100,7 +100,7 @@ final class PeerSnapshot {
       String columns = holder.text(COLUMNS, table);
       Pages pages = Pages.of(holder, table);
       for (int piece = 0; piece < pages.pieces(); piece++) {
-        pieces.add(new Piece(table, columns, pages.condition(piece), pages.bytes(piece)));
+        pieces.add(new Piece(table, columns, pages.range(piece).condition(), pages.bytes(piece)));
       }
     }
     return pieces;

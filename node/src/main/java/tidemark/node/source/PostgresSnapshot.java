@@ -37,13 +37,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   /** Rows carry 32 bits of their transaction's id, which orders those less than 2^31 apart. */
   private static final long COMPARABLE_TRANSACTIONS = 1L << 30;
 
-  /** If this process is paused or cut off, the source ends its snapshot and its locks by itself. */
-  private static final String UNATTENDED =
-      "SET idle_in_transaction_session_timeout = '60s'; SET tcp_user_timeout = '30s'";
-
-  private static final String GIVE_WAY = Sql.load(PostgresSnapshot.class, "give-way.sql");
   private static final String WAITERS = Sql.load(PostgresSnapshot.class, "snapshot-waiters.sql");
-  private static final long GIVE_WAY_MILLIS = 500;
 
   private record Storage(Pages pages, String stamp) {}
 
@@ -58,6 +52,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   private final long horizon;
   private final long nextTransaction;
   private final Session present;
+  private final SnapshotWatchdog watchdog;
   private final Duration lockTimeout;
   private final Set<Integer> readers = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Storage> storage = new HashMap<>();
@@ -70,6 +65,7 @@ final class PostgresSnapshot implements Source.Snapshot {
     this.export = export;
     lockTimeout = Duration.ZERO;
     present = database.open(scope.own(sessions), "check");
+    watchdog = new SnapshotWatchdog(scope, export, present);
     Session session = reader();
     session.execute(export.begin());
     horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
@@ -85,7 +81,6 @@ final class PostgresSnapshot implements Source.Snapshot {
       storage.put(table.id(), storage(session, table));
     }
     end(session);
-    attend(scope);
   }
 
   /**
@@ -106,6 +101,7 @@ final class PostgresSnapshot implements Source.Snapshot {
     this.export = export;
     this.lockTimeout = lockTimeout;
     present = database.open(scope.own(sessions), "check");
+    watchdog = new SnapshotWatchdog(scope, export, present);
     Session session = reader();
     session.execute(export.begin());
     horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
@@ -117,29 +113,6 @@ final class PostgresSnapshot implements Source.Snapshot {
     }
     storage.put(table.id(), new Storage(Pages.of(session, table.oid()), stamp));
     end(session);
-    attend(scope);
-  }
-
-  private void attend(Scope scope) throws SQLException {
-    export.holder().execute(UNATTENDED);
-    scope.spawn("giving way", this::keepGivingWay);
-  }
-
-  /**
-   * A piece is read only as fast as the replica takes it, which may be not at all. The source's
-   * DDL, and the writers that queue behind it, must not wait for that.
-   */
-  private void keepGivingWay() throws SQLException, InterruptedException {
-    while (true) {
-      Thread.sleep(GIVE_WAY_MILLIS);
-      synchronized (present) {
-        if (sessions.hasEnded()) {
-          return;
-        }
-        present.call(GIVE_WAY, (Object) readers.stream().mapToInt(Integer::intValue).toArray());
-        export.holder().ping();
-      }
-    }
   }
 
   boolean isWaitedFor() throws SQLException {
@@ -153,8 +126,8 @@ final class PostgresSnapshot implements Source.Snapshot {
   @Override
   public void release() throws SQLException {
     synchronized (present) {
+      watchdog.stop();
       sessions.close();
-      export.holder().connection().abort(Runnable::run);
     }
   }
 
@@ -215,12 +188,13 @@ final class PostgresSnapshot implements Source.Snapshot {
   public BitSet unchanged(Table table, int piece, long since) throws IOException, SQLException {
     Pages pages = pages(table);
     BitSet places = new BitSet();
-    locking(
+    inParts(
         table,
-        (session, sandbox) -> {
+        pages.range(piece),
+        (session, sandbox, condition) -> {
           String query =
               "SELECT coalesce(string_agg(tidsend(ctid), ''), '') FROM ONLY %s WHERE %s AND NOT %s"
-                  .formatted(sandbox.relation(), pages.condition(piece), writtenSince(since));
+                  .formatted(sandbox.relation(), condition, writtenSince(since));
           ByteBuffer rows =
               ByteBuffer.wrap(
                   sandbox.run(
@@ -241,23 +215,32 @@ final class PostgresSnapshot implements Source.Snapshot {
     List<String> columns =
         new ArrayList<>(table.columns().stream().map(Table.Column::name).toList());
     columns.add("ctid");
-    locking(
+    BitSet passedOn = new BitSet();
+    Source.Rows once =
+        (place, bytes, from, to) -> {
+          if (!passedOn.get(place)) {
+            passedOn.set(place);
+            rows.take(place, bytes, from, to);
+          }
+        };
+    inParts(
         table,
-        (session, sandbox) -> {
+        pages.range(piece),
+        (session, sandbox, condition) -> {
           String query =
               "SELECT %s FROM ONLY %s WHERE %s AND %s"
                   .formatted(
                       Sql.list(Sql.columns(table), "ctid"),
                       sandbox.relation(),
-                      pages.condition(piece),
+                      condition,
                       writtenSince(since));
-          RowRoom room = RowRoom.reserve(session, sandbox, Sql.name(table), pages.condition(piece));
+          RowRoom room = RowRoom.reserve(session, sandbox, Sql.name(table), condition);
           try (room) {
             sandbox.run(
                 query,
                 sandbox.typesOf(columns),
                 sql -> {
-                  session.copyOut("COPY (" + sql + ") TO STDOUT", row -> passOn(row, pages, rows));
+                  session.copyOut("COPY (" + sql + ") TO STDOUT", row -> passOn(row, pages, once));
                   return true;
                 });
           }
@@ -289,26 +272,36 @@ final class PostgresSnapshot implements Source.Snapshot {
             .formatted(nextTransaction, since);
   }
 
+  /** Reads the rows that meet the condition. It may be asked for the same rows again. */
   private interface Reading {
-    void from(Session session, Sandbox sandbox) throws IOException, SQLException;
+    void from(Session session, Sandbox sandbox, String condition) throws IOException, SQLException;
   }
 
-  /** Locks are held for one piece only, so that the source's own DDL never waits long for us. */
-  private void locking(Table table, Reading reading) throws IOException, SQLException {
+  /**
+   * The {@link SnapshotWatchdog} ends a session whose lock is in someone's way. The pages are then
+   * read again in halves, so that even a table that is locked all the time is copied in the end.
+   */
+  private void inParts(Table table, Pages.Range range, Reading reading)
+      throws IOException, SQLException {
     Session session = reader();
     try {
       session.execute(export.begin() + "; LOCK ONLY " + Sql.name(table) + " IN ACCESS SHARE MODE");
       checkUnaltered(table); // Another's table may have taken the name.
       Sandbox sandbox = Sandbox.enter(session, access(table));
-      reading.from(session, sandbox);
+      reading.from(session, sandbox, range.condition());
       checkUnaltered(table);
       sandbox.endTransaction();
+      idle.add(session);
     } catch (IOException | SQLException e) {
       session.connection().abort(Runnable::run);
       checkUnaltered(table);
-      throw e;
+      if (!(e instanceof SQLException lost && Database.isAway(lost) && range.canBeHalved())) {
+        throw e;
+      }
+      for (Pages.Range half : range.halves()) {
+        inParts(table, half, reading);
+      }
     }
-    idle.add(session);
   }
 
   private TableAccess access(Table table) throws SQLException {
@@ -337,7 +330,8 @@ final class PostgresSnapshot implements Source.Snapshot {
     Session session = idle.poll();
     if (session == null) {
       session = database.open(sessions, "copy");
-      session.execute(UNATTENDED + "; SET lock_timeout = " + lockTimeout.toMillis());
+      session.execute("SET lock_timeout = " + lockTimeout.toMillis());
+      watchdog.watch(session);
       readers.add(session.backendPid());
     }
     return session;

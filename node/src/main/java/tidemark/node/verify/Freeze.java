@@ -74,7 +74,7 @@ final class Freeze {
       throw new ProblemException(List.of(database.cannotUse(e)));
     }
     lsn = export.lsn();
-    source = new Side(scope, "the source", database, export.begin(), request.jobs());
+    source = Side.ofSource(scope, database, export, request.jobs());
     relations = source.inSnapshot(session -> SourceRelation.readAll(session, config.selection()));
     forEachCopy(copy -> waiting.get(copy).snapshot().await(lsn, request.patience()));
     for (Site site : request.sitesWithHeadsIn(config)) {

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.UnaryOperator;
+import java.util.function.BinaryOperator;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Pages;
@@ -127,12 +127,12 @@ final class Scan {
     for (String relation : place.relations()) {
       long pages = side.inSnapshot(session -> Pages.countOf(session, relation));
       for (long page = 0; page < pages; page += PAGES_PER_PIECE) {
-        String range = Pages.between(page, page + PAGES_PER_PIECE);
-        UnaryOperator<String> query =
-            from ->
+        Pages.Range range = new Pages.Range(page, page + PAGES_PER_PIECE);
+        BinaryOperator<String> query =
+            (from, onPages) ->
                 "SELECT %s FROM (SELECT %s FROM ONLY %s WHERE %s AND %s) r %s"
-                    .formatted(select, place.columns(), from, range, place.condition(), rest);
-        pieces.add(() -> side.read(relation, query, result, taker));
+                    .formatted(select, place.columns(), from, onPages, place.condition(), rest);
+        pieces.add(() -> side.read(relation, range, query, result, taker));
       }
     }
     side.runAll(pieces);

@@ -6,12 +6,17 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.UnaryOperator;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BinaryOperator;
 import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Pages;
 import tidemark.node.postgres.Sandbox;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.TableAccess;
+import tidemark.node.source.Export;
+import tidemark.node.source.SnapshotWatchdog;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Task;
 
@@ -39,15 +44,34 @@ final class Side {
   private final Database database;
   private final String begin;
   private final int jobs;
+  private final Optional<SnapshotWatchdog> watchdog;
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
   /** {@code begin} starts a transaction in the snapshot; {@code jobs} of them may run at once. */
   Side(Scope scope, String name, Database database, String begin, int jobs) {
+    this(scope, name, database, begin, jobs, Optional.empty());
+  }
+
+  private Side(
+      Scope scope,
+      String name,
+      Database database,
+      String begin,
+      int jobs,
+      Optional<SnapshotWatchdog> watchdog) {
+    this.watchdog = watchdog;
     this.scope = scope;
     this.name = name;
     this.database = database;
     this.begin = begin;
     this.jobs = jobs;
+  }
+
+  /** Its readers give way to the source's own statements. */
+  static Side ofSource(Scope scope, Database database, Export export, int jobs)
+      throws SQLException {
+    SnapshotWatchdog watchdog = new SnapshotWatchdog(scope, export, database.open(scope, "check"));
+    return new Side(scope, "the source", database, export.begin(), jobs, Optional.of(watchdog));
   }
 
   String name() {
@@ -59,22 +83,46 @@ final class Side {
   }
 
   /**
-   * Runs a query of one table in the snapshot.
+   * Runs a query of some pages of one table in the snapshot. If the watchdog ends the session
+   * before the answer has come, the pages are read again in halves.
    *
-   * @param query is given the name to select from
+   * @param query is given the name to select from, and the condition for the pages
    * @param result the types of its columns
    */
   void read(
-      String table, UnaryOperator<String> query, List<String> result, Session.RowReader<?> taker)
+      String table,
+      Pages.Range range,
+      BinaryOperator<String> query,
+      List<String> result,
+      Session.RowReader<?> taker)
       throws SQLException {
-    inSnapshot(
-        session -> {
-          session.execute("LOCK ONLY " + table + " IN ACCESS SHARE MODE");
-          Sandbox sandbox =
-              Sandbox.enter(session, atPresent(outside -> TableAccess.of(outside, table)));
-          return sandbox.run(
-              query.apply(sandbox.relation()), result, sql -> each(session, sql, taker));
-        });
+    AtomicBoolean answered = new AtomicBoolean();
+    try {
+      inSnapshot(
+          session -> {
+            session.execute("LOCK ONLY " + table + " IN ACCESS SHARE MODE");
+            Sandbox sandbox =
+                Sandbox.enter(session, atPresent(outside -> TableAccess.of(outside, table)));
+            return sandbox.run(
+                query.apply(sandbox.relation(), range.condition()),
+                result,
+                sql -> {
+                  answered.set(each(session, sql, taker));
+                  return true;
+                });
+          });
+    } catch (SQLException e) {
+      if (watchdog.isEmpty()
+          || e.getSQLState() == null
+          || !Database.isAway(e)
+          || !range.canBeHalved()) {
+        throw e;
+      } else if (!answered.get()) {
+        for (Pages.Range half : range.halves()) {
+          read(table, half, query, result, taker);
+        }
+      }
+    }
   }
 
   /** Not as a prepared statement: a generated column's expression may hold a question mark. */
@@ -119,6 +167,9 @@ final class Side {
       if (session == null) {
         session = database.open(scope, "verify").impatient(SILENCE);
         session.execute(PLANS);
+        if (watchdog.isPresent()) {
+          watchdog.get().watch(session);
+        }
       }
       try {
         return query.run(session);
