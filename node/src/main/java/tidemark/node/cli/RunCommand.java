@@ -66,6 +66,7 @@ final class RunCommand implements Callable<Integer> {
         Preflight.checkMove(DataDir.recall(dataDir).replica(), given.replica());
         // A database that is down is waited for: there may be a replica to serve meanwhile.
         Preflight.check(given, true)
+            .outages()
             .forEach(outage -> LoggerFactory.getLogger(getClass()).warn("{}", outage));
       }
       Config config = folder.assignPorts(scope, given);

@@ -45,6 +45,7 @@ record Hindrance(
         .or(this::brokenReplica)
         .or(() -> closedTables.flatMap(this::waitingForClosedTables))
         .or(() -> stuck && delays.isApplyHolding() ? notApplied(lag) : Optional.empty())
+        .or(() -> stuck ? walsenderWait() : Optional.empty())
         .or(this::brokenCapture)
         .or(() -> stuck ? beforeTheGate(lagMillis) : Optional.empty())
         .or(() -> lagMillis < BEHIND_MILLIS ? Optional.empty() : slowest())
@@ -128,6 +129,14 @@ record Hindrance(
     return Message.Trouble.isSchemaChange(reason)
         ? blame(APPLY, on(copy, reason))
         : blame(APPLY, channel, on(copy, reason));
+  }
+
+  /** Such a walsender sends nothing, so capture can only report that the source is silent. */
+  private Optional<Wait> walsenderWait() {
+    return upstream
+        .sighting()
+        .flatMap(seen -> seen.reading().walsenderWait())
+        .flatMap(problem -> blame(SOURCE, problem.toString()));
   }
 
   private Optional<Wait> brokenCapture() {

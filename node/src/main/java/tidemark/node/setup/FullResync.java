@@ -81,7 +81,7 @@ public final class FullResync {
       if (request.previous().isPresent()) {
         source.recopying(scope, request.previous().get().slot()); // Refuses another database.
       }
-      List<Problem> problems = new ArrayList<>(source.obstaclesToCopying(scope));
+      List<Problem> problems = new ArrayList<>(source.inspect(scope, true).problems());
       request.previous().ifPresent(setup -> problems.addAll(setup.conflictsWith(config)));
       if (!problems.isEmpty()) {
         throw new ProblemException(problems);

@@ -22,11 +22,20 @@ import tidemark.node.task.Scope;
 
 /** Checks both databases, changes nothing, and reports every problem at once. */
 public final class Preflight {
+  /**
+   * What does not stop a start.
+   *
+   * @param outages of servers, to be waited out
+   * @param unfitTables are closed from the start, while the others are replicated
+   */
+  public record Warnings(List<Problem> outages, List<Problem> unfitTables) {}
+
   private final Config config;
   private final Source source;
   private final Database replica;
   private final List<Problem> problems = new ArrayList<>();
   private final List<Problem> outages = new ArrayList<>();
+  private final List<Problem> unfitTables = new ArrayList<>();
   private Optional<String> sourceEncoding = Optional.empty();
 
   private Preflight(Config config) {
@@ -36,20 +45,22 @@ public final class Preflight {
   }
 
   /**
-   * Throws a {@link ConfigException} if anything is wrong.
+   * Throws a {@link ConfigException} if anything stands in the way of a start. It then lists the
+   * unfit tables too.
    *
    * @param patient a server that is away is not wrong, but is returned as an outage to wait out
    */
-  public static List<Problem> check(Config config, boolean patient) {
+  public static Warnings check(Config config, boolean patient) {
     Preflight preflight = new Preflight(config);
     try (Scope scope = new Scope()) {
       preflight.checkAll(scope);
     }
     if (!preflight.problems.isEmpty() || (!patient && !preflight.outages.isEmpty())) {
       preflight.outages.addAll(preflight.problems);
+      preflight.outages.addAll(preflight.unfitTables);
       throw new ConfigException(preflight.outages);
     }
-    return preflight.outages;
+    return new Warnings(preflight.outages, preflight.unfitTables);
   }
 
   /**
@@ -148,6 +159,8 @@ public final class Preflight {
       Source.Inspection found = source.inspect(scope, mayHaveSlot);
       sourceEncoding = Optional.of(found.encoding());
       problems.addAll(found.problems());
+      problems.addAll(found.unknownTables());
+      unfitTables.addAll(found.unfitTables());
       problems.addAll(Preparation.planner(config).problems(found.catalog().tables()));
     } catch (IOException | SQLException e) {
       failed(e, source.cannotUse(e));

@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Plan;
@@ -76,9 +75,14 @@ public final class Preparation {
     }
     try (Scope scope = parent.own(new Scope())) {
       Optional<FullResyncRequest> resync = checkedResync(scope);
-      List<Problem> outages = resync.isPresent() ? List.of() : Preflight.check(config, true);
-      if (!outages.isEmpty()) {
-        throw new ProblemException(outages);
+      if (resync.isEmpty()) {
+        Preflight.Warnings warnings = Preflight.check(config, true);
+        if (!warnings.outages().isEmpty()) {
+          throw new ProblemException(warnings.outages());
+        }
+        warnings
+            .unfitTables()
+            .forEach(table -> LOG.warn("starting with a closed table: {}", table));
       }
       QueueReset.run(coordinator, leadership);
       Admission.forget(leadership);

@@ -71,7 +71,7 @@ public record Survey(
 
     Survey survey() {
       try {
-        Preflight.check(config, false);
+        errors.addAll(Preflight.check(config, false).unfitTables());
       } catch (ProblemException e) {
         errors.addAll(e.problems());
       }

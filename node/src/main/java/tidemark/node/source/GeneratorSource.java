@@ -62,7 +62,7 @@ final class GeneratorSource implements Source {
 
   @Override
   public Inspection inspect(Scope scope, boolean mayHaveSlot) throws IOException {
-    return new Inspection(describe(scope).catalog(), "UTF8", List.of());
+    return new Inspection(describe(scope).catalog(), "UTF8", List.of(), List.of(), List.of());
   }
 
   @Override
@@ -128,7 +128,7 @@ final class GeneratorSource implements Source {
   public LogGauge gauge(Scope scope, String replicator) {
     return () -> {
       Lsn end = ask(scope, 'N');
-      return new LogGauge.Reading(end, end, Optional.empty(), Optional.empty());
+      return new LogGauge.Reading(end, end, Optional.empty(), Optional.empty(), Optional.empty());
     };
   }
 

@@ -3,6 +3,7 @@ package tidemark.node.source;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Optional;
+import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
@@ -10,6 +11,7 @@ import tidemark.node.postgres.Sql;
 /** The gauge of a PostgreSQL source. */
 final class PostgresGauge implements LogGauge {
   private static final String QUESTION = Sql.load(PostgresGauge.class, "retention.sql");
+  private static final String WALSENDER_WAIT = Sql.load(PostgresGauge.class, "walsender-wait.sql");
   private static final long PAGE_BYTES = 8 << 10;
   private static final long TORN_RECORD_BYTES = 1 << 20;
 
@@ -23,16 +25,19 @@ final class PostgresGauge implements LogGauge {
 
   @Override
   public Reading read() throws SQLException {
-    return session.first(QUESTION, PostgresGauge::reading, slots).orElseThrow();
+    Optional<Problem> wait = session.problems(WALSENDER_WAIT, slots).stream().findFirst();
+    return session.first(QUESTION, row -> reading(row, wait), slots).orElseThrow();
   }
 
-  private static Reading reading(ResultSet row) throws SQLException {
+  private static Reading reading(ResultSet row, Optional<Problem> walsenderWait)
+      throws SQLException {
     Lsn flushed = Lsn.parse(row.getString(1));
     return new Reading(
         flushed,
         sendable(flushed),
         Optional.ofNullable(row.getObject(2, Long.class)),
-        Optional.ofNullable(row.getObject(3, Long.class)));
+        Optional.ofNullable(row.getObject(3, Long.class)),
+        walsenderWait);
   }
 
   /**

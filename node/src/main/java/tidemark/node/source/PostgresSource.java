@@ -47,16 +47,6 @@ final class PostgresSource implements Source {
 
   @Override
   public Inspection inspect(Scope scope, boolean mayHaveSlot) throws SQLException {
-    return inspect(scope, mayHaveSlot, true);
-  }
-
-  @Override
-  public List<Problem> obstaclesToCopying(Scope scope) throws SQLException {
-    return inspect(scope, true, false).problems();
-  }
-
-  private Inspection inspect(Scope scope, boolean mayHaveSlot, boolean judgeTables)
-      throws SQLException {
     Session session = database.open(scope, "check");
     List<Problem> problems =
         new ArrayList<>(session.problems(Sql.load(getClass(), "check-server.sql"), mayHaveSlot));
@@ -65,16 +55,18 @@ final class PostgresSource implements Source {
       database.open(scope, "check", REPLICATION);
     }
     Revision.Ddl described = catalog.describeAllSteadily(session);
-    if (judgeTables) {
-      problems.addAll(catalog.problems(session, described));
-    }
     Catalog found = described.applyTo(Catalog.EMPTY).catalog();
     for (Table table : problems.isEmpty() ? found.tables() : List.<Table>of()) {
       TableAccess.find(session, Sql.name(table))
           .flatMap(TableAccess::refusal)
           .ifPresent(problems::add);
     }
-    return new Inspection(found, session.text("SHOW server_encoding"), problems);
+    return new Inspection(
+        found,
+        session.text("SHOW server_encoding"),
+        problems,
+        catalog.unknownTables(session),
+        SourceCatalog.unfitTables(described));
   }
 
   @Override

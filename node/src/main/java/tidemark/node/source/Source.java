@@ -22,8 +22,19 @@ import tidemark.node.task.Scope;
 
 /** A log with rows behind it. Connections belong to the scope that is passed in. */
 public interface Source {
-  /** What a first start would replicate, and everything that stands in its way. */
-  record Inspection(Catalog catalog, String encoding, List<Problem> problems) {}
+  /**
+   * What a first start would replicate.
+   *
+   * @param problems what stands in the way of any copy
+   * @param unknownTables names in the selection that match no table
+   * @param unfitTables those that would be closed from the start
+   */
+  record Inspection(
+      Catalog catalog,
+      String encoding,
+      List<Problem> problems,
+      List<Problem> unknownTables,
+      List<Problem> unfitTables) {}
 
   /**
    * The source's promise to keep its log for us.
@@ -155,11 +166,6 @@ public interface Source {
    * Looks without changing anything. A source that {@code mayHaveSlot} for us needs no free one.
    */
   Inspection inspect(Scope scope, boolean mayHaveSlot) throws IOException, SQLException;
-
-  /** The problems of {@link #inspect}, other than tables that would only be closed. */
-  default List<Problem> obstaclesToCopying(Scope scope) throws IOException, SQLException {
-    return inspect(scope, true).problems();
-  }
 
   /** What does not stand in the way, but an operator should know. */
   default List<Problem> advice(Scope scope) throws SQLException {

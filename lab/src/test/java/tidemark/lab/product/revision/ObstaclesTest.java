@@ -9,13 +9,18 @@ import static tidemark.lab.product.revision.Revisions.SCHEMA;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidemark.lab.product.fixture.Commands;
 import tidemark.lab.product.fixture.OpenTransaction;
 import tidemark.lab.product.fixture.Replication;
+import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Scratch;
 
 /** What cannot be followed holds the replica or closes the table, and says so. */
 class ObstaclesTest {
@@ -77,6 +82,77 @@ class ObstaclesTest {
       replication.source().execute("ALTER TABLE t RENAME _tm_from TO since");
       replication.awaitOpen();
       replication.assertSame();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aFirstStartClosesUnfitTablesAndReplicatesTheOthers() {
+    Database source = Servers.newDatabase();
+    Database replica = Servers.newDatabase();
+    source.execute(
+        SCHEMA,
+        "ALTER TABLE t ADD _tm_from int",
+        "CREATE TABLE parted (k int PRIMARY KEY) PARTITION BY RANGE (k)",
+        "CREATE UNLOGGED TABLE fleeting PARTITION OF parted DEFAULT",
+        "CREATE SCHEMA tidemark; CREATE TABLE tidemark.progress (k int PRIMARY KEY)");
+    String[] named = {
+      "public.t", "Rename the column", "public.fleeting", "Move it to another schema"
+    };
+    try (Scratch scratch = Scratch.create("check")) {
+      List<String> check = List.of("check", "--source", source.uri(), "--replica", replica.uri());
+      assertThat(Commands.finish(Commands.start(scratch, "check", check), 2)).contains(named);
+    }
+    try (Replication replication = Replication.between(source, replica)) {
+      source.execute(
+          "INSERT INTO witness VALUES (1); INSERT INTO parted VALUES (1); UPDATE t SET v = 5");
+      replication.catchUp();
+      assertThat(replication.replica().rows("TABLE witness")).hasSize(1);
+      assertThat(refusal(replication.replica(), "TABLE t")).isEqualTo("40001");
+      assertThat(refusal(replication.replica(), "TABLE parted")).isEqualTo("40001");
+      assertThat(replication.run().log()).contains(named);
+      eventually(
+          () ->
+              assertThat(replication.cluster().status().path("closed").toString()).contains(named));
+
+      source.execute(
+          "ALTER TABLE t RENAME _tm_from TO since",
+          "ALTER TABLE fleeting SET LOGGED",
+          "ALTER SCHEMA tidemark RENAME TO theirs");
+      replication.awaitOpen();
+      replication.assertSame();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void theStatusNamesTheTransactionThatHoldsUpTheWalsender() throws SQLException {
+    // Not the shared server: open transactions hold up every new slot.
+    try (Postgres server = Servers.small(Postgres.Version.OLDEST)) {
+      Database source = server.createDatabase("source");
+      source.execute("CREATE TYPE pair AS (a int); CREATE TABLE t (k int PRIMARY KEY, p pair)");
+      try (Replication replication = Replication.between(source, Servers.newDatabase())) {
+        replication.catchUp();
+        // A session that has met the type before can still write it.
+        try (OpenTransaction writer =
+                OpenTransaction.on(
+                    source,
+                    "CREATE TEMP TABLE ready AS SELECT ROW(1)::pair p; INSERT INTO t SELECT 0, p FROM ready WHERE false");
+            OpenTransaction altering =
+                OpenTransaction.on(
+                    source,
+                    "SET application_name = altering; BEGIN; ALTER TYPE pair ADD ATTRIBUTE b int")) {
+          writer.execute("INSERT INTO t SELECT 1, p FROM ready");
+          String pid =
+              source.value("SELECT pid FROM pg_stat_activity WHERE application_name = 'altering'");
+          eventually(
+              () ->
+                  assertThat(replication.cluster().status().at("/waiting_for/reason").asText())
+                      .contains("public.pair", "pid " + pid, "pg_terminate_backend(" + pid + ")"));
+          altering.execute("ROLLBACK");
+        }
+        replication.assertSame();
+      }
     }
   }
 

@@ -213,8 +213,8 @@ public final class SourceCatalog {
     session.call(query("release-requested.sql"));
   }
 
-  /** Why a first start would refuse the selection, given the result of {@link #describeAll}. */
-  public List<Problem> problems(Session session, Revision.Ddl all) throws SQLException {
+  /** The tables that cannot be replicated as they are, given the result of {@link #describeAll}. */
+  public static List<Problem> unfitTables(Revision.Ddl all) {
     List<Problem> problems = new ArrayList<>();
     Map<Integer, Closure> closed = all.applyTo(Catalog.EMPTY).catalog().closed();
     for (RelationState relation : all.relations()) {
@@ -229,8 +229,12 @@ public final class SourceCatalog {
                     .formatted(name)));
       }
     }
-    problems.addAll(session.problems(query("check-tables.sql")));
     return problems;
+  }
+
+  /** The names in "include" and "exclude" that match no table. */
+  public List<Problem> unknownTables(Session session) throws SQLException {
+    return session.problems(query("check-tables.sql"));
   }
 
   /** What does not stand in the way, but an operator should know. */
