@@ -63,5 +63,5 @@ BEGIN
      CREATE MATERIALIZED VIEW tidemark_step.step AS SELECT tidemark.run(%2$L) WITH NO DATA;
      ALTER MATERIALIZED VIEW tidemark_step.step OWNER TO %1$I;
      REFRESH MATERIALIZED VIEW tidemark_step.step;
-     DROP SCHEMA tidemark_step CASCADE;', role, statement), take_back));
+     DROP MATERIALIZED VIEW tidemark_step.step; DROP SCHEMA tidemark_step;', role, statement), take_back));
 END $$;

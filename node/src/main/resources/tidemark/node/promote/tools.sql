@@ -46,10 +46,26 @@ CREATE FUNCTION tidemark.step_aside(called text, former text) RETURNS void LANGU
 DECLARE
   old regclass := to_regclass(called);
 BEGIN
-  IF (SELECT relkind = 'v' FROM pg_class WHERE oid = old) THEN
+  IF tidemark.is_replicated_view(old) THEN
     EXECUTE format('ALTER VIEW %1$s OWNER TO CURRENT_USER; ALTER VIEW %1$s RENAME TO %2$I', old, former);
     EXECUTE format('ALTER VIEW %s SET SCHEMA tidemark', old);
   END IF;
+END $$;
+
+-- Removes the view of a table that the promoted database does not get. If users have built on the view or on its row type,
+-- it becomes a former view whose table is missing.
+CREATE FUNCTION tidemark.withdraw_view(called text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  old regclass := to_regclass(called);
+BEGIN
+  IF tidemark.is_replicated_view(old) THEN
+    EXECUTE format('DROP VIEW %s', old);
+  END IF;
+EXCEPTION WHEN dependent_objects_still_exist THEN
+  EXECUTE format('CREATE OR REPLACE VIEW %1$s AS SELECT %2$s FROM tidemark_retired_views.missing_table(%3$L) WHERE tidemark_retired_views.missing_table(%3$L)',
+    old, (SELECT string_agg(concat('NULL::', format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation, ' AS ', quote_ident(attname)),
+                            ', ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = old AND attnum > 0), called);
+  PERFORM tidemark_data.set_view_aside(called, 'former_' || old::oid, called);
 END $$;
 
 -- Gives the view's readers the table. If they have built on the view, it stays and shows the table.

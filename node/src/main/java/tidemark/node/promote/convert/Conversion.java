@@ -16,7 +16,7 @@ import tidemark.node.promote.convert.Definitions.Relation;
 import tidemark.node.promote.convert.Definitions.Sequence;
 import tidemark.node.promote.convert.Definitions.Stage;
 import tidemark.node.promote.convert.Definitions.Statement;
-import tidemark.node.replica.revision.Retirement;
+import tidemark.node.replica.layout.SafeDrop;
 
 /**
  * Plans the steps that give one server the source's definitions. A lone server gets them all. With
@@ -83,8 +83,8 @@ public final class Conversion {
       }
     }
     add(Stage.REFRESH);
-    steps.add(
-        Phase.TIDY, "Tidemark's schemas", Retirement.sparingUsersTables(getClass(), "tidy.sql"));
+    steps.add(Phase.TIDY, "removing schema tidemark_data", SafeDrop.of("SCHEMA", "tidemark_data"));
+    steps.add(Phase.TIDY, "removing Tidemark's other objects", Sql.load(getClass(), "tidy.sql"));
     if (role != Role.SHARD) {
       reportWhatCannotBe();
     }

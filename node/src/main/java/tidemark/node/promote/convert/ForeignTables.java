@@ -12,6 +12,7 @@ import tidemark.node.postgres.Sql;
 import tidemark.node.promote.convert.Definitions.Column;
 import tidemark.node.promote.convert.Definitions.Relation;
 import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.layout.SafeDrop;
 
 /**
  * On a head, a table becomes a partitioned one, whose partitions are the shards' tables. One that
@@ -95,8 +96,8 @@ public final class ForeignTables implements Home {
 
   @Override
   public String clear(Table table) {
-    return "DROP %sTABLE %s CASCADE"
-        .formatted(
-            spread.onlyShard(table).isPresent() ? "FOREIGN " : "", new Layout(table).versions());
+    return SafeDrop.of(
+        spread.onlyShard(table).isPresent() ? "FOREIGN TABLE" : "TABLE",
+        new Layout(table).versions());
   }
 }

@@ -60,7 +60,7 @@ record TableSteps(Outline outline, Home home, OwnerRights rights, Steps steps) {
   /** No table is better than one that lacks rows, under a name that its users trust. */
   void setAsideIncomplete() {
     for (String parent : outline.incompleteParents()) {
-      steps.require(Phase.CONVERT, "view " + parent, ifPresent("DROP VIEW " + parent + " CASCADE"));
+      steps.require(Phase.CONVERT, "view " + parent, call("withdraw_view", parent));
       steps.leaveOut("table " + parent, "its partitions are not all there, or not all known");
     }
     for (Table table : outline.incomplete()) {
@@ -69,7 +69,7 @@ record TableSteps(Outline outline, Home home, OwnerRights rights, Steps steps) {
       steps.require(
           Phase.CONVERT,
           "setting aside " + table.qualifiedName(),
-          ifPresent("DROP VIEW " + Sql.name(table) + " CASCADE")
+          call("withdraw_view", Sql.name(table))
               + (home instanceof LocalTables ? "; " + ifPresent(keep) : ""));
       steps.leaveOut(
           "table " + table.qualifiedName(),
@@ -78,7 +78,7 @@ record TableSteps(Outline outline, Home home, OwnerRights rights, Steps steps) {
     }
   }
 
-  /** A table may be closed because this server could not create it, or its name was taken. */
+  /** A table may be closed because this server could not create it. */
   private static String ifPresent(String statement) {
     return "DO "
         + Sql.literal(

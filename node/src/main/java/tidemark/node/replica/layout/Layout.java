@@ -65,7 +65,7 @@ public record Layout(Table table) {
   }
 
   public String drop() {
-    return "%s; DROP TABLE %s CASCADE".formatted(routines().drop(), versions());
+    return routines().drop() + "; " + SafeDrop.of("TABLE", versions());
   }
 
   /** The columns that are stored, as one who only reads them declares them. */

@@ -17,6 +17,7 @@ import tidemark.node.replica.layout.Difference;
 import tidemark.node.replica.layout.GeneratedColumnCheck;
 import tidemark.node.replica.layout.Indexes;
 import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.layout.SafeDrop;
 import tidemark.node.replica.view.ShardView;
 import tidemark.node.replica.view.Views;
 
@@ -192,7 +193,7 @@ final class Migration {
         steps.add(
             "%1$s ADD %2$s %3$s DEFAULT %4$s; %1$s ALTER %2$s DROP DEFAULT"
                 .formatted(alter, name, column.type(), fill),
-            alter + "DROP " + name + " CASCADE");
+            SafeDrop.ofColumn(layout.versions(), column.name()));
       } else if (!earlier.get().type().equals(column.type())) {
         casts.add("ALTER %1$s TYPE %2$s USING %1$s::%2$s".formatted(name, column.type()));
       }

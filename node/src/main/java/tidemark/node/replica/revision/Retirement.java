@@ -37,8 +37,7 @@ public record Retirement(Lsn since, long number) {
    * Moves the tables, types or collations, which must share a schema, to a new one of their own.
    */
   public void retire(String kind, int id, List<String> names, ReversibleScript steps) {
-    String schema =
-        "tidemark_retired_%d_%d_%s".formatted(since.bits(), number, Integer.toUnsignedString(id));
+    String schema = schemaFor(id);
     steps.add("CREATE SCHEMA IF NOT EXISTS " + schema, "DROP SCHEMA IF EXISTS " + schema);
     for (String name : names) {
       Matcher parts = QUALIFIED.matcher(name);
@@ -46,6 +45,18 @@ public record Retirement(Lsn since, long number) {
       steps.add(
           move(kind, name, schema), move(kind, schema + "." + parts.group(2), parts.group(1)));
     }
+  }
+
+  private String schemaFor(int id) {
+    return "tidemark_retired_%d_%d_%s"
+        .formatted(since.bits(), number, Integer.toUnsignedString(id));
+  }
+
+  /** A new type is not dropped when its commit is taken back: a user's table may use it by then. */
+  private String takeBack(Type type) {
+    String schema = schemaFor(type.id()) + "_undone";
+    return "CREATE SCHEMA IF NOT EXISTS %s; %s"
+        .formatted(schema, move(type.keyword(), type.name(), schema));
   }
 
   private static String move(String kind, String name, String schema) {
@@ -83,9 +94,7 @@ public record Retirement(Lsn since, long number) {
       if (kept.containsKey(type.id())) {
         addLabels(kept.get(type.id()).labels(), type, steps);
       } else if (!type.statement().isEmpty()) {
-        steps.add(
-            type.statement(),
-            type.own() ? "DROP %s %s CASCADE".formatted(type.keyword(), type.name()) : "");
+        steps.add(type.statement(), type.own() ? takeBack(type) : "");
       }
     }
   }
@@ -117,15 +126,9 @@ public record Retirement(Lsn since, long number) {
         layout.versions());
   }
 
-  /** Loads SQL that asks, by {@code {needed_by_user}}, whether a retired schema has to stay. */
-  public static String sparingUsersTables(Class<?> owner, String resource) {
-    String needed = Sql.load(Retirement.class, "needed-by-user.sql");
-    return Sql.template(owner, resource, Map.of("needed_by_user", needed));
-  }
-
   /**
-   * Destroys all that was retired at or below the bound, except types and collations that users
-   * still need. The caller holds off barriers.
+   * Destroys all that was retired at or below the bound, except what users' own objects still need.
+   * The caller holds off barriers.
    *
    * @param most how many objects to drop at most; each takes a dozen locks or more
    */
@@ -134,7 +137,7 @@ public record Retirement(Lsn since, long number) {
     record Drop(int table, String column, String statement) {}
     List<Drop> drops =
         session.list(
-            sparingUsersTables(Retirement.class, "retired.sql"),
+            Sql.load(Retirement.class, "retired.sql"),
             row -> new Drop((int) row.getLong(1), row.getString(2), row.getString(3)),
             bound.bits(),
             most);

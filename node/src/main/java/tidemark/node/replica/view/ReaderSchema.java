@@ -9,13 +9,14 @@ public final class ReaderSchema {
   private ReaderSchema() {}
 
   /**
-   * The functions by which a view refuses to answer, those of former views, and {@code
-   * fan-out.sql}.
+   * The functions by which a view refuses to answer, those of former views, {@code safe-drop.sql}
+   * and {@code fan-out.sql}.
    */
   public static String functions(boolean onHead) {
     return QuarantineTable.installScript()
         + Sql.load(ReaderSchema.class, "readable.sql")
         + Sql.load(ReaderSchema.class, "former-install.sql")
+        + Sql.load(ReaderSchema.class, "safe-drop.sql")
         + Sql.template(
             ReaderSchema.class, "fan-out.sql", Map.of("operator_cost", onHead ? "1" : "0.0025"));
   }

@@ -4,6 +4,7 @@ import java.util.Map;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Sql;
 import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.layout.SafeDrop;
 
 /** The view under a table's own name, which shows its rows as they were at the consistent LSN. */
 public record TableView(Layout layout) {
@@ -30,7 +31,7 @@ public record TableView(Layout layout) {
   }
 
   public String dropPortion(String remote) {
-    return "DROP VIEW IF EXISTS %s.%s CASCADE".formatted(PORTIONS, layout.name(remote));
+    return SafeDrop.of("VIEW", PORTIONS + "." + layout.name(remote));
   }
 
   private String view(String schema, String name, String versions, String shardGuard) {

@@ -1,19 +1,19 @@
+-- Removes the rest of Tidemark's objects, except those that a user's own object depends on.
 DO $$
 DECLARE
-  retired regnamespace;
+  kind text;
+  target text;
 BEGIN
-  FOR retired IN SELECT oid FROM pg_namespace n
-                 WHERE CASE WHEN nspname ~ '^tidemark_retired_\d' THEN NOT {needed_by_user}
-                            ELSE nspname IN ('tidemark_data', 'tidemark_portions') END LOOP
-    EXECUTE format('DROP SCHEMA %s CASCADE', retired);
+  FOR kind, target IN
+    SELECT 'SCHEMA', quote_ident(nspname) FROM pg_namespace WHERE nspname ~ '^tidemark_(retired_|portions$)'
+    UNION ALL SELECT 'TABLE', 'tidemark.' || unnest('{definitions, serving, consistent}'::text[])
+    UNION ALL SELECT 'FOREIGN TABLE', 'tidemark.fence'
+    UNION ALL SELECT 'FUNCTION', 'tidemark.' || unnest('{guard, guard_planning, lsn, floor, lingering, overtaken, readable, readable_planning,
+      uptime, complete, fan_out, fanned_out, permitted, permitted_planning, refuse_feeding}'::text[])
+  LOOP
+    IF tidemark.users_dependent(kind, target) IS NULL THEN
+      PERFORM tidemark.safe_drop(kind, target);
+    END IF;
   END LOOP;
-  -- The former views stay if users have built on one of them.
-  IF NOT EXISTS (SELECT FROM pg_class WHERE relnamespace = to_regnamespace('tidemark_retired_views')) THEN
-    DROP SCHEMA IF EXISTS tidemark_retired_views CASCADE;
-  END IF;
 END $$;
-DROP TABLE IF EXISTS tidemark.definitions, tidemark.serving, tidemark.consistent CASCADE;
-DROP FOREIGN TABLE IF EXISTS tidemark.fence CASCADE;
-DROP PROCEDURE IF EXISTS tidemark.wait_for_lsn;
-DROP FUNCTION IF EXISTS tidemark.guard, tidemark.guard_planning, tidemark.lsn, tidemark.floor, tidemark.lingering, tidemark.overtaken, tidemark.readable, tidemark.readable_planning, tidemark.uptime,
-  tidemark.complete, tidemark.fan_out, tidemark.fanned_out, tidemark.permitted, tidemark.permitted_planning, tidemark.refuse_feeding CASCADE
+DROP PROCEDURE IF EXISTS tidemark.wait_for_lsn
