@@ -57,3 +57,28 @@ filled the queues to their cap while another site is ahead.
 ## Not measured
 The options above were reasoned about, not built. A look-up through a head took 2.5 ms on a busy machine, against 0.3 on one server;
 part of that is a second round trip, for the planner's estimate.
+
+## A copy that lacks a view
+Having the gate close the head left three gaps, in which a read got 42P01 for a `shard_` view: the gate has not reached the copy, no gate runs, or the copy was built
+with a *later* schema. `LostCopyOrHeadTest` showed the first and the last. The gate cannot close them, since it learns of a copy after the readers do.
+
+| Option | Why not |
+|---|---|
+| The head first asks each shard for its LSN | The condition would be on the parent of the foreign tables, so a look-up by key would touch every shard |
+| Catch the error on the head | Only a function can, and no condition is pushed through one |
+| Close the head whenever the gate loses a copy | It needs a gate, and refuses readers whom the copy could answer |
+| **The head's connections name a marker of the schema, which the copy must have** | Chosen |
+
+A copy loses views only by a restart or a rebuild, and both end the head's connections. So one check for each connection is enough, and reads cost nothing more.
+The gate creates the marker before it reports the copy's LSN, and has the head demand it before it publishes (`SchemaMarker`). The price is that readers connect
+again after a change of tables or columns, and that the error is 08001 until the gate knows, as for a copy that is down.
+
+## A head that lacks a name
+A head with a full disk cannot create a new table. If it is the only head, nothing is published meanwhile, so its 42P01 is the right answer at its LSN.
+With a spare, the site goes on there, and the full head refuses all that it can parse, `consistent_lsn()` too. Only the new name gets 42P01, as on a head that is cut off.
+No SQL runs before PostgreSQL looks a name up. Holding the site for that head would defeat the spare. Refusing its logins (`CONNECTION LIMIT 0`) needs a write to the
+full disk, and libpq does not try the next host after that error. So this stays, and `cluster.md` says how to tell it from a real mistake.
+
+## The status and an old disk
+A new gate reported whatever LSN the server had, and so did `tidemark status` without a gate. Storing the highest one in ZooKeeper would trail the readers, or slow
+publishing. The status now follows the readers' rule: it gives an LSN only from a server that has proved that it has all that was published, and `null` until then.

@@ -28,6 +28,7 @@ record Copies(Run run, int shard) implements Crew {
                 copy,
                 status ->
                     status.state().equals("following")
+                        && status.consistentLsn() != null
                         && Lsn.parse(status.consistentLsn()).covers(end)));
   }
 

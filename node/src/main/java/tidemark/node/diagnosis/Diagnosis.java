@@ -181,7 +181,7 @@ public final class Diagnosis {
     Optional<ClosedTables> closed = closedTables(site);
     return new Status.Site(
         site.site().name(),
-        lag.consistent().toString(),
+        site.provenConsistent().map(Lsn::toString).orElse(null),
         hub.intake().gateOf(site.site()).toString(),
         site.head().map(DatabaseUri::toString).orElse(null),
         site.isOpen(),

@@ -18,6 +18,7 @@ import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.node.cluster.CopyProgress;
 import tidemark.node.cluster.Message;
 import tidemark.node.config.Copy;
+import tidemark.node.replica.head.SchemaMarker;
 import tidemark.node.task.Signal;
 
 /** What the gate knows of one copy. */
@@ -27,6 +28,9 @@ public final class CopyState {
     BUILDING,
     FOLLOWING
   }
+
+  /** How far a copy is that the gate is connected to, with the marker of its schema there. */
+  public record Applied(Moment consistent, Lsn floor, SchemaMarker marker) {}
 
   private final Copy copy;
   private final List<Integer> channels;
@@ -41,6 +45,7 @@ public final class CopyState {
   private Phase phase = Phase.AWAY;
   private String failure = "";
   private Optional<Checkpoint> checkpoint = Optional.empty();
+  private Optional<SchemaMarker> schemaMarker = Optional.empty();
   private boolean cursorsMoved;
   private boolean empty;
 
@@ -264,6 +269,17 @@ public final class CopyState {
 
   public void setQuarantined(List<QuarantinedRelation> now) {
     quarantined = now;
+  }
+
+  public synchronized void setSchemaMarker(SchemaMarker marker) {
+    schemaMarker = Optional.of(marker);
+  }
+
+  /** Empty unless it is behind a head, and following. */
+  public synchronized Optional<Applied> applied() {
+    return schemaMarker
+        .filter(unused -> phase == Phase.FOLLOWING)
+        .map(marker -> new Applied(consistent, floor, marker));
   }
 
   public void fenced(long epoch) {

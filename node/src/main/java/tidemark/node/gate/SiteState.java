@@ -20,6 +20,7 @@ import tidemark.core.schema.Closure;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Site;
+import tidemark.node.replica.head.SchemaMarker;
 import tidemark.node.task.Signal;
 
 /** What the gate knows of one site: its copies, its consistent LSN, and what its head reads. */
@@ -41,6 +42,8 @@ public final class SiteState {
   private Lsn expired = Lsn.ZERO;
   private volatile Moment consistent = Moment.ZERO;
 
+  private volatile Moment highestPublished = Moment.ZERO;
+  private volatile boolean provedCurrent;
   private volatile Moment unshown = Moment.ZERO;
   private volatile long epoch;
   private volatile boolean promoted;
@@ -109,10 +112,26 @@ public final class SiteState {
     return consistent;
   }
 
+  /**
+   * The consistent LSN for the status, which never moves backward. It is empty until a server has
+   * proved to this gate that it has all that was published: it may have come back with an old disk.
+   */
+  public Optional<Lsn> provenConsistent() {
+    return provedCurrent
+        ? Optional.of(highestPublished.lsn()).filter(lsn -> !lsn.equals(Lsn.ZERO))
+        : Optional.empty();
+  }
+
+  /** What was last reported as published is at least all that readers have ever seen. */
+  public void provedCurrent() {
+    provedCurrent = true;
+  }
+
   /** Returns whether that moves the limit of in-step mode. */
   boolean published(Moment now) {
     Moment before = consistent;
     consistent = now;
+    highestPublished = highestPublished.max(now);
     observeClosures(now);
     catalogs.forgetBelow(now.lsn());
     return isInStep() && !now.equals(before);
@@ -147,13 +166,31 @@ public final class SiteState {
   }
 
   /**
-   * Whether the head reads a copy that has yet to reach the last published schema change, as after
-   * an old disk or a build from a peer that was behind. Such a copy cannot refuse for itself: it
-   * lacks views that the head asks for, and would answer 42P01, which no client retries.
+   * Whether the head reads a copy that is known to lack views of the published schema. Such a copy
+   * refuses the head's connections (see {@link SchemaMarker}), so the head had better refuse its
+   * readers with 40001.
    */
-  public boolean readsCopyWithOlderSchema(Moment published) {
-    Lsn revised = catalogs.at(published.lsn()).since().min(published.lsn());
-    return read.values().stream().anyMatch(copy -> copy.isKnownToBeBelow(revised));
+  public boolean readsCopyWithOtherSchema(Moment published) {
+    Lsn revised = lastSchemaChange(published);
+    return read.values().stream()
+        .anyMatch(
+            copy ->
+                copy.isKnownToBeBelow(revised)
+                    || copy.applied().filter(now -> !hasViewsFor(now, published)).isPresent());
+  }
+
+  /**
+   * False if the copy is below the last published schema change, as after an old disk, or has just
+   * been built with a later schema.
+   */
+  public boolean hasViewsFor(CopyState.Applied copy, Moment published) {
+    return copy.consistent().lsn().covers(lastSchemaChange(published))
+        && (published.lsn().covers(copy.floor())
+            || copy.marker().isFor(catalogs.at(published.lsn()).catalog()));
+  }
+
+  private Lsn lastSchemaChange(Moment published) {
+    return catalogs.at(published.lsn()).since().min(published.lsn());
   }
 
   /**
@@ -225,6 +262,7 @@ public final class SiteState {
 
   /** The server that readers connect to has been told to let them in. */
   public void opened() {
+    provedCurrent();
     open = true;
   }
 

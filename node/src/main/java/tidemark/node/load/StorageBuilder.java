@@ -16,6 +16,7 @@ import tidemark.core.schema.Type;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Sql;
 import tidemark.node.replica.Installation;
+import tidemark.node.replica.head.SchemaMarker;
 import tidemark.node.replica.layout.Difference;
 import tidemark.node.replica.layout.Layout;
 import tidemark.node.replica.revision.Retirement;
@@ -49,6 +50,7 @@ final class StorageBuilder {
       throws SQLException {
     catalog = wanted;
     loader.execute("DROP TEXT SEARCH CONFIGURATION IF EXISTS " + Installation.DOOR);
+    loader.executeEach(loader.texts(SchemaMarker.DROP_ALL));
     loader.execute(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
             + " AND application_name = 'tidemark reader' AND pg_has_role(usesysid, 'USAGE')");

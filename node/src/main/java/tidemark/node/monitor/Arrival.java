@@ -109,7 +109,11 @@ public final class Arrival {
     for (long began = System.nanoTime(); config.isPresent(); Thread.sleep(ASK_MILLIS)) {
       Optional<Status.Site> known =
           StatusClient.ask(config.get()).flatMap(all -> all.site(site.name()));
-      if (known.filter(it -> Lsn.parse(it.consistentLsn()).covers(reached)).isPresent()) {
+      if (known
+          .map(Status.Site::consistentLsn)
+          .map(Lsn::parse)
+          .filter(lsn -> lsn.covers(reached))
+          .isPresent()) {
         return known.map(Status.Site::closed);
       } else if (known.isEmpty() || System.nanoTime() - began > SILENCE.toNanos()) {
         break;

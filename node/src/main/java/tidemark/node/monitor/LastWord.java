@@ -83,11 +83,22 @@ final class LastWord {
       return Status.withoutGate(null, null, wait, null, source);
     }
     Optional<StatusBoard.Trace> latest =
-        traces.stream().max(Comparator.comparing(trace -> trace.consistent().orElse(Lsn.ZERO)));
+        traces.stream().max(Comparator.comparing(trace -> trace.stored().orElse(Lsn.ZERO)));
+    Optional<Lsn> stored = latest.flatMap(StatusBoard.Trace::stored);
+    // A server that refuses readers may have come back with an old disk.
+    Optional<Lsn> proven = stored.filter(unused -> latest.orElseThrow().readable());
+    String unproven =
+        stored
+            .filter(unused -> proven.isEmpty())
+            .map(
+                lsn ->
+                    "; the replica holds %s, but cannot prove that nothing later was published"
+                        .formatted(lsn))
+            .orElse("");
     return Status.withoutGate(
-        latest.flatMap(StatusBoard.Trace::consistent).map(Lsn::toString).orElse(null),
+        proven.map(Lsn::toString).orElse(null),
         latest.flatMap(StatusBoard.Trace::lagMs).orElse(null),
-        Status.Wait.of(Status.Cause.DOWN, reason()),
+        Status.Wait.of(Status.Cause.DOWN, reason() + unproven),
         latest.flatMap(StatusBoard.Trace::closed).orElse(null),
         source);
   }

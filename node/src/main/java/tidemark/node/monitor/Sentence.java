@@ -2,7 +2,6 @@ package tidemark.node.monitor;
 
 import java.util.List;
 import java.util.Locale;
-import tidemark.core.log.Lsn;
 import tidemark.node.config.Quantity;
 
 /** The answer in one line, the same wherever it is shown. It takes the nulls of {@link Status}. */
@@ -19,8 +18,7 @@ public final class Sentence {
 
   static String position(String consistentLsn, Long lagMs, Status.Wait wait) {
     Status.State state = Status.State.of(wait, null);
-    // A new gate has 0/0 until the replica has answered it.
-    if (consistentLsn == null || consistentLsn.equals(Lsn.ZERO.toString())) {
+    if (consistentLsn == null) {
       return state == Status.State.COPYING ? "No consistent state yet." : "Consistent LSN unknown.";
     } else if (lagMs == null) {
       return "Consistent at " + consistentLsn + ".";

@@ -171,6 +171,7 @@ public record Status(
   /**
    * One site.
    *
+   * @param consistentLsn null until a server has proved that it has all that was published
    * @param gateLsn how far it may apply: the gate, unless it stops short of a closed table
    * @param head the active one, if any
    * @param readable whether it answers readers

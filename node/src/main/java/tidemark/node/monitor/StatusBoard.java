@@ -38,6 +38,8 @@ public final class StatusBoard {
   /**
    * What a server shows of a Tidemark that does not answer.
    *
+   * @param stored the LSN on its disk
+   * @param readable it answers readers, so that LSN is the latest that was published
    * @param lagMs at most
    * @param connected a gate's session is still there
    * @param reporting and it has posted lately
@@ -45,7 +47,8 @@ public final class StatusBoard {
    */
   public record Trace(
       boolean promoted,
-      Optional<Lsn> consistent,
+      Optional<Lsn> stored,
+      boolean readable,
       Optional<Long> lagMs,
       boolean connected,
       boolean reporting,
@@ -90,20 +93,22 @@ public final class StatusBoard {
     boolean promoted = Promoted.isSo(session);
     if (promoted || !session.has("tidemark.status")) {
       Optional<Lsn> lsn = promoted ? Optional.empty() : new Installation(session).consistent();
-      return new Trace(promoted, lsn, Optional.empty(), false, false, Optional.empty());
+      return new Trace(promoted, lsn, false, Optional.empty(), false, false, Optional.empty());
     }
     return session
         .first(
             """
-            SELECT consistent_lsn::text, (extract(epoch FROM lag) * 1000)::int8,
+            SELECT (SELECT '0/0'::pg_lsn + nullif(lsn, 0) FROM tidemark.consistent)::text,
+                   (extract(epoch FROM lag) * 1000)::int8,
                    EXISTS (SELECT FROM tidemark_data.notice, pg_stat_get_activity(notice.pid)), state <> 'down',
-                   (SELECT brief::json ->> 'closed' FROM tidemark_data.notice)
+                   (SELECT brief::json ->> 'closed' FROM tidemark_data.notice), readable
             FROM tidemark.status
             """,
             row ->
                 new Trace(
                     false,
                     Optional.ofNullable(row.getString(1)).map(Lsn::parse),
+                    row.getBoolean(6),
                     Optional.ofNullable(row.getObject(2, Long.class)),
                     row.getBoolean(3),
                     row.getBoolean(4),

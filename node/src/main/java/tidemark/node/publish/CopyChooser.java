@@ -15,6 +15,7 @@ import tidemark.node.config.Copy;
 import tidemark.node.gate.CopyState;
 import tidemark.node.gate.SiteState;
 import tidemark.node.replica.head.HeadSession;
+import tidemark.node.replica.head.SchemaMarker;
 
 /** Picks, for one head's turn, the copy of one shard that it reads from. */
 final class CopyChooser {
@@ -60,6 +61,7 @@ final class CopyChooser {
   /** How long a copy may stand still behind another. Each move costs readers a reconnect. */
   private final Patience patience = new Patience();
 
+  private Optional<SchemaMarker> required = Optional.empty();
   private Seen goal = new Seen(Moment.ZERO, begunNanos);
   private Seen lastStep = goal;
   private long sweptNanos = begunNanos;
@@ -78,7 +80,7 @@ final class CopyChooser {
       }
     }
     if (!start.read().contains(site.read(shard).copy())) {
-      head.readFrom(site.read(shard).copy());
+      head.readFrom(site.read(shard).copy(), Optional.empty());
     }
   }
 
@@ -93,21 +95,47 @@ final class CopyChooser {
             .filter(copy -> isReady(copy) && !probes.get(copy).isSilent())
             .max(Comparator.comparing(copy -> copy.consistent().lsn()));
     if (best.filter(copy -> copy.consistent().covers(published)).isPresent()) {
-      weigh(best.get(), now);
+      weigh(best.get(), published, now);
     } else if (best.isEmpty() && site.site().heads().size() > 1 && isCutOff()) {
       throw new IOException("it reaches no copy of shard " + shard + ", though the gate does");
     }
     if (now - sweptNanos > SWEEP_NANOS) {
       releaseHungReaders(now);
     }
-    return isReady(site.read(shard)) ? site.read(shard).consistent() : Moment.ZERO;
+    return requireMarker(published)
+        .filter(unused -> isReady(site.read(shard)))
+        .map(CopyState.Applied::consistent)
+        .orElse(Moment.ZERO);
+  }
+
+  /**
+   * Has the head demand the latest schema marker of its copy, and returns the state that the marker
+   * belongs to. So the head never publishes a schema that its connections do not insist on.
+   */
+  Optional<CopyState.Applied> requireMarker(Moment published) throws SQLException {
+    Optional<CopyState.Applied> applied = site.read(shard).applied();
+    Optional<SchemaMarker> marker = markerFor(applied, published);
+    if (marker.isPresent() && !marker.equals(required)) {
+      readFrom(site.read(shard), marker);
+    }
+    return applied;
+  }
+
+  /** Empty if the head must not connect to that copy yet. */
+  private Optional<SchemaMarker> markerFor(Optional<CopyState.Applied> copy, Moment published) {
+    return copy.filter(now -> site.hasViewsFor(now, published)).map(CopyState.Applied::marker);
+  }
+
+  private void readFrom(CopyState copy, Optional<SchemaMarker> marker) throws SQLException {
+    head.readFrom(copy.copy(), marker);
+    required = marker;
   }
 
   /**
    * Moves to the best copy if the present one is silent or unfit, or has taken too long to reach
    * its {@code goal}: where the best stood when it last met one.
    */
-  private void weigh(CopyState best, long now) throws SQLException {
+  private void weigh(CopyState best, Moment published, long now) throws SQLException {
     CopyState current = site.read(shard);
     if (!lastStep.lsn().equals(current.consistent())) {
       lastStep = new Seen(current.consistent(), now);
@@ -120,7 +148,7 @@ final class CopyChooser {
     boolean unfit = !isReady(current) && (settled || !current.failure().isEmpty());
     boolean silent = probes.get(current).isSilent();
     if ((late || unfit || silent) && !best.equals(current)) {
-      head.readFrom(best.copy());
+      readFrom(best, markerFor(best.applied(), published));
       site.readFrom(best);
       leftNanos.remove(best);
       leftNanos.put(current, System.nanoTime());

@@ -82,11 +82,17 @@ public final class CopyKeeper {
       return;
     }
     session.watchQuarantine(state::setQuarantined);
+    if (state.copy().behindHead()) {
+      session.keepSchemaMarker(state::setSchemaMarker);
+    }
     state.connected(builds, session.checkpoint(Proposal.NONE), session.floor());
     hub.placer().reconsider();
     announced = Optional.empty();
     revealed = Optional.empty();
     announce(session);
+    if (!state.copy().behindHead() && session.isServing()) {
+      site.provedCurrent();
+    }
     // After the head's probes, of which there is one for each copy.
     int chore = site.copies().size() + 2 * site.copies().indexOf(state);
     Duration later = Scope.SOON.plus(term.inTurn(chore));

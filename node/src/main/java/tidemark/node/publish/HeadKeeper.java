@@ -117,7 +117,7 @@ public final class HeadKeeper {
     }
     LOG.info("site {} is consistent and open for reading at {}", site.site().name(), head);
     while (true) {
-      boolean refusing = site.readsCopyWithOlderSchema(publisher.consistent());
+      boolean refusing = site.readsCopyWithOtherSchema(publisher.consistent());
       if (refusing) {
         session.refuseReaders();
         site.closed();
@@ -129,7 +129,7 @@ public final class HeadKeeper {
       do {
         publish(session, publisher, choosers);
       } while (System.nanoTime() - renewed < RENEW_NANOS
-          && refusing == site.readsCopyWithOlderSchema(publisher.consistent()));
+          && refusing == site.readsCopyWithOtherSchema(publisher.consistent()));
     }
   }
 
@@ -210,6 +210,9 @@ public final class HeadKeeper {
       publisher.published(session.publish(next));
     }
 
+    for (CopyChooser chooser : choosers) {
+      chooser.requireMarker(publisher.consistent()); // It may have reached a new copy's floor.
+    }
     term.hub().published(site, publisher.consistent());
   }
 }

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
@@ -18,6 +19,7 @@ import tidemark.node.postgres.Sql;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.Replica;
 import tidemark.node.replica.UnbuiltException;
+import tidemark.node.replica.head.SchemaMarker;
 import tidemark.node.replica.quarantine.QuarantineTable;
 import tidemark.node.replica.revision.Revisions;
 import tidemark.node.task.Scope;
@@ -42,6 +44,7 @@ public final class PublishSession {
   private Lsn lastWhole = Lsn.ZERO;
   private long quarantineFingerprint = Long.MIN_VALUE;
   private Consumer<List<QuarantinedRelation>> quarantineListener = unused -> {};
+  private Optional<Consumer<SchemaMarker>> markerListener = Optional.empty();
 
   /** {@code catalogs} hears of the catalog at a consistent LSN before that LSN is returned. */
   public PublishSession(
@@ -93,6 +96,20 @@ public final class PublishSession {
   /** {@code listener} hears of a change before an LSN that it bears on is returned. */
   public void watchQuarantine(Consumer<List<QuarantinedRelation>> listener) {
     quarantineListener = listener;
+  }
+
+  /**
+   * Has the copy keep a marker of its schema. {@code listener} hears of each before an LSN that
+   * needs it is returned.
+   */
+  public void keepSchemaMarker(Consumer<SchemaMarker> listener) {
+    markerListener = Optional.of(listener);
+  }
+
+  /** Whether it lets readers in, so that it has proved to have all that was published. */
+  public boolean isServing() throws SQLException {
+    return session.holds(
+        "SELECT EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time())");
   }
 
   public Lsn floor() throws SQLException {
@@ -161,7 +178,14 @@ public final class PublishSession {
       }
     }
     if (revised) {
-      catalogs.accept(revisions.at(consistent.lsn()).ofSource());
+      Revisions.Entry entry = revisions.at(consistent.lsn());
+      catalogs.accept(entry.ofSource());
+      if (markerListener.isPresent()) {
+        // A copy that has just been built has no views from before its floor.
+        Lsn floor = floor();
+        Revisions.Entry held = consistent.lsn().covers(floor) ? entry : revisions.at(floor);
+        markerListener.get().accept(SchemaMarker.ensure(session, held.source(), held.since()));
+      }
     }
     return consistent;
   }

@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.lab.product.fixture.Copies.awaitFollowing;
 import static tidemark.lab.product.fixture.Replication.eventually;
 import static tidemark.lab.product.fixture.Replication.refusal;
+import static tidemark.lab.product.recovery.Rebuilds.lose;
 
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import tidemark.core.log.Lsn;
 import tidemark.lab.product.fixture.Copies;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
@@ -20,6 +24,7 @@ import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wire;
 
@@ -175,6 +180,8 @@ class LostCopyOrHeadTest {
       copy.postgres().halt();
       disk.restoreImage();
       copy.postgres().restart();
+      // The gate cannot know yet, so to readers the copy is still down.
+      assertThat(refusal(replication.replica(), "TABLE items")).isEqualTo("08001");
       try (Connection client = copy.database().connect();
           Statement lock = client.createStatement()) {
         lock.execute("BEGIN; LOCK tidemark_data.channel IN SHARE MODE");
@@ -184,6 +191,73 @@ class LostCopyOrHeadTest {
       }
       eventually(() -> assertThat(refusal(replication.replica(), "TABLE items")).isEmpty());
       replication.assertSameAfter("UPDATE items SET later = k");
+    }
+  }
+
+  /** The other shard keeps the head at a schema whose views the new copy never had. */
+  @SideBySide
+  @Test
+  void aHeadRefusesWhileItsOnlyCopyIsBuiltWithALaterSchema() throws SQLException {
+    try (Site site = Site.start(new Site.Layout(2, 1, 1, false), Site::smallServer);
+        Replication replication = replicate(site, each -> each)) {
+      replication.assertSame();
+      try (Connection client = site.copiesOf(1).get(0).database().connect();
+          Statement lock = client.createStatement()) {
+        lock.execute("BEGIN; LOCK tidemark_data.channel IN SHARE MODE");
+        replication.source().execute(CHURN, "ALTER TABLE items ADD later int");
+
+        lose(site.copiesOf(0));
+        Set<String> refusals = new HashSet<>();
+        eventually(
+            () -> {
+              boolean built = replication.run().log().contains("is built");
+              String refusal = refusal(replication.replica(), "TABLE items");
+              refusals.add(refusal);
+              assertThat(built && !refusal.startsWith("08")).isTrue();
+            });
+        assertThat(refusals).contains("40001").allMatch(code -> code.matches("40001|08..."));
+      }
+
+      eventually(() -> assertThat(refusal(replication.replica(), "TABLE items")).isEmpty());
+      replication.assertSameAfter("UPDATE items SET later = k");
+    }
+  }
+
+  /** Neither a new gate nor the server itself knows at first how much had been published. */
+  @SideBySide
+  @Test
+  void theStatusGivesNoLsnForAServerWithAnOldDisk() throws SQLException {
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication = replicate(site, each -> each)) {
+      LocalCluster cluster = replication.cluster();
+      replication.assertSame();
+      Postgres server = site.servers().get(0).postgres();
+      Disk disk = new Disk(server.dataFolder());
+      server.pause();
+      disk.keepImage();
+      server.resume();
+      replication.assertSameAfter(CHURN);
+      Lsn shown = cluster.consistentLsn().orElseThrow();
+
+      replication.run().kill();
+      server.halt();
+      disk.restoreImage();
+      server.restart();
+      assertThat(cluster.status().get("consistent_lsn").isNull()).isTrue();
+      try (Connection client = replication.replica().connect();
+          Statement lock = client.createStatement()) {
+        lock.execute("BEGIN; LOCK tidemark_data.channel IN SHARE MODE");
+        replication.run().restart();
+        awaitFollowing(cluster);
+        assertThat(cluster.status().get("consistent_lsn").isNull()).isTrue();
+        assertThat(
+                replication.replica().value("SELECT consistent_lsn IS NULL FROM tidemark.status"))
+            .isEqualTo("t");
+      }
+
+      eventually(() -> assertThat(cluster.status().get("consistent_lsn").isNull()).isFalse());
+      assertThat(Lsn.parse(cluster.status().get("consistent_lsn").asText()))
+          .isGreaterThanOrEqualTo(shown);
     }
   }
 

@@ -27,11 +27,14 @@ public record ForeignServer(Session session, String name) {
   private static final String SERVER_OPTIONS =
       "use_remote_estimate 'true', async_capable 'true', fetch_size '5000', updatable 'false',"
           + " parallel_commit 'true', connect_timeout '2',"
-          + " application_name 'tidemark reader', options '-c default_text_search_config="
-          + Installation.DOOR
+          + " application_name 'tidemark reader'";
+
+  /** The first names an object without which the copy refuses the connection. */
+  private static final String REMOTE_SETTINGS =
+      "-c default_text_search_config=%s"
           // The copy must notice a head that is gone: its snapshots would keep old rows for hours.
           + " -c tcp_keepalives_idle=10 -c tcp_keepalives_interval=5 -c tcp_keepalives_count=3"
-          + " -c tcp_user_timeout=60000'";
+          + " -c tcp_user_timeout=60000";
 
   /**
    * How long a copy may leave packets unacknowledged, which Linux counts from the second time that
@@ -63,6 +66,15 @@ public record ForeignServer(Session session, String name) {
     }
   }
 
+  /** Has new connections refused by a copy that lacks the marker. Readers connect again. */
+  void require(SchemaMarker marker) throws SQLException {
+    String settings = REMOTE_SETTINGS.formatted(marker.name());
+    if (!settings.equals(optionsLike(session, name).getOrDefault(name, Map.of()).get("options"))) {
+      session.execute(
+          "ALTER SERVER %s OPTIONS (SET options %s)".formatted(name, Sql.literal(settings)));
+    }
+  }
+
   /** The copies that this database reads, one of each shard; none unless it is a head. */
   public static List<DatabaseUri> copiesRead(Session session) throws SQLException {
     List<DatabaseUri> copies = new ArrayList<>();
@@ -80,12 +92,13 @@ public record ForeignServer(Session session, String name) {
   }
 
   static String create(String name, boolean hasSpare) {
-    return ("CREATE SERVER IF NOT EXISTS %1$s FOREIGN DATA WRAPPER postgres_fdw OPTIONS (%2$s, tcp_user_timeout '%3$d');"
+    return ("CREATE SERVER IF NOT EXISTS %1$s FOREIGN DATA WRAPPER postgres_fdw OPTIONS (%2$s, tcp_user_timeout '%3$d', options '%4$s');"
             + " CREATE USER MAPPING IF NOT EXISTS FOR CURRENT_USER SERVER %1$s;")
         .formatted(
             name,
             SERVER_OPTIONS,
-            hasSpare ? UNACKNOWLEDGED_MILLIS_WITH_A_SPARE : UNACKNOWLEDGED_MILLIS);
+            hasSpare ? UNACKNOWLEDGED_MILLIS_WITH_A_SPARE : UNACKNOWLEDGED_MILLIS,
+            REMOTE_SETTINGS.formatted(Installation.DOOR));
   }
 
   static boolean pointsAt(Copy copy, Map<String, String> options) {

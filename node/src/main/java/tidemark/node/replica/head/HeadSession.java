@@ -232,11 +232,18 @@ public final class HeadSession {
         .toList();
   }
 
-  /** Sends new reads of the copy's shard to it. Any copy is safe: one that is behind refuses. */
-  public void readFrom(Copy copy) throws SQLException {
+  /**
+   * Sends new reads of the copy's shard to it. Any copy is safe: one that is behind refuses.
+   *
+   * @param marker what the copy must have from now on; if empty, the same as before
+   */
+  public void readFrom(Copy copy, Optional<SchemaMarker> marker) throws SQLException {
     session.execute("BEGIN");
     update("UPDATE tidemark.consistent SET keeper = keeper WHERE keeper = ?", keeper);
     server(copy).pointAt(copy);
+    if (marker.isPresent()) {
+      server(copy).require(marker.get());
+    }
     session.execute("COMMIT");
   }
 

@@ -93,7 +93,7 @@ function levels(frame, status) {
       { class: `level ${name}` },
       shape('line', { x1: 0, x2: frame.width + 8, y1: y, y2: y }),
       shape('text', { class: 'name', x: frame.width + 14, y: label - 2 }, name),
-      shape('text', { x: frame.width + 14, y: label + 12 }, lsn),
+      shape('text', { x: frame.width + 14, y: label + 12 }, lsn ?? 'unknown'),
     );
   return [
     level('consistent', status.consistent_lsn, consistent, consistent + parting),

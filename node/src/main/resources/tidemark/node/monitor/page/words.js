@@ -27,7 +27,7 @@ export function tables(names) {
 
 /** An LSN as a number, exact for the first 8 PiB of log. */
 export function position(lsn) {
-  const [high, low] = lsn.split('/');
+  const [high, low] = (lsn ?? '0/0').split('/');
   return parseInt(high, 16) * 2 ** 32 + parseInt(low, 16);
 }
 

@@ -16,7 +16,8 @@ SELECT CASE WHEN f.brief IS NULL THEN 'down' WHEN closed THEN 'waiting' ELSE f.b
             WHEN closed THEN 'This server is not open for reading.'
             ELSE f.brief ->> 'summary' END AS summary,
        readable,
-       '0/0'::pg_lsn + nullif(c.lsn, 0) AS consistent_lsn,
+       -- A server that refuses readers may have an old disk, or be a spare head, so its own LSN may be too low.
+       CASE WHEN readable THEN '0/0'::pg_lsn + nullif(c.lsn, 0) ELSE (f.brief ->> 'consistent_lsn')::pg_lsn END AS consistent_lsn,
        (f.brief ->> 'gate_lsn')::pg_lsn AS gate_lsn,
        (f.brief #>> '{source,lsn}')::pg_lsn AS source_lsn,
        CASE WHEN f.brief IS NOT NULL THEN (f.brief ->> 'lag_ms')::int8 * interval '1 ms'
@@ -35,7 +36,7 @@ SELECT CASE WHEN f.brief IS NULL THEN 'down' WHEN closed THEN 'waiting' ELSE f.b
        (SELECT array_agg(warning) FROM json_array_elements_text(f.brief -> 'warnings') warning) AS warnings,
        coalesce((n.brief::json #>> '{closed,count}')::int, CASE WHEN f.brief IS NOT NULL THEN 0 END) AS closed_tables,
        CASE WHEN n.brief::json ->> 'closed' IS NOT NULL THEN n.brief::json #>> '{closed,whole_lsn}'
-            ELSE n.brief::json ->> 'consistent_lsn' END::pg_lsn AS whole_lsn,
+            WHEN readable OR f.brief IS NOT NULL THEN n.brief::json ->> 'consistent_lsn' END::pg_lsn AS whole_lsn,
        n.posted_at AS reported_at
 FROM (SELECT EXISTS (SELECT FROM tidemark.serving s WHERE since = pg_postmaster_start_time(){leased})) here(readable)
 LEFT JOIN tidemark.consistent c ON true
