@@ -1,7 +1,9 @@
 package tidemark.core.capture;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import tidemark.core.Problem;
 import tidemark.core.log.Change;
@@ -10,6 +12,7 @@ import tidemark.core.log.Tuple;
 import tidemark.core.revision.Notice;
 import tidemark.core.revision.Revision;
 import tidemark.core.routing.Router;
+import tidemark.core.schema.ObjectKind;
 import tidemark.core.source.Event;
 
 /** Turns notices and truncations into barriers on every channel. */
@@ -30,9 +33,15 @@ final class NoticeReader {
    */
   void complete(Transaction committed, Moment commit) {
     committed.prepare();
+    // A commit record is longer than there are barriers here, so no other commit has these names.
+    long name = -commit.lsn().bits();
+    Set<ObjectKind> kinds = committed.changedNames();
+    // Most sources have no table that prints names, and are spared the barrier.
+    if (!kinds.isEmpty()
+        && !Collections.disjoint(schema.routerOf(committed).catalog().printedKinds(), kinds)) {
+      raise(new Revision.NamesChanged(List.copyOf(kinds)), 0, ++name, committed);
+    }
     if (!committed.dropped().isEmpty()) {
-      // A commit record is longer than there are causes, so no other commit has these names.
-      long name = -commit.lsn().bits();
       for (Revision.Close close :
           committed.dropped().closing(schema.routerOf(committed).catalog())) {
         raise(close, 0, ++name, committed);
@@ -63,6 +72,8 @@ final class NoticeReader {
               "The replica stays readable at the last LSN before it. To go on, run \"tidemark resync --all\"."));
     } else if (notice instanceof Notice.Piece piece) {
       into.atCommit(() -> load(piece, into));
+    } else if (notice instanceof Revision.NamesChanged names) {
+      into.changedNames().addAll(names.kinds());
     } else if (notice instanceof Revision.Open open) {
       into.atCommit(() -> open(open, nameOf(event), into));
     } else {

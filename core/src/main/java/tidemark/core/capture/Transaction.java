@@ -3,13 +3,16 @@ package tidemark.core.capture;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import tidemark.core.Problem;
 import tidemark.core.log.Change;
 import tidemark.core.log.Item;
 import tidemark.core.log.Moment;
+import tidemark.core.schema.ObjectKind;
 
 /** An open transaction: its latest changes in memory, and any earlier ones sent ahead as chunks. */
 final class Transaction {
@@ -27,6 +30,7 @@ final class Transaction {
   private final Draft draft = new Draft();
   private final DroppedRows dropped = new DroppedRows();
   private long heldBytes;
+  private final Set<ObjectKind> changedNames = EnumSet.noneOf(ObjectKind.class);
   private Runnable lastStep = () -> {};
   private Optional<Obstacle> obstacle = Optional.empty();
 
@@ -62,6 +66,11 @@ final class Transaction {
   /** For a transaction of Tidemark's own, whose changes are added only once it has committed. */
   void atCommit(Runnable step) {
     lastStep = step;
+  }
+
+  /** The kinds of objects that it may have renamed or dropped, even in a savepoint rolled back. */
+  Set<ObjectKind> changedNames() {
+    return changedNames;
   }
 
   void prepare() {

@@ -2,6 +2,8 @@ package tidemark.core.revision;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,8 +18,11 @@ import tidemark.core.log.Moment;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Closure;
 import tidemark.core.schema.Closure.Cause;
+import tidemark.core.schema.NestedTypes;
+import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.Parent;
 import tidemark.core.schema.SourceSchemaState;
+import tidemark.core.schema.SourceSchemaState.NameDigest;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
 import tidemark.core.schema.Type;
@@ -38,6 +43,7 @@ final class CatalogDraft {
   final Map<Integer, Closure> closed;
   final List<Long> typeChangers;
   final List<Long> droppers;
+  final Map<ObjectKind, NameDigest> names;
 
   private final Set<Integer> emptied = new TreeSet<>();
   private final Moment incompleteSince;
@@ -55,6 +61,7 @@ final class CatalogDraft {
     closed = new TreeMap<>(before.closed());
     typeChangers = new ArrayList<>(before.source().typeChangers());
     droppers = new ArrayList<>(before.source().droppers());
+    names = new TreeMap<>(before.source().names());
     incompleteSince = before.incompleteSince();
   }
 
@@ -74,6 +81,24 @@ final class CatalogDraft {
     } else {
       close(relation, cause, "");
     }
+  }
+
+  /**
+   * Closes the tables whose values can print the name of an object of these kinds. Their new copies
+   * will have the new names, so the old digests no longer count.
+   */
+  void invalidateNames(Collection<ObjectKind> kinds) {
+    if (kinds.isEmpty()) {
+      return;
+    }
+    NestedTypes nested = new NestedTypes(types.values());
+    for (Table table : relations.values()) {
+      if (!partitioned.contains(table.id())
+          && !Collections.disjoint(ObjectKind.printedBy(table, nested), kinds)) {
+        requireCopy(table.id(), Cause.NAMES_CHANGED);
+      }
+    }
+    kinds.forEach(names::remove);
   }
 
   boolean isAwaitingCopy(int relation) {
@@ -124,7 +149,8 @@ final class CatalogDraft {
     }
     parents.sort((a, b) -> Integer.compareUnsigned(a.id(), b.id()));
     emptied.removeIf(id -> !relations.containsKey(id) || partitioned.contains(id));
-    SourceSchemaState source = new SourceSchemaState(schemas, tracked, typeChangers, droppers);
+    SourceSchemaState source =
+        new SourceSchemaState(schemas, tracked, typeChangers, droppers, names);
     return new Revision.Outcome(
         new Catalog(tables, parents, List.copyOf(types.values()), closed, incompleteSince, source),
         emptied);

@@ -1,6 +1,7 @@
 package tidemark.core.revision;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import tidemark.core.revision.RelationState.Unsupported;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Closure;
 import tidemark.core.schema.Closure.Cause;
+import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
 
@@ -45,6 +47,7 @@ final class CatalogUpdater {
 
   Revision.Outcome apply() {
     if (ddl.isFromTrigger() || !types.areOutdated()) {
+      draft.invalidateNames(renamedKinds());
       if (types.update()) {
         noteOwnTransaction(draft.typeChangers);
       }
@@ -55,6 +58,35 @@ final class CatalogUpdater {
       ddl.tokens().forEach(this::beginCopy);
     }
     return draft.finish();
+  }
+
+  /**
+   * Only the catalog has the former names of tables and schemas. For other objects the trigger
+   * sends {@link Revision.NamesChanged}.
+   */
+  private Set<ObjectKind> renamedKinds() {
+    if (ddl.schemas().entrySet().stream()
+        .anyMatch(
+            schema ->
+                !draft
+                    .schemas
+                    .getOrDefault(schema.getKey(), schema.getValue())
+                    .equals(schema.getValue()))) {
+      return EnumSet.complementOf(EnumSet.of(ObjectKind.ROLE, ObjectKind.DATABASE));
+    }
+    return ddl.isFromTrigger()
+            && ddl.command().startsWith("ALTER")
+            && ddl.relations().stream().anyMatch(this::mayBeRenamed)
+        ? Set.of(ObjectKind.RELATION, ObjectKind.TYPE)
+        : Set.of();
+  }
+
+  private boolean mayBeRenamed(RelationState state) {
+    TrackedRelation known = draft.tracked.get(state.id());
+    return known == null
+        || !state.isDescribed()
+        || state.schemaId() != known.schemaId()
+        || !state.name().equals(draft.relations.get(state.id()).name());
   }
 
   private void update(RelationState state) {

@@ -101,6 +101,8 @@ public record RelationState(
    *
    * @param expression how it is computed; null if the WAL carries it
    * @param locale as in {@link Table.Computed}; null likewise
+   * @param functions as in {@link Table.Computed}, or "?" and the name of one whose result its
+   *     definition does not decide; null likewise
    * @param missingValue the value of rows that are older than the column; null for SQL's null
    */
   public record ColumnState(
@@ -113,6 +115,7 @@ public record RelationState(
       Origin origin,
       String expression,
       String locale,
+      String functions,
       String missingValue) {
     Table.Column column() {
       return new Table.Column(number, name, typeOid, typeModifier, type, collationOid);
@@ -161,7 +164,8 @@ public record RelationState(
                 each.expression(),
                 each.origin() == Origin.STORED,
                 each.collationOid(),
-                each.locale()));
+                each.locale(),
+                each.functions()));
       }
     }
     List<Integer> numbers = carried.stream().map(Table.Column::number).toList();
@@ -218,7 +222,19 @@ public record RelationState(
           "It has a virtual column, and either no key or REPLICA IDENTITY FULL. Once published, it could not be updated.",
           "Give it a primary key and REPLICA IDENTITY DEFAULT");
     }
-    return Optional.empty();
+    return columns.stream()
+        .filter(column -> kind == Kind.TABLE && column.origin() == Origin.STORED)
+        .filter(column -> column.functions() != null && column.functions().startsWith("?"))
+        .findFirst()
+        .map(RelationState::unprovable);
+  }
+
+  private static Unsupported unprovable(ColumnState column) {
+    return new Unsupported(
+        "Before PostgreSQL 18 the replica has to compute the generated column %s. That uses %s, which is not proven to give the same result there."
+            .formatted(column.name(), column.functions().substring(1).replaceFirst("(?s); .*", "")),
+        "Use only functions with a body of the form RETURN expression that calls immutable functions of PostgreSQL or of extensions,"
+            + " or make it an ordinary column that a trigger fills");
   }
 
   private boolean hasUndecodableText() {

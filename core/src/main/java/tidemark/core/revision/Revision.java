@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -12,6 +13,10 @@ import tidemark.core.log.Moment;
 import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Closure;
+import tidemark.core.schema.ObjectKind;
+import tidemark.core.schema.SourceSchemaState.NameDigest;
+import tidemark.core.schema.SourceSchemaState.Storage;
+import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Type;
 
 /** A change to the catalog, or to a table as a whole. */
@@ -161,6 +166,66 @@ public sealed interface Revision extends Notice {
     public Outcome applyTo(Catalog catalog) {
       CatalogDraft draft = new CatalogDraft(catalog);
       tables.forEach(table -> draft.close(table, cause, detail));
+      return draft.finish();
+    }
+  }
+
+  /** The event trigger saw a command that may have renamed or dropped objects of these kinds. */
+  record NamesChanged(List<ObjectKind> kinds) implements Revision {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      CatalogDraft draft = new CatalogDraft(catalog);
+      draft.invalidateNames(kinds);
+      return draft.finish();
+    }
+  }
+
+  /**
+   * Tidemark's own connection has compared the names of objects with the digests {@code earlier}. A
+   * kind whose digest has changed in the catalog since then is left for the next comparison.
+   *
+   * @param changed the kinds of which some object was renamed or dropped
+   * @param present the digests that replace the earlier ones
+   */
+  record NamesCompared(
+      Map<ObjectKind, NameDigest> earlier,
+      List<ObjectKind> changed,
+      Map<ObjectKind, NameDigest> present)
+      implements Revision {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      CatalogDraft draft = new CatalogDraft(catalog);
+      for (ObjectKind kind : ObjectKind.values()) {
+        if (Objects.equals(draft.names.get(kind), earlier.get(kind))) {
+          draft.invalidateNames(changed.contains(kind) ? List.of(kind) : List.of());
+          draft.names.compute(kind, (same, old) -> present.get(kind));
+        }
+      }
+      return draft.finish();
+    }
+  }
+
+  /**
+   * The table was out of the publications for one command, in which none of its rows changed.
+   *
+   * @param from its entry before, as in {@link Storage#publishedAs}
+   * @param to its entry now
+   */
+  record Republished(int table, long from, long to, long transaction) implements Revision {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      CatalogDraft draft = new CatalogDraft(catalog);
+      TrackedRelation known = draft.tracked.get(table);
+      if (known != null && known.storage().publishedAs() == from) {
+        Storage storage =
+            new Storage(known.storage().filenode(), known.storage().columnsVersion(), to);
+        List<Long> changedBy =
+            Stream.concat(known.changedBy().stream(), Stream.of(transaction)).distinct().toList();
+        draft.tracked.put(
+            table, new TrackedRelation(known.schemaId(), known.parents(), storage, changedBy));
+      } else {
+        draft.requireCopy(table, Closure.Cause.UNPUBLISHED);
+      }
       return draft.finish();
     }
   }

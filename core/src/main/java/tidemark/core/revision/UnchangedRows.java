@@ -62,7 +62,10 @@ final class UnchangedRows {
   private static List<?> storedComputed(Table table) {
     return table.computed().stream()
         .filter(Table.Computed::stored)
-        .map(computed -> List.of(computed.name(), computed.type(), computed.expression()))
+        .map(
+            computed ->
+                List.of(
+                    computed.name(), computed.type(), computed.expression(), computed.functions()))
         .toList();
   }
 }

@@ -1,5 +1,6 @@
 package tidemark.core.schema;
 
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -112,6 +113,14 @@ public record Catalog(
       }
     }
     return new Catalog(tables, parents, types, all, since, source);
+  }
+
+  /** The kinds of objects whose names the values of some table can print. */
+  public Set<ObjectKind> printedKinds() {
+    NestedTypes nested = new NestedTypes(types);
+    Set<ObjectKind> kinds = EnumSet.noneOf(ObjectKind.class);
+    tables.forEach(table -> kinds.addAll(ObjectKind.printedBy(table, nested)));
+    return kinds;
   }
 
   /** The name that operators know a table or a parent by. */

@@ -19,6 +19,10 @@ public record Closure(Cause cause, String detail, Moment since, long token) {
     NOT_COPIED("The table's rows have not been copied yet.", WAIT),
     VALUES_CHANGED("DDL on the source changed its rows in a way that the WAL does not show.", WAIT),
     TYPE_CHANGED("A type that it uses was altered or renamed on the source.", WAIT),
+    NAMES_CHANGED(
+        "A column of regclass or a similar type may name an object that was renamed or dropped.",
+        WAIT),
+    FUNCTION_CHANGED("A function in one of its generated columns was altered on the source.", WAIT),
     CONCURRENT_DDL("It was altered by a transaction whose snapshot had missed other DDL.", WAIT),
     UNSEEN_DDL("It was altered without Tidemark's event trigger noticing.", WAIT),
     DETACHING("A partition is being detached from it.", "Nothing to do: it opens in a moment."),
@@ -31,6 +35,10 @@ public record Closure(Cause cause, String detail, Moment since, long token) {
     COPY_FAILED(
         "Tidemark could not read it on the source.",
         "Fix the error on the source. Tidemark keeps trying, or at once after \"tidemark resync\"."),
+    STALE_GENERATED_VALUE(
+        "A stored generated value differs from its expression, from which the replica computes it.",
+        "Have the source compute it again by updating a column that it is computed from, as in UPDATE t SET a = a,"
+            + " or keep the values with ALTER COLUMN ... DROP EXPRESSION. The table then opens by itself."),
     UNDECODABLE_VALUE(
         "One of its values has bytes that have no form in UTF-8.",
         "Correct or delete that value on the source. The table then opens by itself."),

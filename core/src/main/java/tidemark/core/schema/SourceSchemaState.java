@@ -12,15 +12,22 @@ import java.util.Map;
  * @param typeChangers the last few transactions that renamed a schema or altered a type. Neither
  *     takes a lock on the tables concerned, so a concurrent transaction may not know of it.
  * @param droppers the last few transactions that removed a relation from the catalog
+ * @param names for each kind of object whose names some table prints, those names as last compared
  */
 public record SourceSchemaState(
     Map<Integer, String> schemas,
     Map<Integer, TrackedRelation> relations,
     List<Long> typeChangers,
-    List<Long> droppers) {
+    List<Long> droppers,
+    Map<ObjectKind, NameDigest> names) {
   /** For a source whose schema never changes. */
   public static final SourceSchemaState NONE =
-      new SourceSchemaState(Map.of(), Map.of(), List.of(), List.of());
+      new SourceSchemaState(Map.of(), Map.of(), List.of(), List.of(), Map.of());
+
+  /**
+   * A hash of the OIDs and names of all objects of one kind, up to and including {@code lastOid}.
+   */
+  public record NameDigest(long lastOid, long hash) {}
 
   /**
    * One relation.

@@ -80,6 +80,7 @@ public record Table(
    * @param stored whether it is worked out when a row is written, or else when it is read
    * @param collationOid as for a {@link Column}
    * @param locale the encoding and default locale under which the source works it out
+   * @param functions the definitions of the users' functions that the expression calls
    */
   public record Computed(
       int number,
@@ -90,7 +91,8 @@ public record Table(
       String expression,
       boolean stored,
       int collationOid,
-      String locale) {
+      String locale,
+      String functions) {
     /** As a column whose values are given. */
     public Column asColumn() {
       return new Column(number, name, typeOid, -1, type, collationOid);

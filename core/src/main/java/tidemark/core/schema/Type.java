@@ -11,6 +11,7 @@ import java.util.List;
  * @param own whether it stands by itself, unlike an array, a multirange or a part of an extension
  * @param labels those of an enum, in order
  * @param parts the types and collations that it is built from
+ * @param builtInParts the built-in types that it is directly built from
  * @param collation whether it is a collation and not a type
  * @param definition what decides the text of its values, if the statement does not show that: the
  *     numbers of a composite's attributes, or of a table's columns
@@ -24,6 +25,7 @@ public record Type(
     boolean own,
     List<String> labels,
     List<Integer> parts,
+    List<Integer> builtInParts,
     boolean collation,
     String definition,
     String keptAsText) {
@@ -36,7 +38,7 @@ public record Type(
       boolean own,
       List<String> labels,
       List<Integer> parts) {
-    this(id, name, statement, own, labels, parts, false, "", "");
+    this(id, name, statement, own, labels, parts, List.of(), false, "", "");
   }
 
   /** What {@code ALTER} and {@code DROP} call it. */

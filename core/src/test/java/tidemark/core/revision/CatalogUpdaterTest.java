@@ -268,6 +268,7 @@ class CatalogUpdaterTest {
           RelationState.Origin.WAL,
           null,
           null,
+          null,
           null);
     }
   }

@@ -38,7 +38,7 @@ ALTER TABLE calc RENAME a TO aa; ALTER TABLE calc RENAME twice TO doubled; UPDAT
 CALL from_18('ALTER TABLE calc2 ALTER twice SET EXPRESSION AS (a * 3)'); ALTER TABLE calc2 ALTER twice DROP EXPRESSION; UPDATE calc2 SET a = 0 WHERE k < 3
 -- either: it goes with what it is worked out from
 ALTER TABLE calc DROP aa CASCADE; UPDATE calc SET c = 2
--- either: virtual columns come and change
+-- follow: virtual columns come and change
 CALL from_18('ALTER TABLE lazy ADD w text GENERATED ALWAYS AS (''#'' || a), ALTER v SET EXPRESSION AS (a + 2); ALTER TABLE lazy RENAME a TO b');
 UPDATE lazy SET k = k + 10
 -- follow: and go, with what they are worked out from

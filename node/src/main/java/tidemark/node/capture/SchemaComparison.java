@@ -121,6 +121,9 @@ final class SchemaComparison {
     long began = System.nanoTime();
     Map<Integer, Long> versions = probe.versions(types);
     Duration took = Duration.ofNanos(System.nanoTime() - began);
+    for (Revision renaming : probe.compareNames(known)) {
+      awaitRead(probe, probe.announce(renaming));
+    }
 
     agreed.entrySet().retainAll(versions.entrySet());
     Set<Integer> suspects = new TreeSet<>(versions.keySet());

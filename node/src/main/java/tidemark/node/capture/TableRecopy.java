@@ -20,6 +20,7 @@ import tidemark.core.schema.Table;
 import tidemark.node.Complaint;
 import tidemark.node.postgres.Database;
 import tidemark.node.source.Recopying;
+import tidemark.node.source.StoredValueCheck;
 import tidemark.node.source.TableSnapshot;
 import tidemark.node.source.WriterWait;
 
@@ -107,7 +108,8 @@ final class TableRecopy {
     Closure closure = catalog.closed().get(relation);
     Optional<Situation> now = Optional.of(new Situation(table, closure.cause(), closure.detail()));
     boolean ownDoing =
-        closure.cause() == Closure.Cause.COPY_FAILED
+        (closure.cause() == Closure.Cause.COPY_FAILED
+                || closure.cause() == Closure.Cause.STALE_GENERATED_VALUE)
             && situation.map(Situation::table).equals(Optional.of(table));
     if (!now.equals(situation) && !ownDoing && step.compareTo(Step.AWAITING_TURN) <= 0) {
       backoff = Duration.ZERO;
@@ -265,9 +267,11 @@ final class TableRecopy {
                             && !now.detail().equals(reason)))
             .isPresent();
     if (news) {
-      context
-          .source()
-          .announce(new Revision.Close(List.of(relation), Closure.Cause.COPY_FAILED, reason));
+      Closure.Cause why =
+          cause instanceof StoredValueCheck.MismatchException
+              ? Closure.Cause.STALE_GENERATED_VALUE
+              : Closure.Cause.COPY_FAILED;
+      context.source().announce(new Revision.Close(List.of(relation), why, reason));
     }
     backOff(reason, LONGEST_BACKOFF);
   }

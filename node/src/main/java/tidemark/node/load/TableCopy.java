@@ -20,12 +20,15 @@ import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Closure;
+import tidemark.core.schema.NestedTypes;
+import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.postgres.CopyDataReader;
 import tidemark.node.postgres.Database;
 import tidemark.node.source.AlteredException;
 import tidemark.node.source.Source;
+import tidemark.node.source.StoredValueCheck;
 import tidemark.node.task.Task;
 
 /**
@@ -95,6 +98,9 @@ final class TableCopy {
                 table.computed(),
                 table.indexes()),
             table.mayUseOwnTypes() ? catalog.types() : List.of(),
+            ObjectKind.printedBy(table, new NestedTypes(catalog.types())).stream()
+                .map(catalog.source().names()::get)
+                .toList(),
             catalog.parents().stream()
                 .filter(parent -> parent.members().contains(table.id()))
                 .map(parent -> List.of(parent.schema(), parent.name(), parent.columns()))
@@ -140,6 +146,8 @@ final class TableCopy {
           throw e;
         }
         leaveOut(Closure.Cause.NOT_COPIED, "It was altered during the copy.");
+      } catch (StoredValueCheck.MismatchException e) {
+        leaveOut(Closure.Cause.STALE_GENERATED_VALUE, e.getMessage());
       } catch (CopyDataReader.RowTooLargeException e) {
         leaveOut(Closure.Cause.ROW_TOO_LARGE, e.getMessage());
       } catch (SQLException e) {

@@ -70,9 +70,11 @@ final class PostgresSnapshot implements Source.Snapshot {
     session.execute(export.begin());
     horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
     nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())");
+    Catalog described = new SourceCatalog(slot.name()).read(session);
     catalog =
-        new SourceCatalog(slot.name())
-            .read(session)
+        ObjectNames.compare(session, described)
+            .applyTo(described)
+            .catalog()
             .committedAt(
                 new Moment(
                     export.lsn(),
@@ -234,6 +236,7 @@ final class PostgresSnapshot implements Source.Snapshot {
                       sandbox.relation(),
                       condition,
                       writtenSince(since));
+          StoredValueCheck.require(session, sandbox, table, condition);
           RowRoom room = RowRoom.reserve(session, sandbox, Sql.name(table), condition);
           try (room) {
             sandbox.run(

@@ -1,14 +1,20 @@
 package tidemark.node.source;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
 import tidemark.core.revision.Notice;
 import tidemark.core.revision.Revision;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Closure;
+import tidemark.core.schema.ObjectKind;
 import tidemark.node.Complaint;
 import tidemark.node.config.Selection;
 import tidemark.node.postgres.Database;
@@ -22,6 +28,7 @@ public final class SchemaProbe {
   private static final Complaint FAILURES =
       new Complaint(LoggerFactory.getLogger(SchemaProbe.class));
 
+  private final Database database;
   private final Session session;
   private final String footprint;
   private final SourceCatalog catalog;
@@ -32,6 +39,7 @@ public final class SchemaProbe {
     // Printing an index's expression locks its table, behind which others would queue.
     session.execute(
         "SET lock_timeout = '50ms'; SET plan_cache_mode = force_generic_plan; SET synchronous_commit = local");
+    this.database = database;
     footprint = slot.name();
     catalog = new SourceCatalog(footprint);
   }
@@ -50,6 +58,23 @@ public final class SchemaProbe {
   public Revision.Ddl describe(Collection<Integer> relations, Collection<Integer> types)
       throws SQLException {
     return catalog.describeUnlocked(session, relations, types);
+  }
+
+  /** What has to be announced about the names that the catalog's tables print; mostly nothing. */
+  public List<Revision> compareNames(Catalog known) throws SQLException {
+    Revision.NamesCompared names = ObjectNames.compare(session, known);
+    List<Revision> news = new ArrayList<>();
+    if (!Objects.equals(names.present().get(ObjectKind.ROLE), names.earlier().get(ObjectKind.ROLE))
+        && !names.changed().contains(ObjectKind.ROLE)) {
+      List<Integer> tables = ObjectNames.tablesWithNewRoles(database, session, known);
+      if (!tables.isEmpty()) {
+        news.add(new Revision.Close(tables, Closure.Cause.NAMES_CHANGED, ""));
+      }
+    }
+    if (!names.present().equals(names.earlier())) {
+      news.add(names);
+    }
+    return news;
   }
 
   /**

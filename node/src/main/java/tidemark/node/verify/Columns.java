@@ -1,8 +1,12 @@
 package tidemark.node.verify;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.NestedTypes;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Sql;
 
@@ -11,39 +15,44 @@ import tidemark.node.postgres.Sql;
  *
  * @param all every column that a reader sees, generated ones too
  * @param key those that name a row; all that the log carries if the table has no key
- * @param lsns those of type {@code pg_lsn}
+ * @param lsns those that hold a {@code pg_lsn}, at any depth
  */
 record Columns(List<String> all, List<String> key, List<String> lsns, Hash hash) {
-  private static final int PG_LSN_OID = 3220;
+  /** The OIDs of {@code pg_lsn} and its array. */
+  private static final Set<Integer> LSN_TYPES = Set.of(3220, 3221);
+
   private static final int CHARACTERS_SHOWN = 200;
 
-  static Columns of(Table table, Hash hash) {
-
+  static Columns of(Table table, Catalog catalog, Hash hash) {
     List<String> key = table.identity().stream().map(i -> table.columns().get(i).name()).toList();
-    List<String> lsns =
-        table.columns().stream()
-            .filter(column -> column.typeOid() == PG_LSN_OID)
-            .map(Table.Column::name)
-            .toList();
-    return new Columns(table.visibleColumns(), key, lsns, hash);
+    return new Columns(table.visibleColumns(), key, withLsns(table.allColumns(), catalog), hash);
   }
 
   /** For a sum over all rows, which names none of them. */
-  static Columns of(SourceRelation relation, Hash hash) {
-    List<String> lsns =
-        relation.columns().stream()
-            .filter(column -> column.typeOid() == PG_LSN_OID)
-            .map(SourceRelation.Attribute::name)
-            .toList();
+  static Columns of(SourceRelation relation, Catalog catalog, Hash hash) {
+    List<String> lsns = withLsns(relation.columnsIn(catalog), catalog);
     return new Columns(relation.columnNames(), List.of(), lsns, hash);
   }
 
-  /** From PostgreSQL 19 on an LSN is written with leading zeros, so it is hashed as a number. */
+  private static List<String> withLsns(List<Table.Column> columns, Catalog catalog) {
+    NestedTypes types = new NestedTypes(catalog.types());
+    return columns.stream()
+        .filter(column -> !Collections.disjoint(types.builtInsOf(column.typeOid()), LSN_TYPES))
+        .map(Table.Column::name)
+        .toList();
+  }
+
   private String hashOf(List<String> names) {
     return hash.ofValues(
         names.stream()
-            .map(name -> Sql.name(name) + (lsns.contains(name) ? " - '0/0'::pg_lsn" : ""))
+            .map(name -> lsns.contains(name) ? withoutPadding(Sql.name(name)) : Sql.name(name))
             .toList());
+  }
+
+  /** From PostgreSQL 19 on, the second half of an LSN is padded to eight digits with zeros. */
+  private static String withoutPadding(String column) {
+    return "regexp_replace(ROW(%s)::text COLLATE \"C\", '(?<=[0-9A-F]/)(?=[0-9A-F]{8})0{1,7}', '', 'g')"
+        .formatted(column);
   }
 
   String list() {

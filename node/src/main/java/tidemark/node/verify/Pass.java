@@ -171,7 +171,7 @@ final class Pass {
   }
 
   private Result compare(Table table) throws Exception {
-    Columns columns = Columns.of(table, hash);
+    Columns columns = Columns.of(table, catalog(), hash);
     Scan.Place original = new Scan.Place(List.of(Sql.name(table)), columns.list(), "true");
     Scan source = new Scan(freeze.source(), original, columns);
     Scan.Place copied = Scan.Place.onCopy(table, columns, freeze.lsn());

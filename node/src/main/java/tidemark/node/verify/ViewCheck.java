@@ -54,7 +54,7 @@ final class ViewCheck {
       return Optional.of(
           "readers of %s get the columns %s, and not %s".formatted(place(), shown.get(), expected));
     }
-    Columns columns = Columns.of(relation, hash);
+    Columns columns = Columns.of(relation, catalog, hash);
     Sum read = asReader(session -> sumOf(relation, columns, session));
     List<Sum> stored = new ArrayList<>();
     for (List<Frozen> team : teams) {

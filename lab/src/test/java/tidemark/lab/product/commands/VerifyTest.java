@@ -40,7 +40,8 @@ class VerifyTest {
       CREATE TABLE items (k int PRIMARY KEY, v int DEFAULT 0, note text DEFAULT '', twice int GENERATED ALWAYS AS (v * 2) STORED);
       INSERT INTO items SELECT generate_series(1, 3000);
       CREATE TABLE tally (v int, w text);
-      CREATE TABLE positions AS SELECT '0/1'::pg_lsn AS lsn;
+      CREATE DOMAIN place AS pg_lsn; CREATE TYPE stretch AS RANGE (subtype = pg_lsn); CREATE TYPE marked AS (p place[], s stretch);
+      CREATE TABLE positions AS SELECT '0/1'::pg_lsn AS lsn, '{0/0,A/B0}'::pg_lsn[] AS many, '0/2'::place AS p, ('{0/3}', '[0/4,1/0)')::marked AS m;
       INSERT INTO tally SELECT n % 5, nullif(n % 2, 0) FROM generate_series(1, 100) n;
       CREATE TABLE events (day int, name text, PRIMARY KEY (day, name)) PARTITION BY RANGE (day);
       CREATE TABLE early PARTITION OF events FOR VALUES FROM (0) TO (100);

@@ -203,6 +203,80 @@ class SchemaTrackingTest {
   }
 
   @Test
+  void aStoredValueThatDiffersFromItsExpressionClosesItsTable() {
+    String rate =
+        "CREATE OR REPLACE FUNCTION rate(v int) RETURNS int IMMUTABLE LANGUAGE sql RETURN v * ";
+    replication.replica().execute(rate + 2);
+    source.execute(
+        rate + 2,
+        "CREATE TABLE rated (k int PRIMARY KEY, g int GENERATED ALWAYS AS (rate(k)) STORED); INSERT INTO rated VALUES (1)",
+        "CREATE TABLE thirds (k int PRIMARY KEY, g numeric(8, 1) GENERATED ALWAYS AS (k / 3.0) STORED); INSERT INTO thirds VALUES (1)");
+    assertFollowed("TABLE rated");
+    boolean isInWal = Integer.parseInt(source.value("SHOW server_version_num")) >= 180000;
+
+    source.execute(
+        rate + "3; INSERT INTO rated VALUES (2)",
+        "ALTER TABLE thirds ALTER g TYPE numeric(8, 3)",
+        "CREATE FUNCTION dice(v int) RETURNS int IMMUTABLE LANGUAGE sql RETURN v + random() * 1e9",
+        "CREATE TABLE thrown (k int PRIMARY KEY, g int GENERATED ALWAYS AS (dice(k)) STORED); INSERT INTO thrown VALUES (1)");
+    if (!isInWal) {
+      assertClosedBecause("thrown", "public.dice(integer), which is not proven");
+      assertClosedBecause("thirds", "UPDATE t SET a = a");
+      assertClosedBecause("rated", "gives another value than is stored");
+      source.execute(
+          "UPDATE thirds SET k = k; UPDATE rated SET k = k; ALTER TABLE thrown ALTER g DROP EXPRESSION");
+      assertClosedBecause("rated", "defined differently on the replica");
+      replication.replica().execute(rate + 3);
+    }
+    List.of("rated", "thirds", "thrown")
+        .forEach(table -> assertNeverWrong("TABLE " + table + " ORDER BY k"));
+  }
+
+  @Test
+  void aNameInAValueFollowsItsObject() {
+    source.execute(
+        "CREATE TABLE north (k int); CREATE TABLE south (k int); CREATE SCHEMA west; CREATE VIEW west.seen AS SELECT",
+        "CREATE DOMAIN relation AS regclass; CREATE TYPE job AS (targets relation[])",
+        "CREATE TABLE settings (t regclass PRIMARY KEY, v int); INSERT INTO settings VALUES ('north', 1), ('south', 2)",
+        "CREATE TABLE jobs (j job); INSERT INTO jobs VALUES (ROW('{west.seen}'))");
+    String settings = "SELECT replace(t::text, 'public.', ''), v FROM settings ORDER BY v";
+    source.execute(
+        "CREATE TABLE east (k serial); ALTER TABLE north ADD v serial, ADD PRIMARY KEY (k); CREATE INDEX ON south (k)",
+        "CREATE TEMP TABLE scrap (k int); DROP TABLE scrap; CREATE FUNCTION idle() RETURNS int RETURN 1; DROP FUNCTION idle");
+    assertFollowed(settings);
+    assertThat(copiesOf("settings") + copiesOf("jobs")).isZero();
+
+    source.execute(
+        "ALTER TABLE north RENAME TO up; ALTER TABLE south RENAME TO north; ALTER TABLE up RENAME TO south",
+        "UPDATE settings SET v = 3 WHERE v = 1");
+    assertNeverWrong(settings);
+    for (String ddl :
+        List.of(
+            "ALTER VIEW west.seen RENAME TO shown",
+            "ALTER SCHEMA west RENAME TO far",
+            "DROP VIEW far.shown")) {
+      source.execute(ddl);
+      assertNeverWrong("TABLE jobs");
+    }
+    source.execute("DROP TABLE settings, jobs");
+  }
+
+  /** No event trigger fires for a role. */
+  @Test
+  void theComparisonFindsARoleThatWasRenamed() {
+    source.execute(
+        "CREATE TABLE owners (r regrole, a aclitem[]); INSERT INTO owners VALUES ('postgres')");
+    for (String change :
+        List.of(
+            "CREATE ROLE ann; INSERT INTO owners VALUES ('ann', '{ann=r/ann}'); ALTER ROLE ann RENAME TO bea",
+            "ALTER ROLE bea RENAME TO cleo")) {
+      source.execute(change);
+      eventually(() -> assertThat(answer("TABLE owners")).isEqualTo(source.rows("TABLE owners")));
+    }
+    source.execute("DROP TABLE owners");
+  }
+
+  @Test
   void anAttributeThatIsDroppedAndAddedByOneCommandLosesItsValues() {
     source.execute(
         "CREATE TYPE pair AS (a int, b int); CREATE TABLE pairs (k int PRIMARY KEY, p pair); INSERT INTO pairs VALUES (1, '(1,2)')",
@@ -268,6 +342,15 @@ class SchemaTrackingTest {
               .isNotEqualTo(List.of("40001"));
         });
     assertThat(answers.get(0)).as(query).isEqualTo(source.rows(query));
+  }
+
+  private void assertClosedBecause(String table, String reason) {
+    replication.catchUp();
+    assertThat(answer("TABLE " + table)).containsExactly("40001");
+    eventually(
+        () ->
+            assertThat(replication.replica().rows("TABLE tidemark.closed_tables"))
+                .anyMatch(row -> row.contains(table) && row.contains(reason)));
   }
 
   /** The replica's rows, or the SQLSTATE of its refusal. */

@@ -5,6 +5,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.DatabaseLocale;
+import tidemark.node.postgres.OwnFunctions;
 import tidemark.node.postgres.Sql;
 
 /**
@@ -36,8 +37,14 @@ public record GeneratedColumnCheck(Table table) {
             Sql.literal(create),
             "text_columns",
             textColumns,
+            "is_kept_as_text",
+            Boolean.toString(computed.asColumn().isKeptAsText()),
             "stand_ins",
             StandInTypes.QUERY,
+            "own_functions",
+            OwnFunctions.QUERY,
+            "source_functions",
+            Sql.literal(computed.functions()),
             "own_locale",
             DatabaseLocale.QUERY,
             "source_locale",

@@ -19,6 +19,7 @@ import tidemark.node.Json;
 import tidemark.node.config.Selection;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.DatabaseLocale;
+import tidemark.node.postgres.OwnFunctions;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.postgres.UnconvertedText;
@@ -37,7 +38,14 @@ public final class SourceCatalog {
   private static final int MOST_READINGS = 10;
 
   private final Map<String, String> values =
-      new HashMap<>(Map.of("locale", DatabaseLocale.QUERY, "thorough", "true"));
+      new HashMap<>(
+          Map.of(
+              "locale",
+              DatabaseLocale.QUERY,
+              "own_functions",
+              OwnFunctions.QUERY,
+              "thorough",
+              "true"));
 
   /** For a source on which nothing is installed yet. Every table counts as published. */
   public SourceCatalog(Selection selection) {

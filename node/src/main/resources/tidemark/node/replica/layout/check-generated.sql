@@ -21,11 +21,16 @@ BEGIN
       HINT = 'Make it an ordinary column, or exclude the table.';
   END IF;
 
-  IF EXISTS (SELECT FROM regexp_matches(tree, ':varattno (\d+)', 'g') input WHERE input[1]::int = ANY ({text_columns}))
+  IF {is_kept_as_text} OR EXISTS (SELECT FROM regexp_matches(tree, ':varattno (\d+)', 'g') input WHERE input[1]::int = ANY ({text_columns}))
      OR EXISTS (SELECT FROM regexp_matches(tree, ':[a-z]*type (\d+)', 'g') type
                 WHERE type[1]::oid::regtype::text IN (SELECT name FROM ({stand_ins}) s)) THEN
     RAISE 'generated column % is computed from a value that the replica keeps as text', {name} USING ERRCODE = '0A000',
       HINT = 'Make it an ordinary column, or exclude the table.';
+  END IF;
+
+  IF ({own_functions}) <> {source_functions} THEN
+    RAISE 'generated column % calls a function that is defined differently on the replica', {name} USING ERRCODE = '0A000',
+      DETAIL = format('The source has %s.', {source_functions}), HINT = 'Define the function on the replica as on the source.';
   END IF;
 
   SELECT bool_or(100 = ANY (collations) AND proname !~ '^(md5|octet_length|bit_length|ascii|hashtext.*|convert.*)$'

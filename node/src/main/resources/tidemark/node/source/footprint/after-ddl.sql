@@ -28,6 +28,12 @@ BEGIN
   END IF;
 
   BEGIN
+    IF tg_tag = 'ALTER TABLE' AND tg_event <> 'sql_drop' AND current_setting('{name}.suspended', true) <> '' THEN
+      PERFORM {name}.resume_publishing();
+    END IF;
+    IF tg_event = 'sql_drop' OR tg_tag ^@ 'ALTER' OR tg_tag = 'CREATE FUNCTION' THEN
+      PERFORM {name}.report_objects(tg_event, tg_tag);
+    END IF;
     IF tg_event = 'sql_drop' THEN
       SELECT CASE WHEN tg_tag <> 'ALTER TABLE' AND bool_or(object_type IN ('index', 'table column') AND (original OR normal)
                                                            OR object_type = 'publication relation' AND tg_tag = 'ALTER PUBLICATION')

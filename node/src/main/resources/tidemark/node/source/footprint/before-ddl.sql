@@ -76,7 +76,7 @@ BEGIN
       EXECUTE format('LOCK ONLY %s IN ACCESS EXCLUSIVE MODE /* as the command will */', _locking);
       _table := _locking::regclass;
       _locking := NULL;
-      PERFORM {name}.unpublish(_table);
+      PERFORM {name}.suspend_publishing(_table);
     END IF;
   END LOOP;
 EXCEPTION WHEN OTHERS THEN

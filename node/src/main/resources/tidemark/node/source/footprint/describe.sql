@@ -42,6 +42,8 @@ LATERAL (
            CASE WHEN carried THEN 'WAL' WHEN attgenerated = 's' THEN 'STORED' ELSE 'VIRTUAL' END,
            CASE WHEN {thorough} AND NOT carried THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = id AND adnum = attnum LIMIT 1) END,
            CASE WHEN {thorough} AND NOT carried THEN ({locale}) END,
+           CASE WHEN {thorough} AND NOT carried THEN (
+             SELECT ({own_functions}) FROM (SELECT adbin::text FROM pg_attrdef WHERE adrelid = id AND adnum = attnum LIMIT 1) parsed(tree)) END,
            CASE WHEN atthasmissing AND own THEN array_to_string(attmissingval, '') END)) AS list,
          -- VACUUM FULL updates a column that has a missing value. Its default stays, which any change of type makes anew.
          bit_xor(hashint8extended(attnum::int8 << 32 | coalesce(

@@ -77,8 +77,10 @@ CREATE FUNCTION {name}.lock_briefly(oid, text) RETURNS void LANGUAGE plpgsql
 CREATE FUNCTION {name}.set_identity(oid, text, text, boolean) RETURNS void LANGUAGE plpgsql
   SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS {set_identity};
 CREATE FUNCTION {name}.restore_identity(oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {restore_identity};
-CREATE FUNCTION {name}.unpublish(oid, boolean DEFAULT false) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {unpublish};
+CREATE FUNCTION {name}.unpublish(oid, boolean DEFAULT false, boolean DEFAULT true) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {unpublish};
 CREATE FUNCTION {name}.prepare(oid, boolean, boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER {settings} AS {prepare};
+CREATE FUNCTION {name}.suspend_publishing(oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {suspend_publishing};
+CREATE FUNCTION {name}.resume_publishing() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {resume_publishing};
 CREATE FUNCTION {name}.withdraw() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER {settings} SET lock_timeout = '200ms' AS {withdraw};
 
 -- Lets the calling role copy the table $1.
@@ -92,6 +94,8 @@ END $body$;
 -- The event triggers ----------------------------------------------------------------------------------------------------
 
 CREATE FUNCTION {name}.not_yet_reported(oid[]) RETURNS oid[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {not_yet_reported};
+
+CREATE FUNCTION {name}.report_objects(text, text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {report_objects};
 
 CREATE FUNCTION {name}.describe_common(oid[], oid[], {described}) LANGUAGE plpgsql AS {describe_common};
 CREATE FUNCTION {name}.describe_thoroughly(oid[], oid[], {described}) LANGUAGE plpgsql AS {describe_thoroughly};

@@ -37,6 +37,7 @@ WITH RECURSIVE used(oid, whole, depth) AS (
     -- The fields of a composite or a row type, or the one type that a domain or a range is over.
     SELECT string_agg(concat(quote_ident(attname) || ' ', spelled), ', ' ORDER BY attnum) AS fields,
            string_agg(concat(attnum, ':', atttypid), ' ' ORDER BY attnum) AS field_types,
+           array_agg(DISTINCT atttypid::int4) FILTER (WHERE atttypid < 16384) AS built_in_parts,
            min(atttypid::regtype::text) FILTER (WHERE spelled ~ '^text\M' AND atttypid NOT IN (25, 1009)) AS field_as_text
     FROM (SELECT *, {column} ->> 'type' AS spelled FROM (
       SELECT attnum, attname, atttypid, atttypmod, attcollation FROM pg_attribute WHERE attrelid = y.typrelid AND attnum > 0 AND NOT attisdropped
@@ -125,6 +126,7 @@ SELECT json_build_object(
   'statement', coalesce(CASE WHEN schema::regnamespace::text ^@ 'pg_' THEN ''
                              ELSE format('CREATE SCHEMA IF NOT EXISTS %s; ', schema::regnamespace) END || statement, ''),
   'definition', coalesce(definition, ''), 'kept_as_text', coalesce(kept_as_text, ''),
+  'built_in_parts', coalesce((SELECT built_in_parts FROM types WHERE types.oid = d.oid), '{}'),
   'parts', ARRAY(SELECT DISTINCT part.oid::int4 FROM used part WHERE whole = d.oid ORDER BY 1))
 FROM described d JOIN entries USING (oid)
 ORDER BY depth DESC, d.oid

@@ -1,5 +1,5 @@
 -- Takes the table $1 out of Tidemark's publications, and closes it on the replica, since the WAL no longer has its changes.
--- $2 says that it can be tried again later, and so may fail.
+-- $2 says that it can be tried again later, and so may fail. Without $3, closing the table is left to the caller.
 DECLARE
   publication name;
   statement text;
@@ -31,6 +31,7 @@ BEGIN
         PERFORM {name}.run_own_ddl(statement, true);
       END IF;
     END;
+    CONTINUE WHEN NOT $3;
     PERFORM {name}.announce('Close', json_build_object('tables', ARRAY[$1::int4], 'cause', 'UNPUBLISHED', 'detail', ''));
   END LOOP;
 END

@@ -1,6 +1,9 @@
 -- The version of each relation that is replicated or published. Under the id 0 comes one version for the names of all
 -- schemas, and for the types and collations whose OIDs are the parameter.
-SELECT c.oid::int4, {version} # hashtext(kind)
+SELECT c.oid::int4, {version} # hashtext(concat(kind, ARRAY(
+  -- The functions of its generated columns.
+  SELECT (SELECT xmin FROM pg_proc WHERE oid = refobjid) FROM pg_attrdef JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid
+  WHERE adrelid = c.oid AND refclassid = 'pg_proc'::regclass ORDER BY refobjid)))
 FROM pg_class c, LATERAL (SELECT {kind} OFFSET 0) judged(kind)
 WHERE c.relkind IN ('r', 'p', 'f') AND (kind <> 'NOT_REPLICATED' OR {published_as} <> 0)
 UNION ALL
