@@ -35,7 +35,16 @@ final class ColumnStatements {
         onRoot(3, this::convert),
         onRoot(2, this::recompute),
         onRoot(2, table -> addWithDefault(table) + ", " + random.oneOf(drop(table), widen(table))),
-        new Option(2, this::swapNames),
+        onRoot(12, table -> random.several(", ", () -> anyAction(table))),
+ new Option(4, this::addFillAndReplace),
+ new Option(3, this::addAndChangeAtOnce),
+ new Option(2, this::convertAndConvertBack),
+ new Option(2, this::renameByAnotherCommand),
+ new Option(2, this::addKeyAsDumpsDo),
+ new Option(2, () -> alterWith(root(), this::anyAction).replaceFirst("TABLE", "TABLE ONLY")),
+ onAny(2, this::changeIdentity),
+ onAny(1, this::addUnusualConstraint),
+ new Option(2, this::swapNames),
         onAny(3, this::changeSettings),
         onAny(2, this::changeGeneration),
         onAny(4, this::addKey),
@@ -61,6 +70,10 @@ final class ColumnStatements {
         onRoot(schema.version() >= 18 ? 1 : 0, table -> add(table, generated(table, "VIRTUAL"))));
   }
 
+  List<Option> unloggedAmongOtherActions() {
+    return List.of(onRoot(1, table -> "SET UNLOGGED, " + anyAction(table)));
+  }
+
   /** Statements that cannot run inside a transaction. */
   List<Option> standalone() {
     return List.of(
@@ -72,7 +85,7 @@ final class ColumnStatements {
    * The columns of partitions and typed tables can be changed only through their parent or type.
    */
   private Table root() {
-    return random.pick(schema.tablesThat(table -> !table.partition() && !table.typed()));
+    return random.pickFavouringFirst(schema.tablesThat(table -> !table.partition() && !table.typed()));
   }
 
   private Option onRoot(int weight, Function<Table, String> action) {
@@ -85,6 +98,101 @@ final class ColumnStatements {
 
   private static String alterWith(Table table, Function<Table, String> action) {
     return alter(table, action.apply(table));
+  }
+
+  /** One action of an {@code ALTER TABLE} that has several. */
+  private String anyAction(Table table) {
+    List<Function<Table, String>> actions =
+        List.of(
+            this::addWithDefault,
+            this::addWithDefault,
+            this::addWithChangingDefault,
+            this::drop,
+            this::dropAndAdd,
+            this::widen,
+            this::widen,
+            this::convert,
+            this::recompute,
+            this::changeSettings,
+            this::addKey,
+            this::dropConstraint,
+            unused -> "REPLICA IDENTITY " + random.oneOf("FULL", "DEFAULT", "NOTHING"),
+            unused -> random.oneOf("SET LOGGED", "SET TABLESPACE spare", "SET ACCESS METHOD heap2"));
+    return random.pick(actions).apply(table);
+  }
+
+  /** How applications change a column's type: add another, fill it, and give it the old name. */
+  private String addFillAndReplace() {
+    Table table = root();
+    String type = fragments.type();
+    String old = ownColumn(table).name();
+    return "ALTER TABLE %1$s ADD filled %2$s; UPDATE %1$s SET filled = %3$s; ALTER TABLE %1$s DROP %4$s CASCADE; ALTER TABLE %1$s RENAME filled TO %4$s"
+        .formatted(table.name(), type, fragments.value(type, seedFrom(old)), old);
+  }
+
+  /** Older rows keep the first default, whatever then happens to the column. */
+  private String addAndChangeAtOnce() {
+    Table table = root();
+    String column = fragments.unusedColumnName(table.columns());
+    String next =
+        random.oneOf(
+            ", ALTER %1$s SET DEFAULT 'second'",
+            "; ALTER TABLE %2$s ALTER %1$s DROP DEFAULT",
+            "; ALTER TABLE %2$s ALTER %1$s TYPE varchar(40)",
+            "; ALTER TABLE %2$s ALTER %1$s TYPE bpchar",
+            "; ALTER TABLE %2$s ALTER %1$s TYPE varchar(8) USING upper(%1$s)",
+            "; ALTER TABLE %2$s DROP %1$s, ADD %1$s varchar(8) DEFAULT 'second'");
+    return ("ALTER TABLE %2$s ADD %1$s varchar(8) DEFAULT 'first '" + next)
+        .formatted(column, table.name());
+  }
+
+  private String convertAndConvertBack() {
+    Table table = root();
+    return "ALTER TABLE %1$s ALTER %2$s TYPE bigint USING %2$s + 1; ALTER TABLE %1$s ALTER %2$s TYPE integer"
+        .formatted(table.name(), integerColumn(table).name());
+  }
+
+  /** PostgreSQL lets each of these commands rename a column of a table. */
+  private String renameByAnotherCommand() {
+    Table table = root();
+    String kind = random.oneOf("VIEW", "MATERIALIZED VIEW", "FOREIGN TABLE", "TYPE");
+    String action = rename(table);
+    return "ALTER %s %s %s"
+        .formatted(
+            kind,
+            table.name(),
+            kind.equals("TYPE") ? action.replace("RENAME", "RENAME ATTRIBUTE") : action);
+  }
+
+  /** The parent's key is invalid until the indexes of all its partitions are attached. */
+  private String addKeyAsDumpsDo() {
+    Table partition = random.pick(schema.tablesThat(Table::partition));
+    String parent = random.pick(partition.parents());
+    Table whole = random.pick(schema.tablesThat(each -> each.name().equals(parent)));
+    return ("ALTER TABLE ONLY %1$s ADD CONSTRAINT whole%4$d PRIMARY KEY %3$s;"
+            + " ALTER TABLE ONLY %2$s ADD CONSTRAINT part%4$d PRIMARY KEY %3$s;"
+            + " ALTER INDEX %5$s.whole%4$d ATTACH PARTITION %6$s.part%4$d")
+        .formatted(parent, partition.name(), keyColumns(whole), random.below(100), whole.schema(), partition.schema());
+  }
+
+  private String changeIdentity(Table table) {
+    return random.percent(50)
+        ? "ALTER " + integerColumn(table).name() + " ADD GENERATED BY DEFAULT AS IDENTITY"
+        : "ALTER " + random.pick(table.columns()).name() + " DROP IDENTITY IF EXISTS";
+  }
+
+  private String addUnusualConstraint(Table table) {
+    return random
+        .oneOf(
+            "ADD PRIMARY KEY %1$s INCLUDE (%2$s)",
+            "ADD UNIQUE NULLS NOT DISTINCT %1$s",
+            "ADD EXCLUDE (%2$s WITH =)",
+            "ADD CHECK (%2$s::text <> 'forbidden') NOT VALID")
+        .formatted(keyColumns(table), random.pick(table.columns()).name());
+  }
+
+  private static String seedFrom(String column) {
+    return "abs(hashtext(%s::text) %% 9973)".formatted(column);
   }
 
   private Column ownColumn(Table table) {
@@ -188,7 +296,7 @@ final class ColumnStatements {
   private String convert(Table table) {
     String column = ownColumn(table).name();
     String type = fragments.type();
-    String seed = "abs(hashtext(%s::text) %% 9973)".formatted(column);
+    String seed = seedFrom(column);
     return "ALTER %1$s DROP DEFAULT, ALTER %1$s TYPE %2$s USING %3$s"
         .formatted(column, type, fragments.value(type, seed));
   }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import tidemark.lab.rig.Site;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -47,6 +48,9 @@ public final class FuzzCommand implements Callable<Integer> {
 
   @Option(names = "--shards", paramLabel = "N", description = "Default: 1, a single server.")
   private int shards = 1;
+
+  @Option(names = "--copies", paramLabel = "N", description = "Of each shard (default: 1).")
+  private int copies = 1;
 
   @Option(
       names = "--postgres",
@@ -101,9 +105,9 @@ public final class FuzzCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    if (seconds < 1 || shards < 1 || steps < 1 || rounds < 1 || timeoutSeconds < 1) {
+    if (seconds < 1 || shards < 1 || copies < 1 || steps < 1 || rounds < 1 || timeoutSeconds < 1) {
       throw new ConfigException(
-          "--seconds, --shards, --steps, --rounds and --timeout must be at least 1", "", "");
+          "--seconds, --shards, --copies, --steps, --rounds and --timeout must be at least 1", "", "");
     }
     return Scratch.exitCodeOf(
         () -> {
@@ -120,7 +124,7 @@ public final class FuzzCommand implements Callable<Integer> {
       long roundSeed = seed + i;
       play(
           roundSeed,
-          runner -> new RandomWorkload(runner, roundSeed).run(versions, shards, steps, timeLeft));
+          runner -> new RandomWorkload(runner, roundSeed).run(versions, Site.Layout.of(shards, copies), steps, timeLeft));
     }
   }
 

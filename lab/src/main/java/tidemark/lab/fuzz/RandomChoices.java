@@ -5,6 +5,7 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Seeded choices. */
 final class RandomChoices {
@@ -12,9 +13,11 @@ final class RandomChoices {
   record Option(int weight, Supplier<String> statement) {}
 
   private final SplittableRandom random;
+ private final int percentFavoured;
 
   RandomChoices(long seed) {
     random = new SplittableRandom(seed);
+ percentFavoured = 20 * below(4);
   }
 
   int below(int bound) {
@@ -40,6 +43,16 @@ final class RandomChoices {
       throw new NoSuchElementException();
     }
     return candidates.get(below(candidates.size()));
+  }
+
+  /** In most rounds this favours the first two, so that many statements meet on the same table. */
+  <T> T pickFavouringFirst(List<T> candidates) {
+    return pick(percent(percentFavoured) ? candidates.stream().limit(2).toList() : candidates);
+  }
+
+  /** Two to four draws of the supplier, with the separator between them. */
+  String several(String separator, Supplier<String> part) {
+    return String.join(separator, Stream.generate(part).limit(2L + below(3)).toList());
   }
 
   /** Draws options until one finds the objects that its statement needs. Empty if none does. */

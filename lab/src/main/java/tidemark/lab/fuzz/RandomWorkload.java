@@ -32,6 +32,14 @@ final class RandomWorkload {
           + " CREATE TEMP TABLE IF NOT EXISTS rates (r int);"
           + " INSERT INTO audit.log (tag) VALUES ('called'); RETURN n + 20000; END $$";
 
+  /** A row in this table runs its DDL when the transaction commits. */
+  private static final String DEFERRED_DDL =
+      "CREATE TABLE audit.deferred (ddl text);"
+          + " CREATE FUNCTION audit.run() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN"
+          + " EXECUTE NEW.ddl; DELETE FROM audit.deferred; RETURN NULL; END $$;"
+          + " CREATE CONSTRAINT TRIGGER run AFTER INSERT ON audit.deferred INITIALLY DEFERRED"
+          + " FOR EACH ROW EXECUTE FUNCTION audit.run()";
+
   private final StepRunner runner;
   private final RandomChoices random;
   private final StatementMix mix;
@@ -46,11 +54,11 @@ final class RandomWorkload {
     percentDdl = 20 + random.below(45);
   }
 
-  void run(List<Postgres.Version> versions, int shards, int steps, BooleanSupplier timeLeft)
+  void run(List<Postgres.Version> versions, Site.Layout layout, int steps, BooleanSupplier timeLeft)
       throws SQLException {
     control(
-        Action.SERVERS, "%s %s %d".formatted(random.pick(versions), random.pick(versions), shards));
-    replicaServers = Site.Layout.of(shards, 1).servers();
+        Action.SERVERS, "%s %s %d %d".formatted(random.pick(versions), random.pick(versions), layout.shards(), layout.copies()));
+    replicaServers = layout.servers();
     prepareSource();
     control(Action.START_TIDEMARK, "");
     for (int i = random.percent(30) ? 150 : 0; i > 0; i--) {
@@ -66,8 +74,8 @@ final class RandomWorkload {
       if (random.percent(30)) {
         addPartitionAndExpectOpen();
       }
-      if (random.percent(50)) {
-        sql(1, mix.exclusive(source().committedSchema()));
+      if (random.percent(4)) { control(Action.RESYNC_ALL, ""); }
+ if (random.percent(50)) { sql(1, mix.exclusive(source().committedSchema()));
       }
     }
     endTransactionsAndSettle();
@@ -82,7 +90,11 @@ final class RandomWorkload {
             + " ALTER DEFAULT PRIVILEGES FOR ROLE app GRANT ALL ON SCHEMAS TO other; GRANT ALL ON SCHEMA public TO other;"
             + " GRANT SET ON PARAMETER session_replication_role TO app");
     sql(1, "CREATE SCHEMA audit; CREATE TABLE audit.log (id serial PRIMARY KEY, tag text)");
-    sql(1, LOGGED_FUNCTION);
+    sql(SUPERUSER, "CREATE TABLESPACE spare OWNER app LOCATION ''");
+ sql(SUPERUSER, "CREATE ACCESS METHOD heap2 TYPE TABLE HANDLER heap_tableam_handler");
+ sql(1, "CREATE EXTENSION citext SCHEMA audit; " + TypeStatements.CREATE_PAIR_VIEW);
+ sql(1, LOGGED_FUNCTION);
+ sql(1, DEFERRED_DDL);
     if (random.percent(60)) {
       createAuditTriggers();
     }
@@ -231,7 +243,16 @@ final class RandomWorkload {
     } else {
       ddl = mix.change(schema);
     }
+    if (random.percent(15)) {
+      // A migration: more statements in the same query string, of which some may fail.
+      ddl = ddl.map(first -> first + "; " + random.several("; ", () -> optionalStatement(schema)));
+    }
     return ddl.map(this::sometimesInABlock);
+  }
+
+  private String optionalStatement(SchemaSnapshot schema) {
+    return "DO $try$ BEGIN EXECUTE $one$%s$one$; EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception OR integrity_constraint_violation THEN END $try$"
+        .formatted((random.percent(50) ? mix.write(schema) : mix.change(schema)).orElse("SELECT"));
   }
 
   private String sometimesInABlock(String ddl) {
@@ -239,8 +260,13 @@ final class RandomWorkload {
         random.oneOf(
             "DO $do$ BEGIN EXECUTE $ddl$%s$ddl$; END $do$",
             "DO $do$ BEGIN EXECUTE $ddl$%s$ddl$; EXCEPTION WHEN raise_exception THEN END $do$",
-            "DO $do$ BEGIN EXECUTE $ddl$%s$ddl$; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END $do$");
-    return random.percent(15) ? block.formatted(ddl) : ddl;
+            "DO $do$ BEGIN EXECUTE $ddl$%s$ddl$; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END $do$",
+            "DO $do$ BEGIN %s; END $do$",
+            "CREATE OR REPLACE FUNCTION audit.migrate#() RETURNS void LANGUAGE sql AS $ddl$%s$ddl$; SELECT audit.migrate#()",
+            "CREATE OR REPLACE PROCEDURE audit.upgrade#() LANGUAGE plpgsql SET search_path = '' AS $ddl$BEGIN %s; END$ddl$; CALL audit.upgrade#()",
+            // A wait for a lock is judged by the text of its statement, which here would be COMMIT.
+            ddl.matches(".*SET (UNLOGGED|EXPRESSION).*") ? "%s" : "INSERT INTO audit.deferred VALUES ($ddl$%s$ddl$)");
+    return random.percent(25) ? block.replace("#", Integer.toString(random.below(50))).formatted(ddl) : ddl;
   }
 
   private void endOnePreparedTransaction() throws SQLException {

@@ -39,7 +39,11 @@ final class SqlFragments {
               Map.entry("json", "'{\"b\": 1,  \"a\": ' || # || '}'"),
               Map.entry("jsonb", "jsonb_build_array(#, 'x')"),
               Map.entry("inet", "'10.0.0.' || # % 256"),
-              Map.entry("point", "point(#, 0.1)"),
+              Map.entry("audit.citext", "'Ab' || #"),
+ Map.entry("audit.pair", "ROW(#, 'x')"),
+ Map.entry("bit varying(12)", "#::bit(9)"),
+ Map.entry("int4multirange", "int4multirange(int4range(#, # + 2))"),
+ Map.entry("point", "point(#, 0.1)"),
               Map.entry("int4range", "int4range(#, # + # % 4)")));
 
   private static final List<String> COLUMN_NAMES =
@@ -54,7 +58,7 @@ final class SqlFragments {
   }
 
   Table table() {
-    return random.pick(schema.tables());
+    return random.pickFavouringFirst(schema.tables());
   }
 
   String schemaName() {
@@ -70,7 +74,7 @@ final class SqlFragments {
     Stream<String> pool =
         Stream.concat(
             IntStream.rangeClosed(1, 24).mapToObj(n -> "t" + n),
-            Stream.of("\"T 1\"", "\"it's\"", "\"a\"\"b\"", "\"table\""));
+            Stream.of("\"T 1\"", "\"it's\"", "\"a\"\"b\"", "\"table\"", "long".repeat(15) + "est"));
     List<String> taken =
         Stream.concat(
                 schema.tables().stream().map(Table::name),

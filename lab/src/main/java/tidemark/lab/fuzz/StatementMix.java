@@ -11,7 +11,7 @@ import tidemark.lab.fuzz.RandomChoices.Option;
  * all kinds at once, tables are copied again so often that a wrong value seldom lasts to be read.
  */
 final class StatementMix {
-  private static final int MOST_KINDS = 100;
+  private static final int MOST_KINDS = 150;
 
   private final RandomChoices random;
   private final List<Integer> factors;
@@ -51,7 +51,7 @@ final class StatementMix {
             List.of(
                 tables.changes(), columns.changes(), new TypeStatements(schema, random).changes()));
     if (unfitTablesAllowed) {
-      options = joined(List.of(options, tables.unlogged(), columns.virtualColumns()));
+      options = joined(List.of(options, tables.unlogged(), columns.unloggedAmongOtherActions(), columns.virtualColumns()));
     }
     List<Option> weighted = new ArrayList<>();
     for (Option option : options) {

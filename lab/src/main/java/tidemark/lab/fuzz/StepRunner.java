@@ -79,7 +79,8 @@ final class StepRunner implements AutoCloseable {
       case SETTLE -> settle();
       case EXPECT_OPEN -> expectOpen(argument);
       case RESYNC -> tidemark.command("resync", "--no-wait", argument).awaitExit(timeout);
-      case VERIFY -> verify();
+      case RESYNC_ALL -> resyncAll();
+ case VERIFY -> verify();
       case CANCEL -> driver.cancel(Integer.parseInt(argument));
       case KILL_SESSION -> driver.kill(Integer.parseInt(argument));
       case KILL_TIDEMARK -> tidemark.nodes().forEach(Child::restart);
@@ -97,7 +98,8 @@ final class StepRunner implements AutoCloseable {
   private void startServers(String[] versionsAndShards) {
     Map<String, String> settings = new HashMap<>(SMALL_SERVER);
     settings.putAll(InterferenceCheck.SERVER_SETTINGS);
-    settings.put("wal_writer_delay", "10ms");
+    settings.put("allow_in_place_tablespaces", "on");
+ settings.put("wal_writer_delay", "10ms");
     settings.put("max_prepared_transactions", "10");
     // The least there is, so that a transaction of a thousand rows is streamed.
     settings.put("logical_decoding_work_mem", "64kB");
@@ -105,7 +107,8 @@ final class StepRunner implements AutoCloseable {
     source = sourceServer.createDatabase("source");
     driver = new SourceDriver(source, history, interference, log, counts, timeout);
     Postgres.Version version = Postgres.Version.valueOf(versionsAndShards[1]);
-    Site.Layout layout = Site.Layout.of(Integer.parseInt(versionsAndShards[2]), 1);
+    int copies = versionsAndShards.length > 3 ? Integer.parseInt(versionsAndShards[3]) : 1;
+ Site.Layout layout = Site.Layout.of(Integer.parseInt(versionsAndShards[2]), copies);
     replica = Site.start(layout, () -> Postgres.start(version, SMALL_SERVER));
   }
 
@@ -213,6 +216,19 @@ final class StepRunner implements AutoCloseable {
           Kind.CLOSED_FOR_NEW_PARTITION,
           table + " refuses reads after a new partition was created");
     }
+  }
+
+  /** The command refuses while a table is unfit. Otherwise Tidemark installs itself again. */
+  private void resyncAll() throws SQLException {
+    // It would wait for that transaction to end.
+    driver.kill(UNRELATED_SESSION);
+    catchUp();
+    installing = true;
+    Child resync = tidemark.command("resync", "--all", "--yes");
+    if (!await(() -> !resync.isAlive())) {
+      throw new FindingException(Kind.REPLICA_STOPPED, "resync --all did not end: " + resync.log());
+    }
+    settle();
   }
 
   private void verify() throws SQLException {
