@@ -18,7 +18,7 @@ final class BackgroundReaders implements AutoCloseable {
   private final AtomicReference<RuntimeException> failure = new AtomicReference<>();
   private final ExecutorService threads = Executors.newFixedThreadPool(READERS);
 
-  BackgroundReaders(Database head) {
+  void start(Database head) {
     for (int i = 0; i < READERS; i++) {
       ReplicaReader reader = new ReplicaReader(head, i);
       threads.execute(() -> keepReading(reader));

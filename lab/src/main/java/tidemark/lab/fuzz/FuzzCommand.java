@@ -52,6 +52,9 @@ public final class FuzzCommand implements Callable<Integer> {
   @Option(names = "--copies", paramLabel = "N", description = "Of each shard (default: 1).")
   private int copies = 1;
 
+  @Option(names = "--change-exclude", description = "Exclude some names, and change which while Tidemark runs.")
+  private boolean changeExclude;
+
   @Option(
       names = "--postgres",
       split = ",",
@@ -124,7 +127,7 @@ public final class FuzzCommand implements Callable<Integer> {
       long roundSeed = seed + i;
       play(
           roundSeed,
-          runner -> new RandomWorkload(runner, roundSeed).run(versions, Site.Layout.of(shards, copies), steps, timeLeft));
+          runner -> new RandomWorkload(runner, roundSeed, changeExclude).run(versions, Site.Layout.of(shards, copies), steps, timeLeft));
     }
   }
 

@@ -45,9 +45,12 @@ final class RandomWorkload {
   private final StatementMix mix;
   private final int percentDdl;
   private final Set<Integer> withSavepoint = new HashSet<>();
-  private int replicaServers;
+  private final boolean changesExclude;
+ private int replicaServers;
+ private int excludeChanges;
 
-  RandomWorkload(StepRunner runner, long seed) {
+  RandomWorkload(StepRunner runner, long seed, boolean changesExclude) {
+ this.changesExclude = changesExclude;
     this.runner = runner;
     random = new RandomChoices(seed);
     mix = new StatementMix(random);
@@ -66,6 +69,7 @@ final class RandomWorkload {
     }
     endTransactionsAndSettle();
     mix.allowUnfitTables();
+ if (changesExclude) { changeExclude(); }
     while (runner.statementLog().size() < steps && timeLeft.getAsBoolean()) {
       for (int i = 20 + random.below(120); i > 0; i--) {
         step();
@@ -74,7 +78,8 @@ final class RandomWorkload {
       if (random.percent(30)) {
         addPartitionAndExpectOpen();
       }
-      if (random.percent(4)) { control(Action.RESYNC_ALL, ""); }
+      if (changesExclude && random.percent(20)) { changeExclude(); }
+ if (random.percent(4)) { control(Action.RESYNC_ALL, ""); }
  if (random.percent(50)) { sql(1, mix.exclusive(source().committedSchema()));
       }
     }
@@ -147,6 +152,13 @@ final class RandomWorkload {
     } else {
       stepOfOneSession();
     }
+  }
+
+  /** A new table leaves the replica with each change, which shows when that has taken effect. */
+  private void changeExclude() throws SQLException {
+    String marker = "audit.marker" + ++excludeChanges;
+    sql(1, "DROP TABLE IF EXISTS audit.marker%d; CREATE TABLE %s (id int)".formatted(excludeChanges - 1, marker));
+    control(Action.EXCLUDE, marker + " " + random.oneOf("*.t?", "*.t2?", "s1.*", "s2.* *.t1?"));
   }
 
   private void kill() throws SQLException {
@@ -303,7 +315,7 @@ final class RandomWorkload {
     Table parent = random.pick(parents);
     String name = parent.schema() + ".p" + runner.statementLog().size();
     boolean wasFit =
-        runner.latestState().tables().get(parent.name()).promise() == SourceState.Promise.MUST_OPEN;
+        Optional.ofNullable(runner.latestState().tables().get(parent.name())).filter(table -> table.promise() == SourceState.Promise.MUST_OPEN).isPresent();
     if (random.percent(50)) {
       sql(2, "BEGIN; CREATE TABLE audit.unrelated (id int PRIMARY KEY)");
     }

@@ -51,6 +51,7 @@ final class SourceDriver implements AutoCloseable {
   private final Map<Integer, SourceSession> sessions = new TreeMap<>();
   private final Set<Integer> linesThatWaited = new HashSet<>();
   private Connection observer;
+ private String exclude = "";
 
   private record LockWait(String lockType, String mode, boolean forWorkload, String blockers) {}
 
@@ -100,6 +101,13 @@ final class SourceDriver implements AutoCloseable {
               line, before, after, SourceState.readTables(observer(), history.latest().tables())));
     }
     return succeeded;
+  }
+
+  /** Records a new state, which like all later ones lacks the tables that match these patterns. */
+  void exclude(String patterns, int line) throws SQLException {
+    exclude = patterns;
+    Queries.execute(observer(), "SET fuzz.exclude = '" + exclude + "'");
+    execute(new Step.Sql(SourceSession.SUPERUSER, "SELECT"), line);
   }
 
   /** Reads the tables of the latest state again, for those that were locked at the time. */
@@ -283,7 +291,7 @@ final class SourceDriver implements AutoCloseable {
   private Connection observer() throws SQLException {
     if (observer == null) {
       observer = Queries.connect(source, "observer");
-      Queries.execute(observer, "SET lock_timeout = '2ms'; SET log_min_messages = fatal");
+      Queries.execute(observer, "SET lock_timeout = '2ms'; SET log_min_messages = fatal; SET fuzz.exclude = '" + exclude + "'");
     }
     return observer;
   }

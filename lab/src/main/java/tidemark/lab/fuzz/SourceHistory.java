@@ -62,6 +62,11 @@ final class SourceHistory {
             .collect(Collectors.joining("\nNor is it the next state: ")));
   }
 
+  /** Whether the read has just the tables of the latest state, each closed or with its rows. */
+  boolean agreesWith(ReplicaRead read) {
+    return difference(read, states.size() - 1).isEmpty() && latest().tables().keySet().containsAll(read.refused());
+  }
+
   private Optional<FindingException> difference(ReplicaRead read, int index) {
     SourceState state = states.get(index);
     String where =

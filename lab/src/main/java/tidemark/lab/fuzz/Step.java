@@ -41,7 +41,9 @@ sealed interface Step {
     SETTLE,
     /** Catches up, and at once reads the named table, which must not be closed. */
     EXPECT_OPEN,
-    RESYNC,
+    /** Settles, and makes the patterns, which blanks separate, the new {@code exclude}. */
+ EXCLUDE,
+ RESYNC,
  /** Runs {@code tidemark resync --all} to its end, and settles. */
  RESYNC_ALL,
     /** Runs {@code tidemark verify}, which must not report a difference. */

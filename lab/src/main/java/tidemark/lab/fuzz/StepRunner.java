@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import tidemark.node.Json;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -79,7 +80,8 @@ final class StepRunner implements AutoCloseable {
       case SETTLE -> settle();
       case EXPECT_OPEN -> expectOpen(argument);
       case RESYNC -> tidemark.command("resync", "--no-wait", argument).awaitExit(timeout);
-      case RESYNC_ALL -> resyncAll();
+      case EXCLUDE -> changeExclude(argument);
+ case RESYNC_ALL -> resyncAll();
  case VERIFY -> verify();
       case CANCEL -> driver.cancel(Integer.parseInt(argument));
       case KILL_SESSION -> driver.kill(Integer.parseInt(argument));
@@ -121,7 +123,8 @@ final class StepRunner implements AutoCloseable {
     launcher.ifPresent(cluster::launcher);
     tidemark = cluster.start();
     Database head = replica.heads().get(0).database();
-    backgroundReaders = new BackgroundReaders(head);
+    backgroundReaders = new BackgroundReaders();
+ backgroundReaders.start(head);
     reader = new ReplicaReader(head, 0);
   }
 
@@ -216,6 +219,21 @@ final class StepRunner implements AutoCloseable {
           Kind.CLOSED_FOR_NEW_PARTITION,
           table + " refuses reads after a new partition was created");
     }
+  }
+
+  /**
+   * The change takes effect at an LSN that is not known, so reads are not judged until the replica
+   * has the new list of tables. The patterns must change that list, or this cannot tell when.
+   */
+  private void changeExclude(String patterns) throws SQLException {
+    settle();
+    backgroundReaders.close();
+    backgroundReaders = new BackgroundReaders();
+    tidemark.set("exclude", Json.write(patterns.isEmpty() ? List.of() : List.of(patterns.split(" "))));
+    driver.exclude(patterns, log.lines().size());
+    await(() -> hasCaughtUp() && reader.readAll(Duration.ZERO).filter(history::agreesWith).isPresent());
+    settle();
+    backgroundReaders.start(replica.heads().get(0).database());
   }
 
   /** The command refuses while a table is unfit. Otherwise Tidemark installs itself again. */

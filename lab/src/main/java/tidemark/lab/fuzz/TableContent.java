@@ -17,9 +17,10 @@ record TableContent(List<String> columns, List<String> rows) {
     return new TableContent(columns, rows.stream().map(TableContent::text).sorted().toList());
   }
 
-  static TableContent read(Connection connection, String table) throws SQLException {
+  /** The table may be followed by a {@code WHERE} clause. */
+ static TableContent read(Connection connection, String table) throws SQLException {
     try (Statement statement = connection.createStatement();
-        ResultSet result = statement.executeQuery("TABLE " + table)) {
+        ResultSet result = statement.executeQuery("SELECT * FROM " + table)) {
       return of(columnNames(result), Queries.rows(result));
     }
   }
