@@ -74,7 +74,7 @@ final class TypeUpdater {
     draft.types.keySet().removeAll(broken);
     if (!outdated) {
       ddl.types().stream()
-          .filter(this::isUsable)
+          .filter(type -> isUsable(type) && !(ddl.isFromTrigger() && isRowTypeOfRelation(type)))
           .forEach(type -> draft.types.putIfAbsent(type.id(), type));
     }
     return changed;
@@ -94,6 +94,15 @@ final class TypeUpdater {
     }
     draft.types.remove(id);
     return true;
+  }
+
+  /**
+   * A change to a table or view is reported as one to its row type only once a committed column
+   * uses that. So the transaction that adds the first such column may miss a change, and its
+   * description does not count. Its table is closed, and the type is described again for the copy.
+   */
+  private static boolean isRowTypeOfRelation(Type type) {
+    return !type.own() && !type.definition().isEmpty();
   }
 
   /** A type that was dropped after the snapshot is printed as its number. */

@@ -36,15 +36,15 @@ final class ColumnStatements {
         onRoot(2, this::recompute),
         onRoot(2, table -> addWithDefault(table) + ", " + random.oneOf(drop(table), widen(table))),
         onRoot(12, table -> random.several(", ", () -> anyAction(table))),
- new Option(4, this::addFillAndReplace),
- new Option(3, this::addAndChangeAtOnce),
- new Option(2, this::convertAndConvertBack),
- new Option(2, this::renameByAnotherCommand),
- new Option(2, this::addKeyAsDumpsDo),
- new Option(2, () -> alterWith(root(), this::anyAction).replaceFirst("TABLE", "TABLE ONLY")),
- onAny(2, this::changeIdentity),
- onAny(1, this::addUnusualConstraint),
- new Option(2, this::swapNames),
+        new Option(4, this::addFillAndReplace),
+        new Option(3, this::addAndChangeAtOnce),
+        new Option(2, this::convertAndConvertBack),
+        new Option(2, this::renameByAnotherCommand),
+        new Option(2, this::addKeyAsDumpsDo),
+        new Option(2, () -> alterWith(root(), this::anyAction).replaceFirst("TABLE", "TABLE ONLY")),
+        onAny(2, this::changeIdentity),
+        onAny(1, this::addUnusualConstraint),
+        new Option(2, this::swapNames),
         onAny(3, this::changeSettings),
         onAny(2, this::changeGeneration),
         onAny(4, this::addKey),
@@ -85,7 +85,8 @@ final class ColumnStatements {
    * The columns of partitions and typed tables can be changed only through their parent or type.
    */
   private Table root() {
-    return random.pickFavouringFirst(schema.tablesThat(table -> !table.partition() && !table.typed()));
+    return random.pickFavouringFirst(
+        schema.tablesThat(table -> !table.partition() && !table.typed()));
   }
 
   private Option onRoot(int weight, Function<Table, String> action) {
@@ -117,7 +118,8 @@ final class ColumnStatements {
             this::addKey,
             this::dropConstraint,
             unused -> "REPLICA IDENTITY " + random.oneOf("FULL", "DEFAULT", "NOTHING"),
-            unused -> random.oneOf("SET LOGGED", "SET TABLESPACE spare", "SET ACCESS METHOD heap2"));
+            unused ->
+                random.oneOf("SET LOGGED", "SET TABLESPACE spare", "SET ACCESS METHOD heap2"));
     return random.pick(actions).apply(table);
   }
 
@@ -172,7 +174,13 @@ final class ColumnStatements {
     return ("ALTER TABLE ONLY %1$s ADD CONSTRAINT whole%4$d PRIMARY KEY %3$s;"
             + " ALTER TABLE ONLY %2$s ADD CONSTRAINT part%4$d PRIMARY KEY %3$s;"
             + " ALTER INDEX %5$s.whole%4$d ATTACH PARTITION %6$s.part%4$d")
-        .formatted(parent, partition.name(), keyColumns(whole), random.below(100), whole.schema(), partition.schema());
+        .formatted(
+            parent,
+            partition.name(),
+            keyColumns(whole),
+            random.below(100),
+            whole.schema(),
+            partition.schema());
   }
 
   private String changeIdentity(Table table) {

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import tidemark.lab.rig.Site;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -20,6 +19,7 @@ import picocli.CommandLine.Option;
 import tidemark.core.ProblemException;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
+import tidemark.lab.rig.Site;
 import tidemark.node.Json;
 import tidemark.node.config.ConfigException;
 
@@ -52,7 +52,9 @@ public final class FuzzCommand implements Callable<Integer> {
   @Option(names = "--copies", paramLabel = "N", description = "Of each shard (default: 1).")
   private int copies = 1;
 
-  @Option(names = "--change-exclude", description = "Exclude some names, and change which while Tidemark runs.")
+  @Option(
+      names = "--change-exclude",
+      description = "Exclude some names, and change which while Tidemark runs.")
   private boolean changeExclude;
 
   @Option(
@@ -110,7 +112,9 @@ public final class FuzzCommand implements Callable<Integer> {
   public Integer call() {
     if (seconds < 1 || shards < 1 || copies < 1 || steps < 1 || rounds < 1 || timeoutSeconds < 1) {
       throw new ConfigException(
-          "--seconds, --shards, --copies, --steps, --rounds and --timeout must be at least 1", "", "");
+          "--seconds, --shards, --copies, --steps, --rounds and --timeout must be at least 1",
+          "",
+          "");
     }
     return Scratch.exitCodeOf(
         () -> {
@@ -127,7 +131,9 @@ public final class FuzzCommand implements Callable<Integer> {
       long roundSeed = seed + i;
       play(
           roundSeed,
-          runner -> new RandomWorkload(runner, roundSeed, changeExclude).run(versions, Site.Layout.of(shards, copies), steps, timeLeft));
+          runner ->
+              new RandomWorkload(runner, roundSeed, changeExclude)
+                  .run(versions, Site.Layout.of(shards, copies), steps, timeLeft));
     }
   }
 

@@ -13,11 +13,11 @@ final class RandomChoices {
   record Option(int weight, Supplier<String> statement) {}
 
   private final SplittableRandom random;
- private final int percentFavoured;
+  private final int percentFavoured;
 
   RandomChoices(long seed) {
     random = new SplittableRandom(seed);
- percentFavoured = 20 * below(4);
+    percentFavoured = 20 * below(4);
   }
 
   int below(int bound) {

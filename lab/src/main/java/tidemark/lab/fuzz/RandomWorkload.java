@@ -46,11 +46,11 @@ final class RandomWorkload {
   private final int percentDdl;
   private final Set<Integer> withSavepoint = new HashSet<>();
   private final boolean changesExclude;
- private int replicaServers;
- private int excludeChanges;
+  private int replicaServers;
+  private int excludeChanges;
 
   RandomWorkload(StepRunner runner, long seed, boolean changesExclude) {
- this.changesExclude = changesExclude;
+    this.changesExclude = changesExclude;
     this.runner = runner;
     random = new RandomChoices(seed);
     mix = new StatementMix(random);
@@ -60,7 +60,10 @@ final class RandomWorkload {
   void run(List<Postgres.Version> versions, Site.Layout layout, int steps, BooleanSupplier timeLeft)
       throws SQLException {
     control(
-        Action.SERVERS, "%s %s %d %d".formatted(random.pick(versions), random.pick(versions), layout.shards(), layout.copies()));
+        Action.SERVERS,
+        "%s %s %d %d"
+            .formatted(
+                random.pick(versions), random.pick(versions), layout.shards(), layout.copies()));
     replicaServers = layout.servers();
     prepareSource();
     control(Action.START_TIDEMARK, "");
@@ -69,7 +72,9 @@ final class RandomWorkload {
     }
     endTransactionsAndSettle();
     mix.allowUnfitTables();
- if (changesExclude) { changeExclude(); }
+    if (changesExclude) {
+      changeExclude();
+    }
     while (runner.statementLog().size() < steps && timeLeft.getAsBoolean()) {
       for (int i = 20 + random.below(120); i > 0; i--) {
         step();
@@ -78,9 +83,14 @@ final class RandomWorkload {
       if (random.percent(30)) {
         addPartitionAndExpectOpen();
       }
-      if (changesExclude && random.percent(20)) { changeExclude(); }
- if (random.percent(4)) { control(Action.RESYNC_ALL, ""); }
- if (random.percent(50)) { sql(1, mix.exclusive(source().committedSchema()));
+      if (changesExclude && random.percent(20)) {
+        changeExclude();
+      }
+      if (random.percent(4)) {
+        control(Action.RESYNC_ALL, "");
+      }
+      if (random.percent(50)) {
+        sql(1, mix.exclusive(source().committedSchema()));
       }
     }
     endTransactionsAndSettle();
@@ -96,10 +106,10 @@ final class RandomWorkload {
             + " GRANT SET ON PARAMETER session_replication_role TO app");
     sql(1, "CREATE SCHEMA audit; CREATE TABLE audit.log (id serial PRIMARY KEY, tag text)");
     sql(SUPERUSER, "CREATE TABLESPACE spare OWNER app LOCATION ''");
- sql(SUPERUSER, "CREATE ACCESS METHOD heap2 TYPE TABLE HANDLER heap_tableam_handler");
- sql(1, "CREATE EXTENSION citext SCHEMA audit; " + TypeStatements.CREATE_PAIR_VIEW);
- sql(1, LOGGED_FUNCTION);
- sql(1, DEFERRED_DDL);
+    sql(SUPERUSER, "CREATE ACCESS METHOD heap2 TYPE TABLE HANDLER heap_tableam_handler");
+    sql(1, "CREATE EXTENSION citext SCHEMA audit; " + TypeStatements.CREATE_PAIR_VIEW);
+    sql(1, LOGGED_FUNCTION);
+    sql(1, DEFERRED_DDL);
     if (random.percent(60)) {
       createAuditTriggers();
     }
@@ -157,7 +167,10 @@ final class RandomWorkload {
   /** A new table leaves the replica with each change, which shows when that has taken effect. */
   private void changeExclude() throws SQLException {
     String marker = "audit.marker" + ++excludeChanges;
-    sql(1, "DROP TABLE IF EXISTS audit.marker%d; CREATE TABLE %s (id int)".formatted(excludeChanges - 1, marker));
+    sql(
+        1,
+        "DROP TABLE IF EXISTS audit.marker%d; CREATE TABLE %s (id int)"
+            .formatted(excludeChanges - 1, marker));
     control(Action.EXCLUDE, marker + " " + random.oneOf("*.t?", "*.t2?", "s1.*", "s2.* *.t1?"));
   }
 
@@ -277,8 +290,12 @@ final class RandomWorkload {
             "CREATE OR REPLACE FUNCTION audit.migrate#() RETURNS void LANGUAGE sql AS $ddl$%s$ddl$; SELECT audit.migrate#()",
             "CREATE OR REPLACE PROCEDURE audit.upgrade#() LANGUAGE plpgsql SET search_path = '' AS $ddl$BEGIN %s; END$ddl$; CALL audit.upgrade#()",
             // A wait for a lock is judged by the text of its statement, which here would be COMMIT.
-            ddl.matches(".*SET (UNLOGGED|EXPRESSION).*") ? "%s" : "INSERT INTO audit.deferred VALUES ($ddl$%s$ddl$)");
-    return random.percent(25) ? block.replace("#", Integer.toString(random.below(50))).formatted(ddl) : ddl;
+            ddl.matches(".*SET (UNLOGGED|EXPRESSION).*")
+                ? "%s"
+                : "INSERT INTO audit.deferred VALUES ($ddl$%s$ddl$)");
+    return random.percent(25)
+        ? block.replace("#", Integer.toString(random.below(50))).formatted(ddl)
+        : ddl;
   }
 
   private void endOnePreparedTransaction() throws SQLException {
@@ -315,7 +332,9 @@ final class RandomWorkload {
     Table parent = random.pick(parents);
     String name = parent.schema() + ".p" + runner.statementLog().size();
     boolean wasFit =
-        Optional.ofNullable(runner.latestState().tables().get(parent.name())).filter(table -> table.promise() == SourceState.Promise.MUST_OPEN).isPresent();
+        Optional.ofNullable(runner.latestState().tables().get(parent.name()))
+            .filter(table -> table.promise() == SourceState.Promise.MUST_OPEN)
+            .isPresent();
     if (random.percent(50)) {
       sql(2, "BEGIN; CREATE TABLE audit.unrelated (id int PRIMARY KEY)");
     }

@@ -51,7 +51,7 @@ final class SourceDriver implements AutoCloseable {
   private final Map<Integer, SourceSession> sessions = new TreeMap<>();
   private final Set<Integer> linesThatWaited = new HashSet<>();
   private Connection observer;
- private String exclude = "";
+  private String exclude = "";
 
   private record LockWait(String lockType, String mode, boolean forWorkload, String blockers) {}
 
@@ -84,7 +84,9 @@ final class SourceDriver implements AutoCloseable {
     Optional<LockWait> wait = awaitEndOrWait(session);
     // When CONCURRENTLY waits for a virtualxid, it has committed all that readers see. FINALIZE has
     // not.
-    boolean concurrently = sql.contains("CONCURRENTLY");
+    // Nor has a DETACH, if its last commit can bring the partition into the selection.
+    boolean concurrently =
+        sql.contains("CONCURRENTLY") && (exclude.isEmpty() || !sql.contains("DETACH"));
     while (mayCommit
         && wait.isPresent()
         && !(concurrently && wait.get().lockType().equals("virtualxid"))) {
@@ -291,7 +293,11 @@ final class SourceDriver implements AutoCloseable {
   private Connection observer() throws SQLException {
     if (observer == null) {
       observer = Queries.connect(source, "observer");
-      Queries.execute(observer, "SET lock_timeout = '2ms'; SET log_min_messages = fatal; SET fuzz.exclude = '" + exclude + "'");
+      Queries.execute(
+          observer,
+          "SET lock_timeout = '2ms'; SET log_min_messages = fatal; SET fuzz.exclude = '"
+              + exclude
+              + "'");
     }
     return observer;
   }

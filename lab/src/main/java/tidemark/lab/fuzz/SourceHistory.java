@@ -64,7 +64,8 @@ final class SourceHistory {
 
   /** Whether the read has just the tables of the latest state, each closed or with its rows. */
   boolean agreesWith(ReplicaRead read) {
-    return difference(read, states.size() - 1).isEmpty() && latest().tables().keySet().containsAll(read.refused());
+    return difference(read, states.size() - 1).isEmpty()
+        && latest().tables().keySet().containsAll(read.refused());
   }
 
   private Optional<FindingException> difference(ReplicaRead read, int index) {

@@ -42,17 +42,21 @@ record SourceState(int line, Lsn before, Lsn after, Map<String, SourceTable> tab
       String name = row.get(0);
       SourceTable table =
           new SourceTable(
-              Long.parseLong(row.get(1)), Promise.valueOf(row.get(2)), readContent(source, name, row.get(3)));
+              Long.parseLong(row.get(1)),
+              Promise.valueOf(row.get(2)),
+              readContent(source, name, row.get(3)));
       // Unchanged tables share their rows with the previous state.
       tables.put(name, table.equals(previous.get(name)) ? previous.get(name) : table);
     }
     return tables;
   }
 
-  private static Optional<TableContent> readContent(Connection source, String table, String excludedHeirs)
-      throws SQLException {
+  private static Optional<TableContent> readContent(
+      Connection source, String table, String excludedHeirs) throws SQLException {
     try {
-      return Optional.of(TableContent.read(source, "%s WHERE tableoid <> ALL ('%s')".formatted(table, excludedHeirs)));
+      return Optional.of(
+          TableContent.read(
+              source, "%s WHERE tableoid <> ALL ('%s')".formatted(table, excludedHeirs)));
     } catch (SQLException e) {
       if (LOCKED.contains(e.getSQLState())) {
         return Optional.empty();

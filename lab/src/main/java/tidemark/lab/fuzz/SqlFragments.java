@@ -40,10 +40,10 @@ final class SqlFragments {
               Map.entry("jsonb", "jsonb_build_array(#, 'x')"),
               Map.entry("inet", "'10.0.0.' || # % 256"),
               Map.entry("audit.citext", "'Ab' || #"),
- Map.entry("audit.pair", "ROW(#, 'x')"),
- Map.entry("bit varying(12)", "#::bit(9)"),
- Map.entry("int4multirange", "int4multirange(int4range(#, # + 2))"),
- Map.entry("point", "point(#, 0.1)"),
+              Map.entry("audit.pair", "ROW(#, 'x')"),
+              Map.entry("bit varying(12)", "#::bit(9)"),
+              Map.entry("int4multirange", "int4multirange(int4range(#, # + 2))"),
+              Map.entry("point", "point(#, 0.1)"),
               Map.entry("int4range", "int4range(#, # + # % 4)")));
 
   private static final List<String> COLUMN_NAMES =

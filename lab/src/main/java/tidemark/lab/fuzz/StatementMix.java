@@ -51,7 +51,13 @@ final class StatementMix {
             List.of(
                 tables.changes(), columns.changes(), new TypeStatements(schema, random).changes()));
     if (unfitTablesAllowed) {
-      options = joined(List.of(options, tables.unlogged(), columns.unloggedAmongOtherActions(), columns.virtualColumns()));
+      options =
+          joined(
+              List.of(
+                  options,
+                  tables.unlogged(),
+                  columns.unloggedAmongOtherActions(),
+                  columns.virtualColumns()));
     }
     List<Option> weighted = new ArrayList<>();
     for (Option option : options) {

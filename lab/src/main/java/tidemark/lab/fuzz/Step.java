@@ -32,7 +32,10 @@ sealed interface Step {
   }
 
   enum Action {
-    /** The first line of a log: the versions of source and replica, the number of shards, and perhaps of copies. */
+    /**
+     * The first line of a log: the versions of source and replica, the number of shards, and
+     * perhaps of copies.
+     */
     SERVERS,
     START_TIDEMARK,
     /** Waits for the consistent LSN to reach the source's, while transactions stay open. */
@@ -42,10 +45,10 @@ sealed interface Step {
     /** Catches up, and at once reads the named table, which must not be closed. */
     EXPECT_OPEN,
     /** Settles, and makes the patterns, which blanks separate, the new {@code exclude}. */
- EXCLUDE,
- RESYNC,
- /** Runs {@code tidemark resync --all} to its end, and settles. */
- RESYNC_ALL,
+    EXCLUDE,
+    RESYNC,
+    /** Runs {@code tidemark resync --all} to its end, and settles. */
+    RESYNC_ALL,
     /** Runs {@code tidemark verify}, which must not report a difference. */
     VERIFY,
     /** Cancels the statement that the numbered session is waiting in. */

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import tidemark.node.Json;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -21,6 +20,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
+import tidemark.node.Json;
 
 /** The servers of one round. It runs steps on them, and throws at the first finding. */
 final class StepRunner implements AutoCloseable {
@@ -81,8 +81,8 @@ final class StepRunner implements AutoCloseable {
       case EXPECT_OPEN -> expectOpen(argument);
       case RESYNC -> tidemark.command("resync", "--no-wait", argument).awaitExit(timeout);
       case EXCLUDE -> changeExclude(argument);
- case RESYNC_ALL -> resyncAll();
- case VERIFY -> verify();
+      case RESYNC_ALL -> resyncAll();
+      case VERIFY -> verify();
       case CANCEL -> driver.cancel(Integer.parseInt(argument));
       case KILL_SESSION -> driver.kill(Integer.parseInt(argument));
       case KILL_TIDEMARK -> tidemark.nodes().forEach(Child::restart);
@@ -101,7 +101,7 @@ final class StepRunner implements AutoCloseable {
     Map<String, String> settings = new HashMap<>(SMALL_SERVER);
     settings.putAll(InterferenceCheck.SERVER_SETTINGS);
     settings.put("allow_in_place_tablespaces", "on");
- settings.put("wal_writer_delay", "10ms");
+    settings.put("wal_writer_delay", "10ms");
     settings.put("max_prepared_transactions", "10");
     // The least there is, so that a transaction of a thousand rows is streamed.
     settings.put("logical_decoding_work_mem", "64kB");
@@ -110,7 +110,7 @@ final class StepRunner implements AutoCloseable {
     driver = new SourceDriver(source, history, interference, log, counts, timeout);
     Postgres.Version version = Postgres.Version.valueOf(versionsAndShards[1]);
     int copies = versionsAndShards.length > 3 ? Integer.parseInt(versionsAndShards[3]) : 1;
- Site.Layout layout = Site.Layout.of(Integer.parseInt(versionsAndShards[2]), copies);
+    Site.Layout layout = Site.Layout.of(Integer.parseInt(versionsAndShards[2]), copies);
     replica = Site.start(layout, () -> Postgres.start(version, SMALL_SERVER));
   }
 
@@ -124,7 +124,7 @@ final class StepRunner implements AutoCloseable {
     tidemark = cluster.start();
     Database head = replica.heads().get(0).database();
     backgroundReaders = new BackgroundReaders();
- backgroundReaders.start(head);
+    backgroundReaders.start(head);
     reader = new ReplicaReader(head, 0);
   }
 
@@ -229,9 +229,12 @@ final class StepRunner implements AutoCloseable {
     settle();
     backgroundReaders.close();
     backgroundReaders = new BackgroundReaders();
-    tidemark.set("exclude", Json.write(patterns.isEmpty() ? List.of() : List.of(patterns.split(" "))));
+    tidemark.set(
+        "exclude", Json.write(patterns.isEmpty() ? List.of() : List.of(patterns.split(" "))));
     driver.exclude(patterns, log.lines().size());
-    await(() -> hasCaughtUp() && reader.readAll(Duration.ZERO).filter(history::agreesWith).isPresent());
+    await(
+        () ->
+            hasCaughtUp() && reader.readAll(Duration.ZERO).filter(history::agreesWith).isPresent());
     settle();
     backgroundReaders.start(replica.heads().get(0).database());
   }

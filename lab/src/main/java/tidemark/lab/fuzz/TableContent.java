@@ -18,7 +18,7 @@ record TableContent(List<String> columns, List<String> rows) {
   }
 
   /** The table may be followed by a {@code WHERE} clause. */
- static TableContent read(Connection connection, String table) throws SQLException {
+  static TableContent read(Connection connection, String table) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery("SELECT * FROM " + table)) {
       return of(columnNames(result), Queries.rows(result));

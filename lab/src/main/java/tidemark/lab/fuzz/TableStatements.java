@@ -35,13 +35,13 @@ final class TableStatements {
         new Option(4, this::drop),
         new Option(2, this::dropAndCreate),
         new Option(1, () -> "DROP TABLE IF EXISTS " + random.several(", ", () -> leaf().name())),
- new Option(3, this::rebuildAndSwap),
- new Option(3, this::truncateAndFill),
- new Option(3, this::moveStorage),
- new Option(2, this::movePartition),
- new Option(1, this::turnIntoView),
- new Option(1, this::addTemporaryChild),
- new Option(5, this::rename),
+        new Option(3, this::rebuildAndSwap),
+        new Option(3, this::truncateAndFill),
+        new Option(3, this::moveStorage),
+        new Option(2, this::movePartition),
+        new Option(1, this::turnIntoView),
+        new Option(1, this::addTemporaryChild),
+        new Option(5, this::rename),
         new Option(3, this::swapNames),
         new Option(3, () -> alter(fragments.table(), "SET SCHEMA " + fragments.schemaName())),
         new Option(6, this::attach),
@@ -180,12 +180,17 @@ final class TableStatements {
     Table table = random.pick(schema.tablesThat(Table::plain));
     String copy = table.schema() + ".rebuilt";
     return "%1$s; INSERT INTO %2$s TABLE ONLY %3$s; DROP TABLE %3$s; ALTER TABLE %2$s RENAME TO %4$s"
-        .formatted(like(copy, table), copy, table.name(), table.name().substring(table.schema().length() + 1));
+        .formatted(
+            like(copy, table),
+            copy,
+            table.name(),
+            table.name().substring(table.schema().length() + 1));
   }
 
   private String truncateAndFill() {
     Table table = fragments.table();
-    return "TRUNCATE %s; %s".formatted(table.name(), new RowStatements(schema, random).insert(table, 3));
+    return "TRUNCATE %s; %s"
+        .formatted(table.name(), new RowStatements(schema, random).insert(table, 3));
   }
 
   private String moveStorage() {
@@ -200,21 +205,31 @@ final class TableStatements {
 
   private String movePartition() {
     Table partition = random.pick(schema.tablesThat(Table::partition));
-    Table parent = random.pick(schema.tablesThat(each -> each.partitioned() && each.shape().equals(partition.shape())));
+    Table parent =
+        random.pick(
+            schema.tablesThat(
+                each -> each.partitioned() && each.shape().equals(partition.shape())));
     return "%s; DELETE FROM %s; %s"
-        .formatted(detach(partition, ""), partition.name(), alter(parent, "ATTACH PARTITION " + partition.name() + " " + bound(parent)));
+        .formatted(
+            detach(partition, ""),
+            partition.name(),
+            alter(parent, "ATTACH PARTITION " + partition.name() + " " + bound(parent)));
   }
 
-  /** Only PostgreSQL 15 allows it.  */
+  /** Only PostgreSQL 15 allows it. */
   private String turnIntoView() {
     Table table = random.pick(schema.tablesThat(each -> each.plain() && each.indexes().isEmpty()));
-    List<String> nulls = table.columns().stream().map(each -> "NULL::" + each.type() + " AS " + each.name()).toList();
+    List<String> nulls =
+        table.columns().stream()
+            .map(each -> "NULL::" + each.type() + " AS " + each.name())
+            .toList();
     return "TRUNCATE %1$s; CREATE RULE \"_RETURN\" AS ON SELECT TO %1$s DO INSTEAD SELECT %2$s"
         .formatted(table.name(), String.join(", ", nulls));
   }
 
   private String addTemporaryChild() {
-    return "CREATE TEMP TABLE heir () INHERITS (%s) ON COMMIT DROP".formatted(random.pick(schema.tablesThat(Table::plain)).name());
+    return "CREATE TEMP TABLE heir () INHERITS (%s) ON COMMIT DROP"
+        .formatted(random.pick(schema.tablesThat(Table::plain)).name());
   }
 
   private String dropAndCreate() {

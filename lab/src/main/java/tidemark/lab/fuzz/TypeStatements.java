@@ -2,18 +2,18 @@ package tidemark.lab.fuzz;
 
 import java.util.List;
 import java.util.function.Predicate;
-import tidemark.lab.fuzz.SchemaSnapshot.Column;
-import tidemark.lab.fuzz.SchemaSnapshot.Table;
 import java.util.stream.Stream;
 import tidemark.lab.fuzz.RandomChoices.Option;
+import tidemark.lab.fuzz.SchemaSnapshot.Column;
+import tidemark.lab.fuzz.SchemaSnapshot.Table;
 import tidemark.lab.fuzz.SchemaSnapshot.UserType;
 
 /** Random DDL on what tables depend on: types, collations and schemas. */
 final class TypeStatements {
   /** A view whose row type columns can have. */
- static final String CREATE_PAIR_VIEW = "CREATE VIEW audit.pair AS SELECT 1 AS n, text 'x' AS t";
+  static final String CREATE_PAIR_VIEW = "CREATE VIEW audit.pair AS SELECT 1 AS n, text 'x' AS t";
 
- private static final int USUAL_TYPES = 6;
+  private static final int USUAL_TYPES = 6;
 
   private final SchemaSnapshot schema;
   private final RandomChoices random;
@@ -47,13 +47,13 @@ final class TypeStatements {
         new Option(3, this::renameLabel),
         new Option(1, this::swapLabels),
         new Option(4, this::changeAttribute),
- new Option(4, this::changeSeveralAttributes),
- new Option(2, this::swapAttributes),
- new Option(2, this::swapTypes),
- new Option(2, this::replaceEnum),
- new Option(1, () -> alter(anyType(), "OWNER TO app")),
- new Option(1, () -> "ALTER VIEW audit.pair RENAME " + random.oneOf("n TO m", "m TO n")),
- new Option(2, this::renameDomain),
+        new Option(4, this::changeSeveralAttributes),
+        new Option(2, this::swapAttributes),
+        new Option(2, this::swapTypes),
+        new Option(2, this::replaceEnum),
+        new Option(1, () -> alter(anyType(), "OWNER TO app")),
+        new Option(1, () -> "ALTER VIEW audit.pair RENAME " + random.oneOf("n TO m", "m TO n")),
+        new Option(2, this::renameDomain),
         new Option(2, this::changeDomain));
   }
 
@@ -66,11 +66,12 @@ final class TypeStatements {
         new Option(
             schema.types().size() > USUAL_TYPES ? 12 : 3,
             () -> "DROP TYPE " + anyType().name() + " CASCADE"),
-        new Option(1, () -> "DROP DOMAIN " + random.pick(schema.typesOfKind('d')).name() + " CASCADE"),
- new Option(1, () -> "DROP OWNED BY other CASCADE"),
- new Option(1, () -> "DROP EXTENSION citext CASCADE; CREATE EXTENSION citext SCHEMA audit"),
- new Option(1, () -> "DROP VIEW audit.pair CASCADE; " + CREATE_PAIR_VIEW),
- new Option(1, () -> "DROP COLLATION " + random.pick(schema.collations()) + " CASCADE"),
+        new Option(
+            1, () -> "DROP DOMAIN " + random.pick(schema.typesOfKind('d')).name() + " CASCADE"),
+        new Option(1, () -> "DROP OWNED BY other CASCADE"),
+        new Option(1, () -> "DROP EXTENSION citext CASCADE; CREATE EXTENSION citext SCHEMA audit"),
+        new Option(1, () -> "DROP VIEW audit.pair CASCADE; " + CREATE_PAIR_VIEW),
+        new Option(1, () -> "DROP COLLATION " + random.pick(schema.collations()) + " CASCADE"),
         new Option(1, () -> "DROP SCHEMA " + schemaOtherThan(fragments.schemaName()) + " CASCADE"));
   }
 
@@ -91,7 +92,12 @@ final class TypeStatements {
   }
 
   private String createDomain() {
-    String base = fragments.type(); return "CREATE DOMAIN %s AS %s%s%s" .formatted( fragments.unusedQualifiedName(), base, base.equals("text") && random.percent(50) ? " COLLATE " + fragments.collation() : "",
+    String base = fragments.type();
+    return "CREATE DOMAIN %s AS %s%s%s"
+        .formatted(
+            fragments.unusedQualifiedName(),
+            base,
+            base.equals("text") && random.percent(50) ? " COLLATE " + fragments.collation() : "",
             random.maybe(40, " DEFAULT " + fragments.constant(base)));
   }
 
@@ -174,9 +180,16 @@ final class TypeStatements {
 
   private String swapAttributes() {
     UserType type = random.pick(schema.typesOfKind('c'));
-    String first = random.oneOf("ALTER TABLE %1$s RENAME %2$s TO swapped", "ALTER TYPE %1$s RENAME ATTRIBUTE %2$s TO swapped CASCADE");
- return (first + "; ALTER TYPE %1$s RENAME ATTRIBUTE %3$s TO %2$s CASCADE; ALTER TYPE %1$s RENAME ATTRIBUTE swapped TO %3$s CASCADE")
-        .formatted(type.name(), random.pick(type.attributes()).name(), random.pick(type.attributes()).name());
+    String first =
+        random.oneOf(
+            "ALTER TABLE %1$s RENAME %2$s TO swapped",
+            "ALTER TYPE %1$s RENAME ATTRIBUTE %2$s TO swapped CASCADE");
+    return (first
+            + "; ALTER TYPE %1$s RENAME ATTRIBUTE %3$s TO %2$s CASCADE; ALTER TYPE %1$s RENAME ATTRIBUTE swapped TO %3$s CASCADE")
+        .formatted(
+            type.name(),
+            random.pick(type.attributes()).name(),
+            random.pick(type.attributes()).name());
   }
 
   private String swapTypes() {
@@ -199,14 +212,20 @@ final class TypeStatements {
     Table table = random.pick(schema.tablesThat(each -> !each.columnsThat(ofType).isEmpty()));
     return ("ALTER TYPE %1$s RENAME TO %2$s; CREATE TYPE %1$s AS ENUM ('', 'blue', 'green', 'red', 'it''s, (odd)');"
             + " ALTER TABLE %3$s ALTER %4$s DROP DEFAULT, ALTER %4$s TYPE %1$s USING %4$s::text::%1$s")
-        .formatted(type.name(), fragments.unusedName("public"), table.name(), random.pick(table.columnsThat(ofType)).name());
+        .formatted(
+            type.name(),
+            fragments.unusedName("public"),
+            table.name(),
+            random.pick(table.columnsThat(ofType)).name());
   }
 
   private String renameDomain() {
     return "ALTER DOMAIN %s %s"
         .formatted(
             random.pick(schema.typesOfKind('d')).name(),
-            random.oneOf("RENAME TO " + fragments.unusedName("public"), "SET SCHEMA " + fragments.schemaName()));
+            random.oneOf(
+                "RENAME TO " + fragments.unusedName("public"),
+                "SET SCHEMA " + fragments.schemaName()));
   }
 
   private String changeDomain() {
@@ -216,7 +235,11 @@ final class TypeStatements {
             domain.name(),
             random.oneOf(
                 "SET DEFAULT " + fragments.constant(domain.base()),
-                "DROP DEFAULT", "SET NOT NULL", "DROP NOT NULL", "DROP NOT NULL", "ADD CHECK (VALUE::text !~ '7') NOT VALID",
+                "DROP DEFAULT",
+                "SET NOT NULL",
+                "DROP NOT NULL",
+                "DROP NOT NULL",
+                "ADD CHECK (VALUE::text !~ '7') NOT VALID",
                 "ADD CHECK (VALUE::text IS DISTINCT FROM 'forbidden')"));
   }
 }

@@ -36,6 +36,7 @@ BEGIN
     END IF;
     IF tg_event = 'sql_drop' THEN
       SELECT CASE WHEN tg_tag <> 'ALTER TABLE' AND bool_or(object_type IN ('index', 'table column') AND (original OR normal)
+                                                           OR object_type = 'composite type column' AND NOT _fresh
                                                            OR object_type = 'publication relation' AND tg_tag = 'ALTER PUBLICATION')
                   THEN NULL ELSE '{}'::oid[] END,
              array_agg(objid) FILTER (WHERE object_type IN ('table', 'foreign table')),
@@ -49,7 +50,7 @@ BEGIN
       SELECT CASE WHEN bool_or(object_type IN ('extension', 'publication relation', 'composite type', 'composite type column') AND command_tag ^@ 'ALTER'
                                OR classid = 'pg_class'::regclass AND (relkind IS NULL OR relhassubclass OR relkind = 'p'
                                                                       -- An old snapshot may not know of the first child.
-                                                                      OR NOT _fresh AND command_tag ^@ 'ALTER'))
+                                                                      OR NOT _fresh AND command_tag ~ '^(ALTER|CREATE VIEW)'))
                   THEN NULL ELSE coalesce(array_agg(oid) FILTER (WHERE relkind IN ('r', 'f')), '{}') END,
              array_agg(objid) FILTER (WHERE object_type IN ('type', 'collation') AND command_tag ^@ 'ALTER'),
              array_agg(oid) FILTER (WHERE relkind IN ('c', 'v', 'm') AND command_tag IN ('ALTER TYPE', 'ALTER TABLE', 'ALTER VIEW', 'CREATE VIEW')),
@@ -63,6 +64,9 @@ BEGIN
       WHERE schema_name IS DISTINCT FROM 'pg_temp' AND command_tag NOT IN ('COMMENT', 'SECURITY LABEL');
       IF _row_types IS NOT NULL THEN
         _types := _types || (SELECT array_agg(reltype) FROM pg_class WHERE oid = ANY (_row_types) AND {is_column_type});
+      ELSIF tg_tag = 'CREATE RULE' THEN
+        -- On PostgreSQL 15 this rule turns a table into a view.
+        SELECT array_agg(ev_class) INTO _dropped FROM pg_event_trigger_ddl_commands() JOIN pg_rewrite ON oid = objid AND rulename = '_RETURN';
       ELSIF tg_tag = 'ALTER EXTENSION' THEN
         _types := _types || ARRAY(
           SELECT d.objid FROM pg_event_trigger_ddl_commands() c JOIN pg_depend d ON (refclassid, refobjid) = (c.classid, c.objid)
@@ -94,11 +98,28 @@ BEGIN
   BEGIN
     IF _named IS NULL THEN
       _examined := {name}.not_yet_reported(_examined);
+      IF NOT _fresh THEN
+        -- An old snapshot may not see a composite type, or that a column has come to use a table's row type.
+        _types := _types || ARRAY(
+          SELECT to_regtype(identity)::oid FROM unnest(_exclusive) id, pg_identify_object('pg_class'::regclass, id, 0)
+          WHERE type IN ('table', 'foreign table', 'composite type', 'view', 'materialized view') AND NOT schema ^@ 'pg_');
+      END IF;
     ELSIF current_setting('{name}.reported', true) <> '' THEN
       PERFORM set_config('{name}.reported', (current_setting('{name}.reported')::jsonb - _named::text[])::text, true);
     END IF;
-    IF tg_tag = 'ALTER SCHEMA' AND NOT {name}.selects_everything() THEN
-      _examined := _examined || ARRAY(SELECT oid FROM pg_class WHERE relnamespace = ANY (_schemas) AND relkind IN ('r', 'p', 'f'));
+    IF tg_tag = 'ALTER SCHEMA' OR _named IS NULL AND tg_tag ^@ 'ALTER' THEN
+      IF NOT {name}.selects_everything() THEN
+        -- A new name or parent can take a table into or out of the selection, and with it those below it, which it does not lock.
+        -- A partitioned table's new name shows in its row type. What others have locked is left to the next comparison.
+        _examined := ARRAY(
+          WITH RECURSIVE below(id) AS (
+            SELECT oid FROM pg_class WHERE relnamespace = ANY (_schemas) AND relkind IN ('r', 'p', 'f')
+            UNION SELECT oid FROM pg_class WHERE oid = ANY (_examined) AND (relkind = 'r' OR (SELECT bool_or({is_own_row}) FROM pg_type WHERE oid = reltype))
+            UNION SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = id)) FROM below)
+          SELECT id FROM below WHERE id::regclass::text <> id::text
+          EXCEPT SELECT relation FROM pg_lock_status() WHERE mode = 'AccessExclusiveLock' AND pid IS DISTINCT FROM pg_backend_pid()
+          UNION SELECT unnest(_examined));
+      END IF;
     END IF;
     IF _examined <> '{}' THEN
       -- If a table has to be prepared, it is described again afterwards.
