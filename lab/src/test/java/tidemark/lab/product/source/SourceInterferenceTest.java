@@ -205,7 +205,7 @@ class SourceInterferenceTest {
 
   @SideBySide
   @Test
-  void oneCommandAddsAVirtualColumnAndChangesItsExpression() {
+  void oneCommandAddsAVirtualColumnAndChangesItsExpression() throws SQLException {
     Database source = Servers.newDatabase(Postgres.Version.NEWEST);
     source.execute("CREATE TABLE a (id int PRIMARY KEY); INSERT INTO a VALUES (1)");
     try (Replication replication = Replication.between(source, Servers.newDatabase())) {
@@ -214,7 +214,21 @@ class SourceInterferenceTest {
           "ALTER TABLE a ADD b int GENERATED ALWAYS AS (id * 2) VIRTUAL, ALTER b SET EXPRESSION AS (id * 3)");
       replication.awaitOpen();
       replication.assertSame();
+      setExpressionWaitsOnlyForTheTablesThatItChanges(source);
     }
+  }
+
+  /** The fuzzer cannot judge this: it does not know which tables such a command goes on to. */
+  private static void setExpressionWaitsOnlyForTheTablesThatItChanges(Database source)
+      throws SQLException {
+    source.execute(
+        "CREATE TABLE child (PRIMARY KEY (id)) INHERITS (a); CREATE TABLE only_child (PRIMARY KEY (id)) INHERITS (a)");
+    String change = LIMITED + "BEGIN; ALTER TABLE %s ALTER b SET EXPRESSION AS (id * 4); ROLLBACK";
+    try (OpenTransaction reader = OpenTransaction.on(source, "BEGIN; TABLE child")) {
+      assertThat(List.of("only_child", "ONLY a", "ONLY(a)"))
+          .allSatisfy(table -> assertThat(refusal(source, change.formatted(table))).isEmpty());
+    }
+    source.execute(change.formatted("a"));
   }
 
   /** A database made from the source as a template has what a restored dump has, and no slot. */

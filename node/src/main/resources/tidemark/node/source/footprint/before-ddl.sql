@@ -24,19 +24,20 @@ BEGIN
   _text := replace(replace(_text, chr(1) || '"', '"'), chr(1), ' ');
 
   FOR _table IN
-    WITH RECURSIVE named(oid, action) AS (
-      SELECT c.oid, lower(coalesce(found[2], 'drop index'))
-      FROM (SELECT regexp_matches(_text, '\malter\s+table\s+(?:if\s+exists\s+)?(?:only\s*\(?\s*)?((?:"[^"]*"|\s*\.\s*|[^\s"*;.()])+)[^;]*'
+    -- Both patterns capture the name second. Only for SET EXPRESSION does the first capture, ONLY, matter.
+    WITH RECURSIVE named(oid, action, recurses) AS (
+      SELECT c.oid, lower(coalesce(found[3], 'drop index')), found[1] IS NULL
+      FROM (SELECT regexp_matches(_text, '\malter\s+table\s+(?:if\s+exists\s+)?(only\M\s*\(?\s*)?((?:"[^"]*"|\s*\.\s*|[^\s"*;.()])+)[^;]*'
                                          '\m(unlogged|expression(?=\s+as)|detach(?=[^;]*\mconcurrently))\M', 'gi')
-            UNION ALL SELECT regexp_matches(_text, '\mdrop\s+index\s+concurrently\s+(?:if\s+exists\s+)?((?:"[^"]*"|\s*\.\s*|[^\s";.])+)', 'gi')
-           ) matches(found), parse_ident(found[1], false) parts, LATERAL (
+            UNION ALL SELECT regexp_matches(_text, '\mdrop\s+index\s+concurrently\s+(if\s+exists\s+)?((?:"[^"]*"|\s*\.\s*|[^\s";.])+)', 'gi')
+           ) matches(found), parse_ident(found[2], false) parts, LATERAL (
         -- The first of that name in the search path. Our own path has the wrong "$user", so that schema counts too.
         SELECT c.oid, relowner, nspname, rank() OVER (ORDER BY array_position($1, nspname)) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
         WHERE relname = parts[cardinality(parts)]::name AND coalesce(nspname = parts[cardinality(parts) - 1]::name, true)) c
       -- The command's own check of ownership comes later.
       WHERE (rank = 1 OR nspname IN (session_user, current_setting('role'))) AND pg_has_role(session_user, relowner, 'MEMBER')
       UNION
-      SELECT inhrelid, action FROM named JOIN pg_inherits ON inhparent = oid AND action = 'expression')
+      SELECT inhrelid, action, true FROM named JOIN pg_inherits ON inhparent = oid AND action = 'expression' AND recurses)
     SELECT c.oid FROM named JOIN pg_class c ON c.oid = coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = named.oid AND indisreplident), named.oid)
     WHERE CASE action WHEN 'detach' THEN relkind = 'p'
                       WHEN 'drop index' THEN $2 = 'DROP INDEX' AND relkind = 'r' AND {published_as} <> 0
