@@ -121,6 +121,7 @@ class DatabaseAccessTest {
       checkSourceRole(open(scope, source));
 
       checkSchemaChanges(tidemark, ledger);
+      checkThatResyncSaysWhyTheRoleMayNotRead(tidemark, ledger);
       run.stop();
       checkDestroy(tidemark, ledger);
       assertThat(tidemark.output()).doesNotContain(SECRET, "command line");
@@ -152,6 +153,17 @@ class DatabaseAccessTest {
       assertThat(report.details()).as(run::log).isEmpty();
       assertThat(report.readsChecked()).isPositive();
     }
+  }
+
+  private static void checkThatResyncSaysWhyTheRoleMayNotRead(Launcher tidemark, Database ledger) {
+    ledger.execute(
+        "CREATE ROLE clerk; ALTER TABLE later OWNER TO clerk",
+        "REVOKE tidemark_source_sandbox FROM tidemark_source");
+    assertThat(finish(tidemark.start("resync", "later"), 1))
+        .contains("public.later", "could run code of clerk", "tidemark grants");
+    ledger.execute("GRANT tidemark_source_sandbox TO tidemark_source");
+    finish(tidemark.start("resync", "later"), 0);
+    assertThat(server.database("replica").rows("TABLE later")).containsExactly("1");
   }
 
   private static void checkSchemaChanges(Launcher tidemark, Database ledger) {
