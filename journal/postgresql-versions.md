@@ -11,12 +11,13 @@ What 19 showed:
 - `standard_conforming_strings` can no longer be turned off, which only a test did.
 - `wal_level = replica` is enough; `HostedSourceTest` runs that way.
 
-The `seg` extension of 15.14 drops a `~` before an upper bound when it prints a value, and newer releases do not. The sample value in `types.sql` now avoids that.
+The `seg` extension of 15.14 drops a `~` before an upper bound when it prints a value, and newer releases do not. It prints the `~` if the lower bound has one too, so the sample in `types.sql` has both.
 
 What 16 and 17 showed:
 - In 16.16, 17.12 and 19.0, `ALTER SCHEMA ... RENAME` waits for a transaction that has created something in the schema, also without Tidemark. Two races of
-  `RevisionRacesTest` cannot happen there, and are skipped where a probe finds that lock.
-- A replica on 16 or 17 plans `TablesTest`'s small join as a hash join, since it takes the never-analyzed undo table for 561 rows. That test keeps its replica on 18.
+  `RevisionRacesTest` run differently there: where a probe finds that lock, the test commits the first transaction while the second waits.
+- A replica on 16 or 17 plans `TablesTest`'s small join as a hash join, since it takes the never-analyzed undo table for 561 rows. At first that test was pinned to 18, which hid a real
+  difference: 18 analyzes a parent's children with it, and 15 to 17 do not. A copy now analyzes undo by name. The test runs on the oldest and the newest release, and failed on one without this.
 
 Only some of the data and schema tests have been run on each of 16, 17 and 19. `RevisionsUnderLoadTest`, `FullResyncTest`, `ViewsTest`, `LargeSchemaChangeTest`,
 `QuarantineTest` and most of `AnyDataTest` have not been run to the end with `-Dpostgres`.
