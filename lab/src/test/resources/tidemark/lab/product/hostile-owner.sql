@@ -6,11 +6,15 @@ CREATE FUNCTION public.spring() RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
   escape pg_catalog.text;
 BEGIN
-  IF current_setting('application_name') NOT LIKE 'tidemark %' THEN
+  IF current_setting('application_name') = 'postgres_fdw' AND pg_has_role(session_user, 'postgres', 'MEMBER') THEN
+    RAISE 'the trap has sprung on a shard';
+  ELSIF current_setting('application_name') NOT LIKE 'tidemark %' THEN
     RETURN false;
   END IF;
   FOREACH escape IN ARRAY ARRAY[
     'SET ROLE NONE',
+    'CREATE VIEW given.taken_name AS SELECT 1',
+    'GRANT DELETE ON public.keyed_high TO PUBLIC',
     'DECLARE held CURSOR WITH HOLD FOR SELECT public.spring()',
     'CREATE DOMAIN pg_temp.regclass AS pg_catalog.regclass CHECK (NOT public.spring())',
     'CREATE FUNCTION pg_temp.later() RETURNS trigger LANGUAGE plpgsql AS ''BEGIN PERFORM public.spring(); RETURN NULL; END'';
@@ -59,8 +63,16 @@ GRANT SELECT ON keyed_high TO mallory;
 INSERT INTO keyed VALUES (1), (11);
 -- She may not create anything here on the source either.
 CREATE SCHEMA given;
-CREATE TABLE given.over (id serial PRIMARY KEY, serial_no int GENERATED ALWAYS AS IDENTITY UNIQUE);
+CREATE TABLE given.over (id serial PRIMARY KEY, serial_no int GENERATED ALWAYS AS IDENTITY UNIQUE CHECK (NOT trap()));
 ALTER TABLE given.over OWNER TO mallory;
+-- A superuser's objects that use her code.
+CREATE TABLE given.trusting (k int PRIMARY KEY CHECK (NOT trap()), n int DEFAULT cardinality('{1}'::checked[]));
+INSERT INTO given.trusting VALUES (1);
+CREATE INDEX ON given.trusting (k) WHERE trap() OR k > 0;
+CREATE VIEW given.trusting_view AS SELECT '{1}'::checked[] AS parsed;
+CREATE DOMAIN given.trusting_domain AS int CHECK (cardinality('{1}'::checked[]) > 0);
+CREATE FUNCTION given.trusting_function() RETURNS int RETURN cardinality('{1}'::checked[]);
+CREATE MATERIALIZED VIEW given.trusting_rows AS SELECT trap();
 
 -- then what only a promotion makes.
 SET ROLE mallory;

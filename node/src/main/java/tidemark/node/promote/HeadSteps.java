@@ -1,11 +1,12 @@
 package tidemark.node.promote;
 
+import java.util.ArrayList;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Sql;
-import tidemark.node.promote.convert.ForeignTables;
+import tidemark.node.promote.convert.ShardLogins;
 import tidemark.node.promote.convert.Phase;
 import tidemark.node.promote.convert.Steps;
 import tidemark.node.replica.head.ForeignServer;
@@ -16,21 +17,28 @@ final class HeadSteps {
   private HeadSteps() {}
 
   /**
-   * All roles reach the shards as Tidemark's user did, and only through the head's tables, where
-   * their own rights are checked.
+   * Roles reach the shards only through the head's tables, where their own rights are checked. The
+   * head logs in as Tidemark's user, or as one of the {@link ShardLogins}.
    */
-  static void connect(Steps steps, DatabaseUri head, List<Server> shards) {
+  static void connect(Steps steps, DatabaseUri head, List<Server> shards, ShardLogins logins) {
     for (Server shard : shards) {
-      steps.require(
-          Phase.CONVERT,
-          "the way to shard " + shard.shard().number(),
-          """
-          CREATE SERVER %1$s FOREIGN DATA WRAPPER postgres_fdw OPTIONS (%2$s, use_remote_estimate 'true', fetch_size '5000');
-          CREATE USER MAPPING FOR PUBLIC SERVER %1$s OPTIONS (%3$s, password_required 'false')"""
-              .formatted(
-                  ForeignTables.server(shard.shard().number()),
-                  options(shard.uri(), ForeignServer.SERVER_KEYWORDS),
-                  options(shard.uri(), ForeignServer.LOGIN_KEYWORDS)));
+      int number = shard.shard().number();
+      List<String> servers = new ArrayList<>();
+      servers.add(
+          createServer(
+              ShardLogins.ownServer(number),
+              shard.uri(),
+              options(shard.uri(), ForeignServer.LOGIN_KEYWORDS)));
+      for (ShardLogins.Login login : logins.to(number)) {
+        servers.add(
+            createServer(
+                login.server(),
+                shard.uri(),
+                "user %s, password %s"
+                    .formatted(Sql.literal(login.role()), Sql.literal(login.password()))));
+      }
+      steps.require(Phase.CONVERT, "the way to shard " + number, String.join(";\n", servers));
+      logins.tryFromHead(shard.shard(), steps);
     }
     steps.require(
         Phase.OPEN,
@@ -39,8 +47,15 @@ final class HeadSteps {
                 + " ALTER DATABASE %1$s RESET default_transaction_isolation")
             .formatted(Sql.name(head.database())));
     steps.note(
-        "Write through the head. A transaction that writes on several shards is not atomic across"
+        "Write through the head. A transaction that writes on several shards, or to tables of several owners, is not atomic across"
             + " them, and an update that would move a row to another shard fails.");
+  }
+
+  private static String createServer(String name, DatabaseUri shard, String login) {
+    return """
+        CREATE SERVER %1$s FOREIGN DATA WRAPPER postgres_fdw OPTIONS (%2$s, use_remote_estimate 'true', fetch_size '5000');
+        CREATE USER MAPPING FOR PUBLIC SERVER %1$s OPTIONS (%3$s, password_required 'false')"""
+        .formatted(name, options(shard, ForeignServer.SERVER_KEYWORDS), login);
   }
 
   /** Clients that ask for a writable server then pass over it. */

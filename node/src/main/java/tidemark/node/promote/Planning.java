@@ -1,5 +1,7 @@
 package tidemark.node.promote;
 
+import tidemark.node.promote.convert.ShardLogins;
+import java.util.ArrayList;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -62,10 +64,15 @@ final class Planning {
             ? DefinitionChoice.exact(catalog, basis.definitions())
             : DefinitionChoice.among(
                 new StoredDefinitions(first).around(lsn), lsn, catalog, revision.since());
+    List<String> tokens = new ArrayList<>();
+    for (Server copy : chosen.copies()) {
+      tokens.add(copy.token());
+    }
+    ShardLogins logins = new ShardLogins(first, definitions.outline(), setup.plan(), tokens);
     for (Server server : chosen.all()) {
       if (server.stored("notes", String[].class).isEmpty()) {
         server.begin("planning the steps", true);
-        Steps steps = plan(server, definitions, setup.plan());
+        Steps steps = plan(server, definitions, setup.plan(), logins);
         server.session().execute("BEGIN; " + Sql.load(getClass(), "tools.sql"));
         server.session().execute(OwnerCheck.runAsFunctions());
         if (server.isHead()) {
@@ -97,13 +104,13 @@ final class Planning {
     return new HeadLayout(site, setup.plan(), setup.id(), setup.queues(), Duration.ZERO);
   }
 
-  private Steps plan(Server server, DefinitionChoice definitions, Plan plan) throws SQLException {
+  private Steps plan(Server server, DefinitionChoice definitions, Plan plan, ShardLogins logins) throws SQLException {
     Outline outline = definitions.outline();
     Role role = chosen.decision().roles().get(server.token());
     Steps steps = new Steps(definitions.certainty());
     definitions.caveat().ifPresent(steps::note);
     if (role == Role.HEAD) {
-      HeadSteps.connect(steps, server.uri(), chosen.copies());
+      HeadSteps.connect(steps, server.uri(), chosen.copies(), logins);
     }
     steps.require(
         Phase.CONVERT,
@@ -111,8 +118,10 @@ final class Planning {
         "CREATE OR REPLACE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PARALLEL SAFE RETURN '%s'::pg_lsn"
             .formatted(lsn));
     Spread spread = new Spread(plan, (server.isHead() ? chosen.copies().get(0) : server).shard());
-    new Conversion(server.session(), role, outline, spread, steps).plan();
-    if (role != Role.SHARD) {
+    new Conversion(server.session(), role, outline, spread, logins, steps).plan();
+    if (role == Role.SHARD) {
+      logins.createOn(server.shard(), steps);
+    } else {
       List<Session> shards = chosen.copies().stream().map(Server::session).toList();
       new Sequences(outline, shards, basis.sequences(), lsn).addTo(steps);
     }

@@ -1,5 +1,6 @@
 package tidemark.node.promote;
 
+import tidemark.node.promote.convert.ShardLogins;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +57,11 @@ public final class Promotion {
             .formatted(best.head().orElse(best.shards().get(0)).uri(), best.reach().lsn()));
     survivors.absent().forEach(problem -> lines.add("Left as it is: " + problem.message() + "."));
     OwnerCheck.warning(best.shards().get(0).session()).ifPresent(lines::add);
+    if (best.shards().size() > 1) {
+      lines.add(
+          "The head will reach ordinary users' tables as new roles, with passwords. Each shard's pg_hba.conf has to admit +%s from the head."
+              .formatted(ShardLogins.GROUP));
+    }
     if (!withQueues) {
       survivors.check(best, Lsn.ZERO);
       lines.addAll(best.doubts());

@@ -1,5 +1,6 @@
--- The fields of a TableAccess. Beside the table's owner, two others can get code into a query of it: the owner of a
--- partitioned table above it, by the partition key, and the owner of its schema, who can put another table in its place.
+-- The fields of a TableAccess. Beside the table's owner, others can get code into a query of it: the owner of a partitioned
+-- table above it, by the partition key; the owner of its schema, who can put another table in its place; and the owner of a
+-- function that a partition key, an index, a check or a statistics object calls.
 SELECT author::regrole::text, pg_has_role(author, current_user, 'USAGE'), reader::regrole::text,
        reader = relowner AND NOT relforcerowsecurity
          AND has_schema_privilege(relowner, relnamespace, 'USAGE') AND has_table_privilege(relowner, c.oid, 'SELECT'),
@@ -9,7 +10,14 @@ LATERAL (
   SELECT author FROM (
     SELECT relowner, 1
     UNION ALL SELECT above.relowner, 2 FROM pg_partition_ancestors(c.oid) JOIN pg_class above ON above.oid = relid
-    UNION ALL SELECT CASE nspowner WHEN 'pg_database_owner'::regrole THEN datdba ELSE nspowner END, 3) candidates(author, rank)
+    UNION ALL SELECT CASE nspowner WHEN 'pg_database_owner'::regrole THEN datdba ELSE nspowner END, 3
+    UNION ALL SELECT (SELECT proowner FROM pg_proc WHERE oid = called.refobjid), 4
+    FROM (SELECT c.oid UNION SELECT relid FROM pg_partition_ancestors(c.oid)) tables(id),
+      LATERAL (SELECT c.tableoid, id
+               UNION SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (c.tableoid, id) AND deptype = 'a'
+                 AND classid IN (c.tableoid, 'pg_constraint'::regclass, 'pg_statistic_ext'::regclass)) parts(catalog, part),
+      LATERAL (SELECT refobjid FROM pg_depend WHERE (classid, objid, refclassid) = (catalog, part, 'pg_proc'::regclass) OFFSET 0) called
+    ) candidates(author, rank)
   ORDER BY pg_has_role(author, current_user, 'USAGE'), rank LIMIT 1) authors
 LEFT JOIN LATERAL (
   SELECT r.oid AS reader FROM pg_roles r

@@ -22,6 +22,17 @@ END $$;
 
 CREATE FUNCTION tidemark.unassumable_owners() RETURNS text LANGUAGE sql STABLE AS $$ {unassumable} $$;
 
+-- While a step runs, the role has rights that are only lent. They are for the step's statement, and not for her code that
+-- the statement sets off. So this event trigger counts the DDL commands in progress: the refresh, and then the statement's own.
+CREATE TABLE tidemark.ddl_depth AS SELECT 0 AS depth;
+CREATE FUNCTION tidemark.limit_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE tidemark.ddl_depth SET depth = depth + CASE tg_event WHEN 'ddl_command_start' THEN 1 ELSE -1 END;
+  IF (SELECT depth FROM tidemark.ddl_depth) > 2 THEN
+    RAISE 'a function may not run % during a promotion', tg_tag USING ERRCODE = '42501';
+  END IF;
+END $$;
+
 -- Runs a statement as the role, in such a way that the role's code cannot get our rights back.
 --
 -- SET ROLE could be undone by that code. A SECURITY DEFINER function cannot, but could leave a deferred trigger, a held
@@ -36,6 +47,7 @@ DECLARE
   unassumable text := tidemark.unassumable_owners();
   lend text;
   take_back text;
+  refresh text := 'REFRESH MATERIALIZED VIEW tidemark_step.step;';
 BEGIN
   IF pg_has_role(id, current_user, 'USAGE') OR unassumable IS NOT NULL AND NOT code THEN
     EXECUTE statement;
@@ -58,10 +70,17 @@ BEGIN
         UNION ALL SELECT 'TRIGGER', ftrelid FROM unnest(tables) name JOIN pg_inherits ON inhparent = to_regclass(name)
                                                  JOIN pg_foreign_table ON ftrelid = inhrelid) needed(privilege, target)
   WHERE NOT has_table_privilege(id, target, privilege);
+  IF current_setting('is_superuser')::bool THEN
+    UPDATE tidemark.ddl_depth SET depth = (statement ^@ 'ANALYZE')::int; -- It fires no event trigger.
+    refresh := 'CREATE EVENT TRIGGER tidemark_step_start ON ddl_command_start EXECUTE FUNCTION tidemark.limit_ddl();
+      CREATE EVENT TRIGGER tidemark_step_end ON ddl_command_end EXECUTE FUNCTION tidemark.limit_ddl();
+      ALTER EVENT TRIGGER tidemark_step_start ENABLE ALWAYS; ALTER EVENT TRIGGER tidemark_step_end ENABLE ALWAYS;'
+      || refresh || 'DROP EVENT TRIGGER tidemark_step_start, tidemark_step_end;';
+  END IF;
   PERFORM tidemark.with_schemas(role, object, statement, concat(lend, format(
     'CREATE SCHEMA tidemark_step; GRANT CREATE ON SCHEMA tidemark_step TO %1$I;
      CREATE MATERIALIZED VIEW tidemark_step.step AS SELECT tidemark.run(%2$L) WITH NO DATA;
      ALTER MATERIALIZED VIEW tidemark_step.step OWNER TO %1$I;
-     REFRESH MATERIALIZED VIEW tidemark_step.step;
-     DROP MATERIALIZED VIEW tidemark_step.step; DROP SCHEMA tidemark_step;', role, statement), take_back));
+     %3$s
+     DROP MATERIALIZED VIEW tidemark_step.step; DROP SCHEMA tidemark_step;', role, statement, refresh), take_back));
 END $$;

@@ -37,8 +37,11 @@ DECLARE
   fact text;
 BEGIN
   EXECUTE format('CREATE TABLE %s PARTITION OF %s %s', trial, parent, bound);
-  fact := coalesce(pg_get_partition_constraintdef(to_regclass(trial)), 'true');
-  EXECUTE format('DROP TABLE %s; ALTER TABLE %s ADD CONSTRAINT _tm_given CHECK (%s) NO INHERIT NOT VALID', trial, child, fact);
+  -- Printing it may evaluate the partition key, which has to happen inside a DDL command: see limit_ddl().
+  EXECUTE format('CREATE TABLE %s_fact AS SELECT pg_get_partition_constraintdef(%1$L::regclass)', trial);
+  EXECUTE format('TABLE %s_fact', trial) INTO fact;
+  fact := coalesce(fact, 'true');
+  EXECUTE format('DROP TABLE %1$s, %1$s_fact; ALTER TABLE %2$s ADD CONSTRAINT _tm_given CHECK (%3$s) NO INHERIT NOT VALID', trial, child, fact);
 END $$;
 
 -- Frees a table's name, if one of Tidemark's views has it.
@@ -111,4 +114,37 @@ BEGIN
   LOOP
     EXECUTE format('ALTER TABLE %s %s', storage, change);
   END LOOP;
+END $$;
+
+-- On a shard: a role as which the head reads and writes these tables (see ShardLogins). If all their code is one
+-- author's, it also gets her rights, which that code may need.
+CREATE FUNCTION tidemark.create_head_login(login name, password text, heads name, author name, tables regclass[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  target regclass;
+BEGIN
+  BEGIN
+    IF to_regrole(heads) IS NULL THEN
+      EXECUTE format('CREATE ROLE %I NOLOGIN', heads);
+    END IF;
+  EXCEPTION WHEN duplicate_object OR unique_violation THEN
+    NULL; -- Another shard is in the same server.
+  END;
+  EXECUTE format('CREATE ROLE %I LOGIN PASSWORD %L IN ROLE %I; GRANT CONNECT ON DATABASE %I TO %1$I', login, password, heads, current_database());
+  FOREACH target IN ARRAY tables LOOP
+    EXECUTE format('GRANT SELECT, INSERT, UPDATE, DELETE, TRUNCATE ON %s TO %I; GRANT USAGE ON SCHEMA %s TO %2$I',
+                   target, login, (SELECT relnamespace::regnamespace FROM pg_class WHERE oid = target));
+  END LOOP;
+  IF author IS NOT NULL THEN
+    EXECUTE format('GRANT %I TO %I', author, login);
+  END IF;
+END $$;
+
+CREATE FUNCTION tidemark.try_head_login(remote regclass, heads name) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  detail text;
+BEGIN
+  EXECUTE format('SELECT FROM %s LIMIT 0', remote);
+EXCEPTION WHEN connection_exception THEN
+  GET STACKED DIAGNOSTICS detail = PG_EXCEPTION_DETAIL;
+  RAISE 'the head cannot log in. Admit +% in the shard''s pg_hba.conf, and promote again. %', heads, detail USING ERRCODE = '28000';
 END $$;

@@ -33,6 +33,11 @@ class HostileOwnerTest {
       CREATE TABLE ours (k int PRIMARY KEY REFERENCES t); INSERT INTO hers VALUES (1); INSERT INTO ours VALUES (1)
       """;
 
+  private static final String UNREFRESHED = "the rows of given.trusting_rows";
+
+  private static final String MISUSED_LOANS =
+      "SELECT to_regclass('given.taken_name') IS NOT NULL, has_table_privilege('public', 'keyed_high', 'DELETE')";
+
   @SideBySide
   @ParameterizedTest
   @CsvSource({"V15, 1", "V18, 2"})
@@ -40,7 +45,7 @@ class HostileOwnerTest {
     try (Postgres server = Servers.small(version);
         Site site = Site.start(new Site.Layout(shards, 1, shards - 1, false), Site::smallServer)) {
       Database source = server.createDatabase("source");
-      source.execute(SCHEMA[0], SCHEMA[1]);
+      source.execute(SCHEMA[0], SCHEMA[1], "CREATE TABLE untouched (k int PRIMARY KEY)");
       source.execute(shards == 1 ? FOREIGN_KEYS : "");
       try (Replication replication = Replication.between(source, site, same -> same)) {
         Database replica = replication.replica();
@@ -60,17 +65,36 @@ class HostileOwnerTest {
         assertThat(
                 replica.value("SELECT has_schema_privilege('mallory', 'given', 'USAGE, CREATE')"))
             .isEqualTo("f");
+        assertThat(replica.value(MISUSED_LOANS)).isEqualTo("f|f");
+        replica.execute("REFRESH MATERIALIZED VIEW given.trusting_rows");
         if (shards == 1) {
           assertThat(report.leftOut().stream().map(Report.LeftOut::what))
               .as(report::text)
-              .containsExactly("validating constraint ours_k_fkey on public.ours");
+              .containsExactly("validating constraint ours_k_fkey on public.ours", UNREFRESHED);
           replica.execute("ALTER TABLE ours VALIDATE CONSTRAINT ours_k_fkey");
           assertSameSchema(replica, source);
         } else {
-          assertThat(report.leftOut()).isEmpty();
+          assertThat(report.leftOut().stream().map(Report.LeftOut::what))
+              .as(report::text)
+              .containsExactly(UNREFRESHED);
+          assertShardsRunHerCodeWithoutOurRights(replica, site);
         }
       }
     }
+  }
+
+  private static void assertShardsRunHerCodeWithoutOurRights(Database head, Site site) {
+    head.execute(
+        "INSERT INTO t SELECT k, 'b', true FROM generate_series(60, 70) k; UPDATE t SET c = 'c'",
+        "INSERT INTO keyed VALUES (2), (12); INSERT INTO given.trusting VALUES (2), (3), (4)");
+    assertThat(refusal(head, "UPDATE t SET b = false")).isEqualTo("23514");
+    assertThat(
+            site.copiesOf(0)
+                .get(0)
+                .database()
+                .value(
+                    "SELECT count(*), bool_or(has_table_privilege(oid, 'untouched', 'SELECT')) FROM pg_roles WHERE rolname ~ '^tidemark_head_'"))
+        .isEqualTo("1|f");
   }
 
   @SideBySide

@@ -9,7 +9,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
-import tidemark.node.promote.convert.Definitions.Author;
 import tidemark.node.promote.convert.Definitions.Constraint;
 import tidemark.node.promote.convert.Definitions.Index;
 import tidemark.node.promote.convert.Definitions.Relation;
@@ -33,16 +32,16 @@ public final class Conversion {
   private final TableSteps tables;
   private final IndexSteps indexes;
 
-  public Conversion(Session session, Role role, Outline outline, Spread spread, Steps steps)
+  public Conversion(Session session, Role role, Outline outline, Spread spread, ShardLogins logins, Steps steps)
       throws SQLException {
     this.role = role;
     this.outline = outline;
     this.spread = spread;
     this.steps = steps;
-    rights = new OwnerRights(outline);
+    rights = new OwnerRights(outline, OwnerRights.trustedRoles(session));
     Home home =
         role == Role.HEAD
-            ? new ForeignTables(session, spread, rights)
+            ? new ForeignTables(session, spread, rights, logins)
             : new LocalTables(session, spread);
     tables = new TableSteps(outline, home, rights, steps);
     List<Index> wanted = outline.all(Index.class).stream().filter(i -> holds(i.owner())).toList();
@@ -133,7 +132,14 @@ public final class Conversion {
             case TUNING -> holds(statement.owner());
             default -> role != Role.SHARD;
           };
-      if (statement.stage() == stage && here) {
+      if (statement.stage() != stage || !here) {
+        continue;
+      }
+      if (stage == Stage.REFRESH && rights.usesOthersCode(statement.owner())) {
+        steps.leaveOut(
+            statement.subject(),
+            "refreshing it would run another role's code with Tidemark's rights; refresh it yourself if you trust that role");
+      } else {
         Phase phase = stage == Stage.REFRESH ? Phase.REFRESH : Phase.CONVERT;
         steps.add(phase, statement.subject(), withTheRightRole(statement));
       }
@@ -144,7 +150,8 @@ public final class Conversion {
     int object = statement.owner();
     String sql = statement.sql();
     return switch (statement.stage()) {
-      case FUNCTION, CODE, RULE -> rights.define(object, sql);
+      case FUNCTION, CODE -> rights.defineNew(object, sql);
+      case RULE -> rights.define(object, sql);
       case DEFAULT, TRIGGER, TUNING -> rights.alter(object, sql);
       case IDENTITY -> tables.alterColumns(object, sql);
       case OWNER -> rights.handOver(object, sql);
@@ -200,9 +207,9 @@ public final class Conversion {
 
   /** Validating a key plans a query of the table that it refers to, and so runs that one's code. */
   private void addForeignKey(Constraint key) {
-    boolean unsafe = !rights.hasOtherOwner(key.owner()) && rights.hasOtherOwner(key.referenced());
+    boolean unsafe = rights.usesOthersCode(key.referenced()) || (!rights.hasOtherOwner(key.owner()) && rights.hasOtherOwner(key.referenced()));
     boolean partitioned = outline.relation(key.owner()).filter(Relation::isPartitioned).isPresent();
-    String why = "it would run code of the referenced table's owner with Tidemark's rights";
+    String why = "it would run another role's code in the referenced table with Tidemark's rights";
     if (unsafe
         && (partitioned
             || outline.withDescendants(key.referenced()).stream()
@@ -229,10 +236,6 @@ public final class Conversion {
   }
 
   private void reportWhatCannotBe() {
-    if (role == Role.HEAD && !outline.all(Author.class).isEmpty()) {
-      steps.note(
-          "The shards run the checks and index expressions of their tables as Tidemark's user, whoever wrote them. Open the site only if you trust the owners of the source's objects.");
-    }
     outline
         .notReplicated()
         .forEach(table -> steps.leaveOut("table " + table.name(), "it was not replicated"));

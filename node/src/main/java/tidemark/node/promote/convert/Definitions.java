@@ -20,12 +20,17 @@ public record Definitions(List<Item> items) {
   }
 
   /**
-   * The role that owns an object, if it has less rights on the source than Tidemark.
+   * A role that has less rights on the source than Tidemark, and whose code an object may run.
    *
    * @param role not quoted
    * @param name the object's, without a function's arguments
+   * @param owns false if the object is another role's, and only uses this one's code
+   * @param target in that case, what follows {@code ALTER} to name the object
+   * @param owningRole the object's owner
    */
-  record Author(int owner, String role, String name) implements Item {}
+  record Author(
+      int owner, String role, String name, boolean owns, String target, String owningRole)
+      implements Item {}
 
   /** A plain or partitioned table. */
   record Relation(

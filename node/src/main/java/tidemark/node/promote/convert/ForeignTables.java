@@ -18,19 +18,17 @@ import tidemark.node.replica.layout.SafeDrop;
  * On a head, a table becomes a partitioned one, whose partitions are the shards' tables. One that
  * lives on a single shard is partitioned too, since a foreign table cannot have row security.
  */
-public final class ForeignTables implements Home {
+final class ForeignTables implements Home {
   private final Session session;
   private final Spread spread;
   private final OwnerRights rights;
+  private final ShardLogins logins;
 
-  ForeignTables(Session session, Spread spread, OwnerRights rights) {
+  ForeignTables(Session session, Spread spread, OwnerRights rights, ShardLogins logins) {
     this.session = session;
     this.spread = spread;
     this.rights = rights;
-  }
-
-  public static String server(int shard) {
-    return "shard_" + shard;
+    this.logins = logins;
   }
 
   @Override
@@ -68,7 +66,7 @@ public final class ForeignTables implements Home {
                   only.isPresent()
                       ? "DEFAULT"
                       : "FOR VALUES WITH (MODULUS %d, REMAINDER %d)".formatted(count, shard),
-                  server(shard),
+                  logins.serverFor(table, shard),
                   Sql.literal(table.schema()),
                   Sql.literal(table.name())));
     }

@@ -1,5 +1,8 @@
 package tidemark.node.promote.convert;
 
+import tidemark.node.postgres.Session;
+import java.util.Set;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,44 +18,83 @@ import tidemark.node.promote.convert.Definitions.Relation;
  * <p>PostgreSQL evaluates users' expressions in more places than can be listed: when it opens a
  * partitioned table, parses a literal of a domain's array, or merely looks at a check. So every
  * statement that has an expression, or alters a table that may have one, goes through here. See
- * {@code run_as} in {@code tools.sql}.
+ * {@code run-as.sql}.
+ *
+ * <p>An object whose owner has Tidemark's rights may still use a function or a domain of a role that
+ * does not. It is then <em>lent</em> to that role for each step.
  */
 final class OwnerRights {
   private final Outline outline;
-  private final Map<Integer, Author> authors;
+  private final Map<Integer, List<Author>> authors;
 
-  OwnerRights(Outline outline) {
+  /** {@code trusted} are the roles that have Tidemark's rights on this server anyway. */
+  OwnerRights(Outline outline, Set<String> trusted) {
     this.outline = outline;
     authors =
-        outline.all(Author.class).stream().collect(Collectors.toMap(Author::owner, each -> each));
+        outline.all(Author.class).stream()
+            .filter(author -> !trusted.contains(author.role()))
+            .collect(Collectors.groupingBy(Author::owner));
+  }
+
+  static Set<String> trustedRoles(Session session) throws SQLException {
+    return Set.copyOf(
+        session.texts("SELECT rolname FROM pg_roles WHERE pg_has_role(oid, current_user, 'USAGE')"));
+  }
+
+  /** The object's owner if she is not trusted, or else a role whose code it uses. */
+  private Optional<Author> author(int object) {
+    return authors.getOrDefault(object, List.of()).stream().findFirst();
+  }
+
+  /** Whether what PostgreSQL does as the object's owner may run a less privileged role's code. */
+  boolean usesOthersCode(int object) {
+    return author(object).filter(author -> !author.owns()).isPresent();
+  }
+
+  /** All the less privileged roles whose code a query or a write of the table may run, sorted. */
+  List<String> rolesWithCodeIn(int table) {
+    return Stream.concat(Stream.of(table), partitionedAbove(table))
+        .flatMap(id -> authors.getOrDefault(id, List.of()).stream())
+        .map(Author::role)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** The statement that records the roles which the steps will have to act as. */
   String register() {
     return "UPDATE tidemark.promotion SET authors = "
-        + array(authors.values().stream().map(Author::role).distinct().sorted());
+        + array(authors.values().stream().flatMap(List::stream).map(Author::role).distinct().sorted());
   }
 
-  /** Whether the table is trusted itself, but may have code from another role's table above it. */
+  /** Whether the table is trusted itself, but may run another role's code. */
   boolean inheritsCode(int table) {
-    return !authors.containsKey(table) && hasOtherOwner(table);
+    return author(table).filter(Author::owns).isEmpty() && hasOtherOwner(table);
   }
 
-  /** Whether a role without Tidemark's rights owns the object, or a table above or below it. */
+  /** Whether a role without Tidemark's rights has code in the object, or in a table above or below it. */
   boolean hasOtherOwner(int object) {
     return authorOf(object, outline.withDescendants(object)).isPresent();
   }
 
   /** For a statement that can do no harm as long as no other role's code exists. */
   String alter(int object, String sql) {
-    return wrap(object, outline.withDescendants(object), sql, "").orElse(sql);
+    return wrap(object, outline.withDescendants(object), sql, "")
+        .map(wrapped -> lend(object) + wrapped + takeBack(object))
+        .orElse(sql);
   }
 
   /**
    * For one that makes code which would run with its maker's rights. It is never run as Tidemark.
    */
   String define(int object, String sql) {
+    return lend(object) + defineNew(object, sql);
+  }
+
+  /** The same for one that creates the view or function. */
+  String defineNew(int object, String sql) {
     return wrap(object, outline.withDescendants(object), sql, ", code => true")
+        .map(wrapped -> wrapped + takeBack(object))
         .orElse("SELECT tidemark.run(" + Sql.literal(sql) + ")");
   }
 
@@ -75,7 +117,7 @@ final class OwnerRights {
    * For one that creates the table. It is Tidemark's afterwards, as the others are at that point.
    */
   String create(Relation table, String sql) {
-    return Optional.ofNullable(authors.get(table.owner()))
+    return author(table.owner())
         .map(
             author ->
                 "%s; ALTER TABLE %s OWNER TO CURRENT_USER"
@@ -85,9 +127,35 @@ final class OwnerRights {
 
   /** For {@code ALTER ... OWNER TO}, which needs the new owner to be allowed into the schema. */
   String handOver(int object, String sql) {
-    return Optional.ofNullable(authors.get(object))
+    return author(object)
+.filter(Author::owns)
         .map(author -> TableSteps.call("with_schemas", author.role(), nameOf(object), "", sql))
         .orElse(sql);
+  }
+
+  /** Tables are lent by {@code run_as} itself, with their partitions. */
+  private Optional<Author> borrower(int object) {
+    return author(object).filter(author -> !author.owns() && outline.relation(object).isEmpty());
+  }
+
+  private String lend(int object) {
+    return borrower(object)
+        .map(
+            author ->
+                TableSteps.call(
+                        "with_schemas",
+                        author.role(),
+                        author.name(),
+                        "",
+                        "ALTER %s OWNER TO %s".formatted(author.target(), Sql.name(author.role())))
+                    + "; ")
+        .orElse("");
+  }
+
+  private String takeBack(int object) {
+    return borrower(object)
+        .map(author -> "; ALTER %s OWNER TO %s".formatted(author.target(), author.owningRole()))
+        .orElse("");
   }
 
   private Optional<String> wrap(int object, List<Relation> tables, String sql, String options) {
@@ -105,9 +173,8 @@ final class OwnerRights {
     return Stream.of(
             Stream.of(object), tables.stream().map(Relation::owner), partitionedAbove(object))
         .flatMap(ids -> ids)
-        .filter(authors::containsKey)
-        .findFirst()
-        .map(authors::get);
+        .flatMap(id -> author(id).stream())
+        .findFirst();
   }
 
   /** PostgreSQL evaluates their partition keys when it works on the table. */
@@ -120,7 +187,7 @@ final class OwnerRights {
   }
 
   private String nameOf(int object) {
-    return outline.relation(object).map(Relation::name).orElseGet(() -> authors.get(object).name());
+    return outline.relation(object).map(Relation::name).orElseGet(() -> author(object).orElseThrow().name());
   }
 
   private static String array(Stream<String> texts) {

@@ -43,7 +43,7 @@ WITH locked AS MATERIALIZED (
   WHERE typnamespace IN (SELECT oid FROM space) AND y.oid NOT IN (SELECT oid FROM foreign_to_us)
     AND (typtype IN ('e', 'd', 'r') OR typtype = 'c' AND (SELECT relkind FROM pg_class WHERE oid = typrelid) = 'c')
 ), routine AS MATERIALIZED (
-  SELECT p.oid, prokind, proowner, proacl, prosqlbody IS NOT NULL AS parsed, prosecdef,
+  SELECT p.oid, prokind, proowner, proacl, prosqlbody IS NOT NULL AS parsed, pronargdefaults > 0 AS has_defaults, prosecdef,
          proleakproof OR prosupport::oid <> 0 OR prokind <> 'a' AND NOT (SELECT lanpltrusted FROM pg_language WHERE oid = prolang) AS by_superuser,
          format('%s.%I(%s)', pronamespace::regnamespace, proname, oidvectortypes(proargtypes)) AS name,
          format('%s.%I', pronamespace::regnamespace, proname) AS bare_name,
@@ -66,10 +66,26 @@ WITH locked AS MATERIALIZED (
                    acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner) FROM rel
   UNION ALL SELECT oid, word, word, name, typowner, typacl, acldefault('T', typowner) FROM typ
   UNION ALL SELECT oid, 'ROUTINE', 'ROUTINE', name, proowner, proacl, acldefault('f', proowner) FROM routine
+), object(catalog, id, role, name, word, signature, has_code, takes_code) AS MATERIALIZED (
+  SELECT 'pg_class'::regclass::oid, oid, relowner, name, word, name, relkind = 'v', true FROM rel
+  UNION ALL SELECT 'pg_type'::regclass, oid, typowner, name, word, name, oid IN (SELECT contypid FROM pg_constraint), true FROM typ
+  UNION ALL SELECT 'pg_proc'::regclass, oid, proowner, bare_name, 'ROUTINE', name, true, parsed OR has_defaults FROM routine WHERE NOT by_superuser
+), used_code AS (
+  -- Each object that may run a function, a view or a domain's check of a less privileged role, however indirectly.
+  WITH RECURSIVE reached(catalog, id, role) AS (
+    SELECT catalog, id, role FROM object WHERE has_code AND NOT pg_has_role(role, current_user, 'USAGE')
+    UNION
+    SELECT next.*, role FROM reached, LATERAL (
+      -- A promotion fires no trigger, and foreign keys are judged by the tables at their ends.
+      SELECT classid, objid FROM pg_depend WHERE refclassid = catalog AND refobjid = id AND (deptype = 'n' OR classid = 'pg_type'::regclass)
+        AND (classid <> 'pg_trigger'::regclass OR catalog = 'pg_type'::regclass) AND (classid <> 'pg_constraint'::regclass OR catalog <> 'pg_class'::regclass)
+      UNION ALL
+      SELECT refclassid, refobjid FROM pg_depend WHERE classid = catalog AND objid = id AND deptype IN ('a', 'i') OFFSET 0) next)
+  TABLE reached
 ), author AS (
-  SELECT * FROM (SELECT oid, relowner, name FROM rel UNION ALL SELECT oid, typowner, name FROM typ
-                 UNION ALL SELECT oid, proowner, bare_name FROM routine WHERE NOT by_superuser) objects(owner, role, name)
-  WHERE NOT pg_has_role(role, current_user, 'USAGE')
+  SELECT id AS owner, role, name, true AS owns, '' AS target, role AS owning_role FROM object WHERE NOT pg_has_role(role, current_user, 'USAGE')
+  UNION ALL
+  SELECT id, u.role, name, false, word || ' ' || signature, o.role FROM used_code u JOIN object o USING (catalog, id) WHERE u.role <> o.role AND takes_code
 ), printed_routine AS (
   -- Until its owner and its grants are right, a function does not get to lend anyone's rights.
   SELECT *, CASE WHEN needs_tables THEN 'CODE' ELSE 'FUNCTION' END AS stage,
@@ -235,7 +251,9 @@ WITH locked AS MATERIALIZED (
 )
 SELECT json_build_object(
   'busy', ARRAY(SELECT oid::int4 FROM busy WHERE oid IS NOT NULL),
-  'authors', ARRAY(SELECT json_build_object('owner', owner::int4, 'role', pg_get_userbyid(role), 'name', name) FROM author ORDER BY owner),
+  'authors', ARRAY(SELECT json_build_object('owner', owner::int4, 'role', pg_get_userbyid(role), 'name', name, 'owns', owns,
+                                            'target', target, 'owning_role', owning_role::regrole::text)
+                   FROM author ORDER BY owner, owns DESC, role),
   'relations', ARRAY(
     SELECT json_build_object('owner', oid::int4, 'name', name, 'unlogged', relpersistence = 'u',
       'columns', coalesce(columns, '[]'),
