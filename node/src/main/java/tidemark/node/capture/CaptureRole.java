@@ -1,5 +1,6 @@
 package tidemark.node.capture;
 
+import tidemark.node.promote.definitions.UnreadDdl;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import tidemark.node.Json;
@@ -98,7 +99,8 @@ public final class CaptureRole {
     setup.inForceFor(scope, coordinator);
     notes.copied();
     SequenceWatch.start(scope, config, setup.queues());
-    DefinitionWatch.start(scope, config, setup.queues());
+    UnreadDdl unreadDdl = new UnreadDdl(setup.slot().name());
+    DefinitionWatch.start(scope, config, setup.queues(), unreadDdl);
     Attempt attempt =
         new Attempt(
             scope,
@@ -111,7 +113,7 @@ public final class CaptureRole {
     // One capture of several knows only its own marks, and not the gate. So it releases the log
     // only
     // up to the consistent LSN, as it does when the queues have one copy.
-    new Reader(own, setup, attempt.pacer(), lineage, notes)
+    new Reader(own, setup, attempt.pacer(), lineage, notes, unreadDdl)
         .start(scope, config.queue().copies() > 1 && config.captures() == 1);
     // A leader that was replaced while it made a copy can wake up later, and still make its slot.
     scope.keepQuietly(

@@ -1,5 +1,6 @@
 package tidemark.node.capture;
 
+import tidemark.node.promote.definitions.UnreadDdl;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -41,6 +42,7 @@ final class Reader {
   private final Pacer pacer;
   private final Lineage lineage;
   private final Notes notes;
+  private final UnreadDdl unreadDdl;
   private final Complaint throttled = new Complaint(LOG);
   private final Complaint warnings = new Complaint(LOG);
   private volatile boolean wasThrottled;
@@ -52,12 +54,13 @@ final class Reader {
   private RowTranscoder transcoder = RowTranscoder.NONE;
   private long lastReleaseNanos = System.nanoTime();
 
-  Reader(Source source, Setup setup, Pacer pacer, Lineage lineage, Notes notes) {
+  Reader(Source source, Setup setup, Pacer pacer, Lineage lineage, Notes notes, UnreadDdl unreadDdl) {
     this.source = source;
     this.setup = setup;
     this.pacer = pacer;
     this.lineage = lineage;
     this.notes = notes;
+    this.unreadDdl = unreadDdl;
   }
 
   /**
@@ -130,9 +133,10 @@ final class Reader {
   /** Returns whether reading may go on at once. */
   private boolean feed(byte[] message, PgOutput decoder, Source.Stream stream, Release release)
       throws IOException, SQLException, InterruptedException {
+    Optional<Event> decoded = decoder.decode(message);
+    decoded.ifPresent(unreadDdl::see);
     Optional<Event> event =
-        decoder
-            .decode(message)
+        decoded
             .filter(stream::admits)
             .map(lineage::see)
             .map(transcoder::convertNotice);

@@ -88,6 +88,7 @@ record Chosen(Decision decision, List<Server> copies, Optional<Server> head, Lis
             : Instant.EPOCH.plus(decision.micros(), ChronoUnit.MICROS).toString(),
         basis.gate().equals(Lsn.ZERO) ? null : basis.gate().toString(),
         !basis.planned(),
+        front().session().holds("SELECT definitions_proven FROM tidemark.promotion"),
         front().uri().toString(),
         head.isEmpty() ? List.of() : uris(copies),
         uris(retired),

@@ -2,7 +2,7 @@
 -- alone. The columns from "decision" on are filled in as the promotion gets that far.
 CREATE TABLE tidemark.promotion (
   token text NOT NULL DEFAULT gen_random_uuid(), place text NOT NULL, basis text NOT NULL,
-  final_lsn pg_lsn, decision text, undone text, notes text, trusted bool, authors text[]);
+  final_lsn pg_lsn, decision text, undone text, notes text, trusted bool, definitions_proven bool, authors text[]);
 INSERT INTO tidemark.promotion (place, basis) VALUES ({place}, {basis});
 
 CREATE TABLE tidemark.promotion_step (

@@ -73,7 +73,7 @@ CREATE TABLE tidemark_data.inserted (_tm_to int8 NOT NULL, keys bytea NOT NULL) 
 ALTER TABLE tidemark_data.inserted ALTER keys SET STORAGE EXTERNAL;
 
 -- For promotion: the source's defaults, constraints, views and so on, as read from time to time (see DefinitionReading).
-CREATE TABLE tidemark.definitions (lsn int8 PRIMARY KEY, unchanged_until int8 NOT NULL, seen_micros int8 NOT NULL, body text NOT NULL);
+CREATE TABLE tidemark.definitions (lsn int8 PRIMARY KEY, unchanged_until int8 NOT NULL, seen_micros int8 NOT NULL, body text NOT NULL, missed_ddl int8 NOT NULL);
 
 -- For promotion too: where the source's sequences stood when its log had reached "lsn". At most one row.
 CREATE TABLE tidemark_data.sequences (one bool PRIMARY KEY DEFAULT true, lsn int8 NOT NULL, body text NOT NULL);

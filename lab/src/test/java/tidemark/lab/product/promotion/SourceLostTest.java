@@ -15,6 +15,7 @@ import static tidemark.lab.product.promotion.Promotions.promote;
 import static tidemark.lab.product.promotion.Promotions.runAhead;
 import static tidemark.lab.product.promotion.Promotions.trade;
 
+import org.junit.jupiter.api.Test;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -57,7 +58,7 @@ class SourceLostTest {
     source.execute(BIG);
     try (Pairing.Running running = pairing.start(source, Promotions::counterApart);
         Trading trading = trade(running.replication());
-        Connection blocker = holdCounterOnceDefinitionsAreRead(running.replication());
+        Connection blocker = holdCounter(running.replication().replica());
         Connection reader = running.replication().replica().connect();
         Statement oldSnapshot = reader.createStatement()) {
       Replication replication = running.replication();
@@ -83,6 +84,7 @@ class SourceLostTest {
       assertThat(blocker.isValid(0) || reader.isValid(0)).isFalse();
       assertThat(trading.assertStateAt(Lsn.parse(report.finalLsn()), replica))
           .isLessThan(trading.acknowledged());
+      assertThat(report.definitionsProven()).isTrue();
       assertThat(report.undone().toString()).contains("public.orders", "public.visits");
       assertThat(replica.value("SELECT count(*), max(v) FROM big")).isEqualTo("50000|1");
       assertSameSchema(replica, source);
@@ -91,13 +93,6 @@ class SourceLostTest {
           .isEqualTo("t|t");
       assertWritable(replica);
     }
-  }
-
-  private static Connection holdCounterOnceDefinitionsAreRead(Replication replication)
-      throws SQLException {
-    awaitDefinitions(replication, replication.replica());
-    replication.catchUp();
-    return holdCounter(replication.replica());
   }
 
   /** A query whose answer changes if the table is rewritten or scanned. */
@@ -202,6 +197,35 @@ class SourceLostTest {
         expected.execute("ALTER TABLE widened ALTER v TYPE varchar(20)");
         assertSameSchema(front, expected);
       }
+    }
+  }
+
+  /**
+   * A session that locks {@code pg_description} stands in
+   * for a source that is lost before they can be read again.
+   */
+  @SideBySide
+  @Test
+  void aRevocationOfTheLastMomentIsNeverMissedInSilence() throws SQLException {
+    try (Replication replication =
+            Replication.of("CREATE TABLE t (id int PRIMARY KEY); GRANT SELECT ON t TO PUBLIC");
+        Connection blocker = replication.source().connect();
+        Statement blocking = blocker.createStatement()) {
+      Database replica = replication.replica();
+      replication.catchUp();
+      awaitDefinitions(replication, replica);
+      blocking.execute("BEGIN; LOCK pg_description");
+      Lsn before = replication.sourceLsn();
+      replication.source().execute("REVOKE SELECT ON t FROM PUBLIC", "INSERT INTO t VALUES (1)");
+      eventually(() -> assertThat(replica.rows("TABLE t")).containsExactly("1"));
+      String missed = "SELECT '0/0'::pg_lsn + missed_ddl FROM tidemark.definitions WHERE missed_ddl > " + before.bits();
+      eventually(() -> assertThat(replica.rows(missed)).hasSize(1));
+      String commit = replica.value(missed);
+
+      Report report = promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
+
+      assertThat(report.definitionsProven()).isFalse();
+      assertThat(report.text()).contains("WARNING", "OUT OF DATE", "committed at LSN " + commit);
     }
   }
 

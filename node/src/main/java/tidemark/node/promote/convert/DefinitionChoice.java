@@ -73,19 +73,30 @@ public record DefinitionChoice(Outline outline, Certainty certainty, Optional<St
   }
 
   private static String caveat(DefinitionReading reading, Lsn finalLsn, List<String> mismatches) {
-    Lsn seenAt = reading.unchangedUntil().max(reading.lsn());
-    Instant seen = Instant.EPOCH.plus(reading.seenMicros(), ChronoUnit.MICROS);
-    String age =
-        finalLsn.covers(reading.lsn())
-            ? "were last seen on the source at %s (LSN %s). Changes to them after that are missing."
-                .formatted(seen, seenAt)
-            : "were read at LSN %s, above the final LSN. They may include changes from in between."
-                .formatted(reading.lsn());
-    return "Constraints, defaults, views, functions and grants "
-        + age
+    return "Constraints, defaults, views, functions, grants and row security "
+        + age(reading, finalLsn)
         + (mismatches.isEmpty()
             ? ""
             : " These tables differ from that reading, so check their definitions: %s."
                 .formatted(String.join(", ", mismatches)));
+  }
+
+  private static String age(DefinitionReading reading, Lsn finalLsn) {
+    if (!finalLsn.covers(reading.lsn())) {
+      return "were read at LSN %s, above the final LSN. They may include changes from in between."
+          .formatted(reading.lsn());
+    }
+    boolean outOfDate = reading.lacksDdlAt(finalLsn);
+    Lsn seenAt = reading.unchangedUntil().max(reading.lsn());
+    Instant seen = Instant.EPOCH.plus(reading.seenMicros(), ChronoUnit.MICROS);
+    return "were last seen on the source at %s (LSN %s). ".formatted(seen, seenAt)
+        + (outOfDate
+            ? "THEY ARE OUT OF DATE: they lack the DDL that was committed at LSN %s, and any after it."
+                .formatted(reading.missedDdl())
+            : "Changes to them after that, if there were any, are missing.")
+        + (reading.isExact()
+            ? ""
+            : " Tables were locked or altered during that reading, and may have older definitions still.")
+        + " Check privileges and policies before you let clients in.";
   }
 }

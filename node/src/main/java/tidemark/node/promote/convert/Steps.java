@@ -65,8 +65,8 @@ public final class Steps {
         """,
         Json.write(steps));
     session.call(
-        "UPDATE tidemark.promotion SET notes = ?, trusted = ?",
+        "UPDATE tidemark.promotion SET notes = ?, trusted = ?, definitions_proven = ?",
         Json.write(notes),
-        certainty != Certainty.UNKNOWN);
+        certainty != Certainty.UNKNOWN, constraintsAreProven());
   }
 }

@@ -29,12 +29,12 @@ public final class StoredDefinitions {
 
   /** The statement that adds a reading to a copy that is being built. */
   public static String insertion(DefinitionReading reading) {
-    return "INSERT INTO tidemark.definitions VALUES (%d, %d, %d, %s) ON CONFLICT DO NOTHING"
+    return "INSERT INTO tidemark.definitions VALUES (%d, %d, %d, %s, %d) ON CONFLICT DO NOTHING"
         .formatted(
             reading.lsn().bits(),
             reading.unchangedUntil().bits(),
             reading.seenMicros(),
-            Sql.literal(reading.body()));
+            Sql.literal(reading.body()), reading.missedDdl().bits());
   }
 
   /** Sends the body only if the copy lacks it. Changes nothing once these queues are fenced off. */
@@ -44,11 +44,12 @@ public final class StoredDefinitions {
     if (copy.holds("SELECT true FROM tidemark.definitions WHERE lsn = ?", lsn)) {
       copy.call(
           """
-          UPDATE tidemark.definitions SET unchanged_until = greatest(unchanged_until, ?), seen_micros = ?
+          UPDATE tidemark.definitions SET unchanged_until = greatest(unchanged_until, ?), seen_micros = ?, missed_ddl = ?
           FROM tidemark_data.setup WHERE queues = ? AND lsn = ?
           """,
           until,
           reading.seenMicros(),
+          reading.missedDdl().bits(),
           queues,
           lsn);
     } else if (copy.holds("SELECT queues = ? FROM tidemark_data.setup", queues)) {
@@ -60,13 +61,13 @@ public final class StoredDefinitions {
   public List<DefinitionReading> around(Lsn lsn) throws SQLException {
     return copy.list(
         """
-        SELECT lsn, unchanged_until, seen_micros, body FROM tidemark.definitions
+        SELECT lsn, unchanged_until, seen_micros, body, missed_ddl FROM tidemark.definitions
         WHERE lsn IN (SELECT max(lsn) FROM tidemark.definitions WHERE lsn <= ?
                       UNION SELECT min(lsn) FROM tidemark.definitions WHERE lsn > ?) ORDER BY lsn
         """,
         row ->
             new DefinitionReading(
-                new Lsn(row.getLong(1)), new Lsn(row.getLong(2)), row.getLong(3), row.getString(4)),
+                new Lsn(row.getLong(1)), new Lsn(row.getLong(2)), row.getLong(3), row.getString(4), new Lsn(row.getLong(5))),
         lsn.bits(),
         lsn.bits());
   }

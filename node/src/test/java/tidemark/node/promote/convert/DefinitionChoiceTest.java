@@ -31,6 +31,20 @@ class DefinitionChoiceTest {
   }
 
   @Test
+  void ddlThatAReadingLacksCountsFromItsCommitOn() {
+    // It was committed at 18, but not yet visible when the catalogs were looked at.
+    DefinitionReading reading =
+        new DefinitionReading(
+            new Lsn(10), new Lsn(20), 0, reading(10, 20, "t").body(), new Lsn(18));
+    assertThat(choose(17, 5, reading).certainty()).isEqualTo(Certainty.EXACT);
+    assertThat(choose(18, 5, reading).certainty()).isEqualTo(Certainty.SAME_TABLES);
+    assertThat(choose(18, 5, reading).caveat().orElseThrow()).contains("OUT OF DATE", "0/12");
+    assertThat(choose(25, 5, reading(10, 20, "t")).caveat().orElseThrow())
+        .doesNotContain("OUT OF DATE", "were locked");
+    assertThat(choose(25, 5, reading(10, 0, "t")).caveat().orElseThrow()).contains("were locked");
+  }
+
+  @Test
   void betweenTwoReadingsTheTablesDecide() {
     assertThat(choose(25, 5, reading(10, 20, "t"), reading(30, 40, "later")).caveat().orElseThrow())
         .contains("last seen");
