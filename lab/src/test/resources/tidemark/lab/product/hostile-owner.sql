@@ -72,7 +72,6 @@ CREATE INDEX ON given.trusting (k) WHERE trap() OR k > 0;
 CREATE VIEW given.trusting_view AS SELECT '{1}'::checked[] AS parsed;
 CREATE DOMAIN given.trusting_domain AS int CHECK (cardinality('{1}'::checked[]) > 0);
 CREATE FUNCTION given.trusting_function() RETURNS int RETURN cardinality('{1}'::checked[]);
-CREATE MATERIALIZED VIEW given.trusting_rows AS SELECT trap();
 
 -- then what only a promotion makes.
 SET ROLE mallory;

@@ -32,4 +32,4 @@ FROM rel JOIN pg_sequence ON seqrelid = rel.oid
 UNION ALL
 SELECT p::text FROM pg_policies p
 UNION ALL
-SELECT pg_get_statisticsobjdef(oid) FROM pg_statistic_ext
+SELECT pg_get_statisticsobjdef(oid) FROM pg_statistic_ext WHERE stxrelid IN (SELECT oid FROM rel)

@@ -56,7 +56,7 @@ class HostileOwnerTest {
         source.execute("ALTER TABLE literals ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY");
         assertThat(finish(replication.cluster().command("verify"), 0)).contains("No difference");
         assertThat(replication.run().log()).doesNotContain("sprung");
-        source.execute(SCHEMA[2]);
+        source.execute(SCHEMA[2], "CREATE MATERIALIZED VIEW given.trusting_rows AS SELECT trap()");
 
         Report report = promote(replication.cluster());
 
