@@ -39,5 +39,19 @@ At a fixed half second that fingerprint would have cost the source a tenth of a 
 
 Beside the polling, four sessions ran 4,867 statements in 40 s, four in five of them DDL, on 100 tables and their views with `lock_timeout = 100ms`. None failed.
 
+## Reading when the DDL is decoded
+With polling alone, a `REVOKE` could be 5 s old and still unread, and the report read the same whether or not there had been one. Now the event trigger writes an empty message
+for every DDL command. When capture decodes its commit, it reads the definitions at once, and tells the copies the LSN of the first commit that their reading lacks.
+
+| Option | Against |
+|---|---|
+| Hold back the consistent LSN until the reading is stored | A reading shows the catalogs now, and not at that LSN, and a locked table would hold up all others |
+| Send each such commit through the queues as a revision | Every `GRANT` would be a barrier on all channels |
+| Take the absence of a message as proof | `REASSIGN OWNED` and a disabled trigger write none |
+| **Use the message to read sooner, and to prove that something is missing** | A window remains, so a test that needs proven definitions still has to wait for them |
+
+The message also narrows a hole in the proof. A `GRANT` takes no exclusive lock, so a look between its commit record and its becoming visible passed for "unchanged".
+A decoded commit now counts as unread until a look has begun after its transaction ended.
+
 ## Left open
 A partition that was created after the last reading has no known bound. Its parent is left out, and the partitions stay as plain tables.

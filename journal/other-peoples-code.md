@@ -44,5 +44,25 @@ the refresh of a one-row view that belongs to the owner. Even that lets her crea
 A role that cannot act as the owners could refuse to promote, but that is the wrong answer on the day of a disaster. It makes the tables, leaves users' code
 out, and says what to grant. A second run adds the rest.
 
+## On promoted shards
+A shard runs a table's checks and index expressions as whoever is connected, and the head connected as Tidemark's user.
+
+| Option | Against |
+|---|---|
+| `options '-c role=...'` on the foreign server | Her function can set it back |
+| Keep users' code off the shards | Checks would become triggers on the head, and partition keys, generated columns and unique indexes with her functions would each need a substitute |
+| One role without rights for all tables | Her code could read and write everyone's tables |
+| **A login for each set of roles that have code in a table** | `pg_hba.conf` has to admit it, and a transaction over two owners' tables uses two connections |
+
+If the login is refused, the tables are unreachable and the report says why. Falling back on Tidemark's user would reopen the hole unnoticed.
+
+## A superuser's objects, and what is lent
+`definitions.sql` follows `pg_depend` from each ordinary role's functions, views and domains to all that uses them. Such an object is lent to that role for its steps.
+Leaving it out would have cost a promoted database its indexes and checks.
+
+A role's code could use what a step lends it, for instance to take a name in a schema where it may not create anything. Comparing the role's objects before and after each step
+would take time in proportion to the schema, and would miss a `GRANT`. An event trigger that exists only inside the step counts the DDL commands in progress, and refuses one that
+starts inside another.
+
 ## Left open
 See [security](../docs/security.md#other-peoples-code).

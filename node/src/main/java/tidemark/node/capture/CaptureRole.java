@@ -1,6 +1,5 @@
 package tidemark.node.capture;
 
-import tidemark.node.promote.definitions.UnreadDdl;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import tidemark.node.Json;
@@ -14,6 +13,7 @@ import tidemark.node.config.Config;
 import tidemark.node.config.Member;
 import tidemark.node.config.Selection;
 import tidemark.node.promote.definitions.DefinitionWatch;
+import tidemark.node.promote.definitions.UnreadDdl;
 import tidemark.node.promote.sequence.SequenceWatch;
 import tidemark.node.queue.Ledgers;
 import tidemark.node.queue.QueueReader;

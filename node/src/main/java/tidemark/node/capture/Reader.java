@@ -1,6 +1,5 @@
 package tidemark.node.capture;
 
-import tidemark.node.promote.definitions.UnreadDdl;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -23,6 +22,7 @@ import tidemark.node.cluster.Notes;
 import tidemark.node.config.ConfigException;
 import tidemark.node.postgres.CopyDataReader;
 import tidemark.node.postgres.Database;
+import tidemark.node.promote.definitions.UnreadDdl;
 import tidemark.node.setup.Setup;
 import tidemark.node.source.Source;
 import tidemark.node.task.Retry;
@@ -54,7 +54,8 @@ final class Reader {
   private RowTranscoder transcoder = RowTranscoder.NONE;
   private long lastReleaseNanos = System.nanoTime();
 
-  Reader(Source source, Setup setup, Pacer pacer, Lineage lineage, Notes notes, UnreadDdl unreadDdl) {
+  Reader(
+      Source source, Setup setup, Pacer pacer, Lineage lineage, Notes notes, UnreadDdl unreadDdl) {
     this.source = source;
     this.setup = setup;
     this.pacer = pacer;
@@ -136,10 +137,7 @@ final class Reader {
     Optional<Event> decoded = decoder.decode(message);
     decoded.ifPresent(unreadDdl::see);
     Optional<Event> event =
-        decoded
-            .filter(stream::admits)
-            .map(lineage::see)
-            .map(transcoder::convertNotice);
+        decoded.filter(stream::admits).map(lineage::see).map(transcoder::convertNotice);
     boolean free = true;
     if (message.length >= LargeValue.LEAST_BYTES / transcoder.maxGrowth()
         && event.orElse(null) instanceof Event.Row row) {

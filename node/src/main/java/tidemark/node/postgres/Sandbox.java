@@ -7,8 +7,8 @@ import java.util.List;
 /**
  * Reads a table without lending Tidemark's rights to its owner. PostgreSQL calls the functions in a
  * table's index expressions whenever it plans a query of it, as whoever asks, and the owner can add
- * such an index at any moment. So a sandbox goes by who owns the table. Its indexes matter only if that
- * role is trusted, and has used another role's function.
+ * such an index at any moment. So a sandbox goes by who owns the table. Its indexes matter only if
+ * that role is trusted, and has used another role's function.
  */
 public sealed interface Sandbox permits Sandbox.Direct, ConfinedSandbox {
   /**

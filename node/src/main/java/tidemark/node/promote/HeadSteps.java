@@ -1,13 +1,13 @@
 package tidemark.node.promote;
 
-import java.util.ArrayList;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Sql;
-import tidemark.node.promote.convert.ShardLogins;
 import tidemark.node.promote.convert.Phase;
+import tidemark.node.promote.convert.ShardLogins;
 import tidemark.node.promote.convert.Steps;
 import tidemark.node.replica.head.ForeignServer;
 

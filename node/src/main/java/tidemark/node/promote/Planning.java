@@ -1,9 +1,8 @@
 package tidemark.node.promote;
 
-import tidemark.node.promote.convert.ShardLogins;
-import java.util.ArrayList;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import tidemark.core.log.Lsn;
 import tidemark.core.routing.Plan;
@@ -18,6 +17,7 @@ import tidemark.node.promote.convert.DefinitionChoice;
 import tidemark.node.promote.convert.Outline;
 import tidemark.node.promote.convert.Phase;
 import tidemark.node.promote.convert.Role;
+import tidemark.node.promote.convert.ShardLogins;
 import tidemark.node.promote.convert.Spread;
 import tidemark.node.promote.convert.Steps;
 import tidemark.node.promote.definitions.StoredDefinitions;
@@ -104,7 +104,8 @@ final class Planning {
     return new HeadLayout(site, setup.plan(), setup.id(), setup.queues(), Duration.ZERO);
   }
 
-  private Steps plan(Server server, DefinitionChoice definitions, Plan plan, ShardLogins logins) throws SQLException {
+  private Steps plan(Server server, DefinitionChoice definitions, Plan plan, ShardLogins logins)
+      throws SQLException {
     Outline outline = definitions.outline();
     Role role = chosen.decision().roles().get(server.token());
     Steps steps = new Steps(definitions.certainty());

@@ -1,6 +1,5 @@
 package tidemark.node.promote;
 
-import tidemark.node.promote.convert.ShardLogins;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.promote.convert.Phase;
+import tidemark.node.promote.convert.ShardLogins;
 import tidemark.node.replica.head.ForeignServer;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Task;

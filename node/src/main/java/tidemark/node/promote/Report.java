@@ -11,8 +11,8 @@ import java.util.stream.Collectors;
  * The outcome of a promotion. It is written as JSON, so what is absent is null.
  *
  * @param finalTime the source's time at the final LSN, or shortly before
- * @param definitionsProven whether constraints, grants, policies and the like are proven to be those
- *     of the final LSN. If not, a note says how old they are.
+ * @param definitionsProven whether constraints, grants, policies and the like are proven to be
+ *     those of the final LSN. If not, a note says how old they are.
  * @param undone the changes above the final LSN that had been applied, and were taken back
  * @param leftOut the source's definitions that the promoted database does not have
  * @param seconds how long each part took; the conversion, from the fence until tables were
@@ -45,7 +45,8 @@ public record Report(
             ? "Whatever the source committed above that LSN is left out."
             : "It has all that the source committed.");
     if (!definitionsProven) {
-      lines.add("WARNING: its constraints, grants and policies may not be those of that LSN; see below.");
+      lines.add(
+          "WARNING: its constraints, grants and policies may not be those of that LSN; see below.");
     }
     lines.add("Write to " + writeTo + ".");
     shards.forEach(shard -> lines.add("Shard: " + shard));

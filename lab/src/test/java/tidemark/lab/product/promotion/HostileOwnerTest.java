@@ -2,6 +2,7 @@ package tidemark.lab.product.promotion;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.lab.product.fixture.Commands.finish;
+import static tidemark.lab.product.fixture.Replication.eventually;
 import static tidemark.lab.product.fixture.Replication.refusal;
 import static tidemark.lab.product.promotion.Promotions.assertSameSchema;
 import static tidemark.lab.product.promotion.Promotions.awaitDefinitions;
@@ -20,6 +21,7 @@ import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.node.config.Selection;
+import tidemark.node.postgres.Sql;
 import tidemark.node.promote.Report;
 import tidemark.node.source.footprint.Delegation;
 
@@ -57,6 +59,12 @@ class HostileOwnerTest {
         assertThat(finish(replication.cluster().command("verify"), 0)).contains("No difference");
         assertThat(replication.run().log()).doesNotContain("sprung");
         source.execute(SCHEMA[2], "CREATE MATERIALIZED VIEW given.trusting_rows AS SELECT trap()");
+        if (shards > 1) {
+          admitHeadLogins(site, "reject");
+          assertThat(promote(replication.cluster()).text())
+              .contains("access to the tables of mallory on shard 0", "Admit +tidemark_heads");
+          admitHeadLogins(site, "scram-sha-256");
+        }
 
         Report report = promote(replication.cluster());
 
@@ -81,6 +89,18 @@ class HostileOwnerTest {
         }
       }
     }
+  }
+
+  private static void admitHeadLogins(Site site, String method) {
+    Database shard = site.copiesOf(0).get(0).database();
+    String loaded = shard.value("SELECT pg_conf_load_time()");
+    shard.execute(
+        """
+        COPY (VALUES ('local all all trust'), ('host all postgres all trust'), ('host all +tidemark_heads all %s')) TO %s;
+        SELECT pg_reload_conf()
+        """
+            .formatted(method, Sql.literal(shard.value("SHOW hba_file"))));
+    eventually(() -> assertThat(shard.value("SELECT pg_conf_load_time()")).isNotEqualTo(loaded));
   }
 
   private static void assertShardsRunHerCodeWithoutOurRights(Database head, Site site) {

@@ -15,12 +15,12 @@ import static tidemark.lab.product.promotion.Promotions.promote;
 import static tidemark.lab.product.promotion.Promotions.runAhead;
 import static tidemark.lab.product.promotion.Promotions.trade;
 
-import org.junit.jupiter.api.Test;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -201,8 +201,8 @@ class SourceLostTest {
   }
 
   /**
-   * A session that locks {@code pg_description} stands in
-   * for a source that is lost before they can be read again.
+   * A session that locks {@code pg_description} stands in for a source that is lost before they can
+   * be read again.
    */
   @SideBySide
   @Test
@@ -218,7 +218,9 @@ class SourceLostTest {
       Lsn before = replication.sourceLsn();
       replication.source().execute("REVOKE SELECT ON t FROM PUBLIC", "INSERT INTO t VALUES (1)");
       eventually(() -> assertThat(replica.rows("TABLE t")).containsExactly("1"));
-      String missed = "SELECT '0/0'::pg_lsn + missed_ddl FROM tidemark.definitions WHERE missed_ddl > " + before.bits();
+      String missed =
+          "SELECT '0/0'::pg_lsn + missed_ddl FROM tidemark.definitions WHERE missed_ddl > "
+              + before.bits();
       eventually(() -> assertThat(replica.rows(missed)).hasSize(1));
       String commit = replica.value(missed);
 

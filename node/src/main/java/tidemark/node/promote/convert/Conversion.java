@@ -32,7 +32,8 @@ public final class Conversion {
   private final TableSteps tables;
   private final IndexSteps indexes;
 
-  public Conversion(Session session, Role role, Outline outline, Spread spread, ShardLogins logins, Steps steps)
+  public Conversion(
+      Session session, Role role, Outline outline, Spread spread, ShardLogins logins, Steps steps)
       throws SQLException {
     this.role = role;
     this.outline = outline;
@@ -207,7 +208,9 @@ public final class Conversion {
 
   /** Validating a key plans a query of the table that it refers to, and so runs that one's code. */
   private void addForeignKey(Constraint key) {
-    boolean unsafe = rights.usesOthersCode(key.referenced()) || (!rights.hasOtherOwner(key.owner()) && rights.hasOtherOwner(key.referenced()));
+    boolean unsafe =
+        rights.usesOthersCode(key.referenced())
+            || (!rights.hasOtherOwner(key.owner()) && rights.hasOtherOwner(key.referenced()));
     boolean partitioned = outline.relation(key.owner()).filter(Relation::isPartitioned).isPresent();
     String why = "it would run another role's code in the referenced table with Tidemark's rights";
     if (unsafe

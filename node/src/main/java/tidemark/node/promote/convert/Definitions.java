@@ -28,8 +28,7 @@ public record Definitions(List<Item> items) {
    * @param target in that case, what follows {@code ALTER} to name the object
    * @param owningRole the object's owner
    */
-  record Author(
-      int owner, String role, String name, boolean owns, String target, String owningRole)
+  record Author(int owner, String role, String name, boolean owns, String target, String owningRole)
       implements Item {}
 
   /** A plain or partitioned table. */

@@ -1,13 +1,13 @@
 package tidemark.node.promote.convert;
 
-import tidemark.node.postgres.Session;
-import java.util.Set;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.promote.convert.Definitions.Author;
 import tidemark.node.promote.convert.Definitions.Relation;
@@ -20,8 +20,8 @@ import tidemark.node.promote.convert.Definitions.Relation;
  * statement that has an expression, or alters a table that may have one, goes through here. See
  * {@code run-as.sql}.
  *
- * <p>An object whose owner has Tidemark's rights may still use a function or a domain of a role that
- * does not. It is then <em>lent</em> to that role for each step.
+ * <p>An object whose owner has Tidemark's rights may still use a function or a domain of a role
+ * that does not. It is then <em>lent</em> to that role for each step.
  */
 final class OwnerRights {
   private final Outline outline;
@@ -38,7 +38,8 @@ final class OwnerRights {
 
   static Set<String> trustedRoles(Session session) throws SQLException {
     return Set.copyOf(
-        session.texts("SELECT rolname FROM pg_roles WHERE pg_has_role(oid, current_user, 'USAGE')"));
+        session.texts(
+            "SELECT rolname FROM pg_roles WHERE pg_has_role(oid, current_user, 'USAGE')"));
   }
 
   /** The object's owner if she is not trusted, or else a role whose code it uses. */
@@ -64,7 +65,8 @@ final class OwnerRights {
   /** The statement that records the roles which the steps will have to act as. */
   String register() {
     return "UPDATE tidemark.promotion SET authors = "
-        + array(authors.values().stream().flatMap(List::stream).map(Author::role).distinct().sorted());
+        + array(
+            authors.values().stream().flatMap(List::stream).map(Author::role).distinct().sorted());
   }
 
   /** Whether the table is trusted itself, but may run another role's code. */
@@ -72,7 +74,10 @@ final class OwnerRights {
     return author(table).filter(Author::owns).isEmpty() && hasOtherOwner(table);
   }
 
-  /** Whether a role without Tidemark's rights has code in the object, or in a table above or below it. */
+  /**
+   * Whether a role without Tidemark's rights has code in the object, or in a table above or below
+   * it.
+   */
   boolean hasOtherOwner(int object) {
     return authorOf(object, outline.withDescendants(object)).isPresent();
   }
@@ -128,7 +133,7 @@ final class OwnerRights {
   /** For {@code ALTER ... OWNER TO}, which needs the new owner to be allowed into the schema. */
   String handOver(int object, String sql) {
     return author(object)
-.filter(Author::owns)
+        .filter(Author::owns)
         .map(author -> TableSteps.call("with_schemas", author.role(), nameOf(object), "", sql))
         .orElse(sql);
   }
@@ -187,7 +192,10 @@ final class OwnerRights {
   }
 
   private String nameOf(int object) {
-    return outline.relation(object).map(Relation::name).orElseGet(() -> author(object).orElseThrow().name());
+    return outline
+        .relation(object)
+        .map(Relation::name)
+        .orElseGet(() -> author(object).orElseThrow().name());
   }
 
   private static String array(Stream<String> texts) {

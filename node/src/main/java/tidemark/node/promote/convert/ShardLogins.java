@@ -21,8 +21,8 @@ import tidemark.node.replica.layout.Layout;
  *
  * <p>A shard runs a table's checks and index expressions as whoever is connected, and such code can
  * undo a {@code SET ROLE}. So a table that may have a less privileged role's code is never reached
- * as Tidemark's user. Tables with code of the same roles, their <em>authors</em>, share a login that
- * may read and write those tables only.
+ * as Tidemark's user. Tables with code of the same roles, their <em>authors</em>, share a login
+ * that may read and write those tables only.
  */
 public final class ShardLogins {
   /** All the logins are members of this role, so that {@code pg_hba.conf} can name them. */

@@ -67,6 +67,7 @@ public final class Steps {
     session.call(
         "UPDATE tidemark.promotion SET notes = ?, trusted = ?, definitions_proven = ?",
         Json.write(notes),
-        certainty != Certainty.UNKNOWN, constraintsAreProven());
+        certainty != Certainty.UNKNOWN,
+        constraintsAreProven());
   }
 }

@@ -1,8 +1,8 @@
 package tidemark.node.promote.definitions;
 
-import java.util.List;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
@@ -28,7 +28,9 @@ public final class DefinitionWatch {
   /** However much DDL there is, reading takes at most a tenth of a core on the source. */
   private static final int REST_PER_WORK_AFTER_DDL = 9;
 
-  /** A commit is in the WAL before others can see it. Its transaction keeps this lock until then. */
+  /**
+   * A commit is in the WAL before others can see it. Its transaction keeps this lock until then.
+   */
   private static final String ANY_STILL_COMMITTING =
       "SELECT EXISTS (SELECT FROM pg_locks WHERE transactionid::text = ANY (?::text[]))";
 
@@ -81,7 +83,8 @@ public final class DefinitionWatch {
   }
 
   private void rest(long workedMillis) throws InterruptedException {
-    long longest = Math.max(READ_MILLIS, Math.min(LONGEST_REST_MILLIS, REST_PER_WORK * workedMillis));
+    long longest =
+        Math.max(READ_MILLIS, Math.min(LONGEST_REST_MILLIS, REST_PER_WORK * workedMillis));
     long rested = Math.min(longest, REST_PER_WORK_AFTER_DDL * workedMillis);
     Thread.sleep(rested);
     for (; rested < longest && unread.all().isEmpty(); rested += POLL_MILLIS) {
@@ -93,7 +96,8 @@ public final class DefinitionWatch {
     copy.execute("SET lock_timeout = '100ms'; SET synchronous_commit = off");
     StoredDefinitions stored = new StoredDefinitions(copy);
     for (Optional<DefinitionReading> written = Optional.empty(); ; Thread.sleep(POLL_MILLIS)) {
-      Optional<DefinitionReading> reading = latest.map(each -> each.withMissedDdl(unread.firstAbove(each.lsn())));
+      Optional<DefinitionReading> reading =
+          latest.map(each -> each.withMissedDdl(unread.firstAbove(each.lsn())));
       if (!reading.equals(written)) {
         stored.store(reading.orElseThrow(), queues);
         written = reading;

@@ -34,7 +34,8 @@ public final class StoredDefinitions {
             reading.lsn().bits(),
             reading.unchangedUntil().bits(),
             reading.seenMicros(),
-            Sql.literal(reading.body()), reading.missedDdl().bits());
+            Sql.literal(reading.body()),
+            reading.missedDdl().bits());
   }
 
   /** Sends the body only if the copy lacks it. Changes nothing once these queues are fenced off. */
@@ -67,7 +68,11 @@ public final class StoredDefinitions {
         """,
         row ->
             new DefinitionReading(
-                new Lsn(row.getLong(1)), new Lsn(row.getLong(2)), row.getLong(3), row.getString(4), new Lsn(row.getLong(5))),
+                new Lsn(row.getLong(1)),
+                new Lsn(row.getLong(2)),
+                row.getLong(3),
+                row.getString(4),
+                new Lsn(row.getLong(5))),
         lsn.bits(),
         lsn.bits());
   }
