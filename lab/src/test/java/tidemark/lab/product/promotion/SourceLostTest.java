@@ -58,7 +58,7 @@ class SourceLostTest {
     source.execute(BIG);
     try (Pairing.Running running = pairing.start(source, Promotions::counterApart);
         Trading trading = trade(running.replication());
-        Connection blocker = holdCounter(running.replication().replica());
+        Connection blocker = holdCounterOnceDefinitionsAreRead(running.replication());
         Connection reader = running.replication().replica().connect();
         Statement oldSnapshot = reader.createStatement()) {
       Replication replication = running.replication();
@@ -93,6 +93,14 @@ class SourceLostTest {
           .isEqualTo("t|t");
       assertWritable(replica);
     }
+  }
+
+  /** The proof that spares the scan needs one look below the final LSN, and one above it. */
+  private static Connection holdCounterOnceDefinitionsAreRead(Replication replication)
+      throws SQLException {
+    awaitDefinitions(replication, replication.replica());
+    replication.catchUp();
+    return holdCounter(replication.replica());
   }
 
   /** A query whose answer changes if the table is rewritten or scanned. */
@@ -190,6 +198,7 @@ class SourceLostTest {
         Report report = promote(replication.cluster(), "--source-lost", "--replica=" + front.uri());
 
         assertThat(report.leftOut()).isEmpty();
+        assertThat(report.text()).doesNotContain("OUT OF DATE");
         assertThat(report.notes()).anyMatch(note -> note.contains("widened_low.v keeps the type"));
       }
       assertTakenBack(front, expected);
