@@ -88,6 +88,18 @@ Where the goal for the load is missed:
 
 A session's first DDL pays for compiling the trigger's functions and planning their queries; planning the description alone takes 4.6 ms. What was tried:
 index probes in place of joins, a second plan that leaves out all that only rare columns need, and a start trigger that looks at the text before it calls anything.
+No trigger that describes a table in PL/pgSQL is likely to meet the goal there. In the processor time of a session's first `ALTER TABLE` (medians of 20),
+an empty trigger adds 2.0 ms, one that logs only the table's OID 2.2 ms, and one that logs its bare columns, indexes and parents 4.8 ms. The last has no signature,
+savepoint, publication or type yet. Tidemark's added 22 ms in that run, spread over a dozen statements, of which the description is half.
+
+Three ways to learn the savepoint without `pg_lock_status()` were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| `INSERT ... RETURNING xmin` into a table of Tidemark's | The lock on that table lasts until commit, so a database-wide `VACUUM FULL` and users' DDL would wait for each other |
+| The newest `xmin` among the table's catalog rows | A command that only deletes rows (`DROP CONSTRAINT`, `NO INHERIT`) would get an earlier savepoint, and its description would survive a rollback |
+| Any transaction id that is at least the savepoint's | Enough for rollbacks that PostgreSQL reports, but [silent ones](silent-rollbacks.md) are found by asking for that very id's status |
+
 Of what is left in a load, `CREATE TABLE` and `ADD PRIMARY KEY` are nearly half: each changes the replica identity, and the first also a publication.
 
 **The replica is much slower than the source at DDL,** about 30 ms for each statement. It had the load above 58 s after the source, on 4 cores, and 70 s after when it was one transaction.
