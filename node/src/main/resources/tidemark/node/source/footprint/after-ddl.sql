@@ -11,6 +11,7 @@ DECLARE
   _dropped_types oid[];
   _dropped_schemas oid[];
   _publication boolean;  -- It altered or dropped a publication as a whole.
+  _other_objects boolean; -- It names something other than a table, a column or a schema.
   _examined oid[];
   _exclusive oid[];
   _savepoint int8;
@@ -31,10 +32,8 @@ BEGIN
     IF tg_tag = 'ALTER TABLE' AND tg_event <> 'sql_drop' AND current_setting('{name}.suspended', true) <> '' THEN
       PERFORM {name}.resume_publishing();
     END IF;
-    IF tg_event = 'sql_drop' OR tg_tag ^@ 'ALTER' OR tg_tag = 'CREATE FUNCTION' THEN
-      PERFORM {name}.report_objects(tg_event, tg_tag);
-    END IF;
     IF tg_event = 'sql_drop' THEN
+      PERFORM {name}.report_objects(tg_event, tg_tag);
       SELECT CASE WHEN tg_tag <> 'ALTER TABLE' AND bool_or(object_type IN ('index', 'table column') AND (original OR normal)
                                                            OR object_type = 'composite type column' AND NOT _fresh
                                                            OR object_type = 'publication relation' AND tg_tag = 'ALTER PUBLICATION')
@@ -55,13 +54,17 @@ BEGIN
              array_agg(objid) FILTER (WHERE object_type IN ('type', 'collation') AND command_tag ^@ 'ALTER'),
              array_agg(oid) FILTER (WHERE relkind IN ('c', 'v', 'm') AND command_tag IN ('ALTER TYPE', 'ALTER TABLE', 'ALTER VIEW', 'CREATE VIEW')),
              array_agg(objid) FILTER (WHERE object_type = 'schema'),
-             bool_or(object_type = 'publication')
-      INTO _named, _types, _row_types, _schemas, _publication
+             bool_or(object_type = 'publication'),
+             bool_or(objsubid = 0 AND object_type NOT IN ('table', 'schema'))
+      INTO _named, _types, _row_types, _schemas, _publication, _other_objects
       FROM pg_event_trigger_ddl_commands() LEFT JOIN LATERAL (
         SELECT oid, relkind, relhassubclass FROM pg_class
         WHERE classid = 'pg_class'::regclass AND oid = coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = objid LIMIT 1), objid)
         LIMIT 1) c ON true
       WHERE schema_name IS DISTINCT FROM 'pg_temp' AND command_tag NOT IN ('COMMENT', 'SECURITY LABEL');
+      IF _other_objects AND tg_tag ^@ 'ALTER' OR tg_tag = 'CREATE FUNCTION' THEN
+        PERFORM {name}.report_objects(tg_event, tg_tag);
+      END IF;
       IF _row_types IS NOT NULL THEN
         _types := _types || (SELECT array_agg(reltype) FROM pg_class WHERE oid = ANY (_row_types) AND {is_column_type});
       ELSIF tg_tag = 'CREATE RULE' THEN
