@@ -41,6 +41,10 @@ ALTER TABLE calc DROP aa CASCADE; UPDATE calc SET c = 2
 -- follow: virtual columns come and change
 CALL from_18('ALTER TABLE lazy ADD w text GENERATED ALWAYS AS (''#'' || a), ALTER v SET EXPRESSION AS (a + 2); ALTER TABLE lazy RENAME a TO b');
 UPDATE lazy SET k = k + 10
+-- either: rows are written while the table is unpublished for such a change
+CREATE FUNCTION write_rows() RETURNS int LANGUAGE plpgsql AS 'BEGIN UPDATE lazy SET b = b + 1; RETURN 1; END';
+CREATE FUNCTION write_rows_once() RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN write_rows(); END';
+CALL from_18('ALTER TABLE lazy ADD y int DEFAULT write_rows_once(), ALTER v SET EXPRESSION AS (b + 3); ALTER TABLE lazy ALTER y DROP DEFAULT')
 -- follow: and go, with what they are worked out from
 CALL from_18('ALTER TABLE lazy ALTER v TYPE int8; ALTER TABLE lazy DROP b CASCADE'); UPDATE lazy SET k = k + 10
 -- follow: a table is adopted, and columns change through the parent

@@ -170,6 +170,7 @@ final class TableRecopy {
       if (!lane.get().isFull()) {
         token = 1 + (RANDOM.nextLong() >>> 2);
         begunNanos = System.nanoTime();
+        context.source().recordNames(context.pacer().catalog(), relation);
         announced = context.source().begin(relation, token);
         step = Step.AWAITING_WRITERS;
         writers = new WriterWait();

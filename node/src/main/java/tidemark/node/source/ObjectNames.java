@@ -39,8 +39,24 @@ final class ObjectNames {
 
   /** Compares the names that the catalog's tables can print with the catalog's digests of them. */
   static Revision.NamesCompared compare(Session session, Catalog catalog) throws SQLException {
-    Set<ObjectKind> kinds = catalog.printedKinds();
-    Map<ObjectKind, NameDigest> earlier = catalog.source().names();
+    return compare(session, catalog.printedKinds(), catalog.source().names());
+  }
+
+  /**
+   * The digests that the catalog lacks for a table that is about to be copied. The first digest of
+   * the roles is left to the comparison, which also searches the other tables for them.
+   */
+  static Revision.NamesCompared missingFor(Session session, Catalog catalog, Table table)
+      throws SQLException {
+    Set<ObjectKind> kinds = ObjectKind.printedBy(table, new NestedTypes(catalog.types()));
+    kinds.removeAll(catalog.source().names().keySet());
+    kinds.remove(ObjectKind.ROLE);
+    return compare(session, kinds, Map.of());
+  }
+
+  private static Revision.NamesCompared compare(
+      Session session, Set<ObjectKind> kinds, Map<ObjectKind, NameDigest> earlier)
+      throws SQLException {
     Map<ObjectKind, NameDigest> present = new TreeMap<>();
     List<ObjectKind> changed = new ArrayList<>();
     if (!kinds.isEmpty()) {

@@ -11,6 +11,7 @@ import java.util.Set;
 import tidemark.core.log.Lsn;
 import tidemark.core.revision.Notice;
 import tidemark.core.revision.Revision;
+import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
@@ -65,6 +66,17 @@ public final class Recopying {
       return announce(present.beginningCopy(relation, token));
     } finally {
       session.execute("SET lock_timeout = 0");
+    }
+  }
+
+  /** Before a copy: lets the comparison notice any later change to a name that the table prints. */
+  public void recordNames(Catalog known, int relation) throws SQLException {
+    Optional<Table> table = known.table(relation);
+    if (table.isPresent()) {
+      Revision.NamesCompared names = ObjectNames.missingFor(session, known, table.get());
+      if (!names.present().isEmpty()) {
+        announce(names);
+      }
     }
   }
 

@@ -9,6 +9,8 @@ WITH called AS (
 SELECT coalesce(string_agg(definition, '; ' ORDER BY definition ^@ '?' DESC, definition COLLATE "C"), '')
 FROM (
   SELECT CASE WHEN body !~ '[{](RANGETBLENTRY|RTE|SUBLINK|SQLVALUEFUNCTION|COERCEVIAIO|AGGREF|WINDOWFUNC|XMLEXPR|JSON[A-Z]*EXPR) |:consttype (24|220[2-6]|4089|4096|4191) '
+               -- No dependency leads from an operator's function to the table, so its replacement would go unreported.
+               AND strpos(tree, ':opfuncid ' || oid || ' ') = 0
                AND proconfig IS NULL AND NOT EXISTS (
                  SELECT FROM regexp_matches(body, 'funcid (\d+)', 'g') matched WHERE (
                    SELECT provolatile <> 'i' OR oid >= 16384 AND NOT EXISTS (

@@ -233,6 +233,22 @@ class SchemaTrackingTest {
   }
 
   @Test
+  void aFirstCopyClosesOnlyTheTableWithSuchAValue() {
+    Database old = Servers.newDatabase(Postgres.Version.V15);
+    old.execute(
+        "CREATE TABLE thirds (k int PRIMARY KEY, g numeric(8, 1) GENERATED ALWAYS AS (k / 3.0) STORED); INSERT INTO thirds VALUES (1)",
+        "ALTER TABLE thirds ALTER g TYPE numeric(8, 3); CREATE TABLE witness AS SELECT 1");
+    try (Replication first = Replication.between(old, Servers.newDatabase())) {
+      first.catchUp();
+      assertThat(first.replica().rows("TABLE witness")).hasSize(1);
+      assertThat(refusal(first.replica(), "TABLE thirds")).isEqualTo("40001");
+      old.execute("UPDATE thirds SET k = k");
+      first.awaitOpen();
+      first.assertSame();
+    }
+  }
+
+  @Test
   void aNameInAValueFollowsItsObject() {
     source.execute(
         "CREATE TABLE north (k int); CREATE TABLE south (k int); CREATE SCHEMA west; CREATE VIEW west.seen AS SELECT",
@@ -258,6 +274,13 @@ class SchemaTrackingTest {
       source.execute(ddl);
       assertNeverWrong("TABLE jobs");
     }
+
+    // The index gets another OID, of which no event trigger is told.
+    source.execute("INSERT INTO jobs VALUES (ROW('{north_pkey}')); DROP TABLE east");
+    assertNeverWrong("SELECT count(*) FROM jobs");
+    source.execute("REINDEX INDEX CONCURRENTLY north_pkey");
+    String sorted = "SELECT j::text COLLATE \"C\" FROM jobs ORDER BY 1";
+    eventually(() -> assertThat(answer(sorted)).isEqualTo(source.rows(sorted)));
     source.execute("DROP TABLE settings, jobs");
   }
 
