@@ -1,5 +1,6 @@
 package tidemark.node.member;
 
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -81,8 +82,7 @@ public final class PortBlock implements AutoCloseable {
 
   private static Optional<ServerSocket> listen(int port) {
     try {
-      return Optional.of(
-          new ServerSocket(port, 1, new InetSocketAddress(LOOPBACK, 0).getAddress()));
+      return Optional.of(new ServerSocket(port, 1, InetAddresses.forString(LOOPBACK)));
     } catch (IOException taken) {
       return Optional.empty();
     }
