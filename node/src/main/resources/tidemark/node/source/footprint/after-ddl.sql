@@ -47,6 +47,8 @@ BEGIN
       FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary;
     ELSE
       SELECT CASE WHEN bool_or(object_type IN ('extension', 'publication relation', 'composite type', 'composite type column') AND command_tag ^@ 'ALTER'
+                               -- PostgreSQL does not list the commands that a function runs during a refresh.
+                               OR command_tag = 'REFRESH MATERIALIZED VIEW'
                                OR classid = 'pg_class'::regclass AND (relkind IS NULL OR relhassubclass OR relkind = 'p'
                                                                       -- An old snapshot may not know of the first child.
                                                                       OR NOT _fresh AND command_tag ~ '^(ALTER|CREATE VIEW)'))
@@ -71,6 +73,7 @@ BEGIN
         -- On PostgreSQL 15 this rule turns a table into a view.
         SELECT array_agg(ev_class) INTO _dropped FROM pg_event_trigger_ddl_commands() JOIN pg_rewrite ON oid = objid AND rulename = '_RETURN';
       ELSIF tg_tag = 'ALTER EXTENSION' THEN
+        PERFORM set_config('{name}.reported', '', true); -- A table's version does not show that it has joined or left an extension.
         _types := _types || ARRAY(
           SELECT d.objid FROM pg_event_trigger_ddl_commands() c JOIN pg_depend d ON (refclassid, refobjid) = (c.classid, c.objid)
           WHERE d.classid IN ('pg_type'::regclass, 'pg_collation'::regclass) AND deptype = 'e');
