@@ -58,23 +58,48 @@ The versions are pinned because a replica on 18 mostly ends in the first finding
 | `verify` called a parent with an unlogged partition different | Only the replica counts that partition as a member | It is called closed |
 | The replica stood still during an open `ALTER TYPE` of a composite | PostgreSQL's walsender locks the type to print a value | None; [documented](../docs/schema-changes.md#what-holds-the-replica). The status does not name the lock |
 
+## Old snapshots, and DDL that the first version did not draw
+
+`--seed 72015` had left a table unknown just after its `SET LOGGED`. The transaction's snapshot was older than a `DROP k, ADD k`, so it showed
+two columns named `k`, and the replica could not create even the closed stand-in. The class is a trigger that reads the catalogs in an old snapshot.
+The defence was to close a *known* table whose last change the snapshot had missed. That says nothing of a table or type that the replica does not yet know, or that
+the snapshot cannot see. So each read in the trigger was gone through with that question, and a short replay was written for each doubt.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| A table was unknown after `SET LOGGED` | Two columns of one name | The later one counts |
+| The same, after a rollback to a savepoint | Of two versions of a row, the one without `xmax` was taken. A rolled-back update leaves an `xmax` too | The one that the transaction wrote is taken |
+| A table lost its name to one that had become unlogged | The snapshot showed that one as logged, and under its former name | A row counts only if the latest catalog has the same name and persistence |
+| **Wrong values** after `DROP ATTRIBUTE`, `DROP COLUMN` or `CREATE OR REPLACE VIEW` | The snapshot saw neither the composite type, nor the column that uses a row type | In an old snapshot the row type of every exclusively locked relation is reported |
+| **Wrong values** when a table changed while the first column of its row type was uncommitted | No snapshot shows that column | The table with that column is copied after its commit |
+| **A missing column** after DDL in a function that `REFRESH MATERIALIZED VIEW` called | PostgreSQL lists no commands during a refresh | Its end examines every locked table |
+| A table answered after a `_RETURN` rule had made it a view (15) | The command names only the rule | It counts as a drop |
+| Partitions did not follow their parent into or out of `exclude` | A rename does not lock them | They are examined too |
+| A table was unknown after it had joined and left an extension in one transaction | Its version did not change | `ALTER EXTENSION` forgets what has been reported |
+
+The comparison of the catalogs is there to repair such misses within a second, which is why only a check of every read shows them. Of the nine, random
+rounds met the first and the `_RETURN` rule, and hand-written replays the rest: at some ten steps a second, a case that needs three statements in order on one table is rare. Hence
+most rounds now favour two tables.
+
 ## False alarms
 
 - A serializable transaction that is already doomed fails at its next read, which may be in Tidemark's trigger. It could not have committed.
 - A name that has gone can come back as a composite type's, and then gives 42809 and not 42P01. It is judged like any unknown name.
 - PostgreSQL can corrupt its own catalog: `INHERIT` beside an open `ALTER COLUMN TYPE` appears to be one way. Such a round is abandoned. Types and
   schemas are dropped only when the other sessions are idle, for the same reason.
+- The last commit of a `DETACH CONCURRENTLY` that has waited is not recorded. Under `--change-exclude` it can bring a partition into the selection, so there
+  the command is cancelled when it waits, and left to `FINALIZE`.
 - With a timeout of 20 s, restarts on starved cores looked like stops. The default is 60 s.
 - `pg_locks.waitstart` can apparently stay null throughout a wait, which hung the fuzzer once.
 
 ## Long runs
 
 An hour without a finding has not been shown. On `df8a7c9`, five runs of 16 minutes made 84 rounds, with 119,555 statements, 898 kills and
-1,550,881 compared reads. They had **one finding, which is not explained:** `--seed 72015` on one server, where a table was unknown on the replica just after the commit of its `SET LOGGED`.
+1,550,881 compared reads. They had one finding, `--seed 72015`, which is explained above. The workload has grown since, so that seed now draws other steps.
 One run of an hour on `cc7910b`, on two shards, had one finding in 47 rounds (`--seed 47041`). It looks like a false alarm that has been removed since,
 in which the fuzzer missed the commit of a `DETACH PARTITION FINALIZE` that had waited.
 
 ## Not covered
 
-Commits that race each other, several copies or heads, `include` and `exclude`, a Tidemark role that is no superuser, `resync --all`, promotion,
-extensions, and DDL that fires no event trigger.
+Commits that race each other, several heads, `include`, a Tidemark role that is no superuser, DDL during `resync --all`, promotion,
+procedures that commit, users' own publications, and DDL that fires no event trigger.

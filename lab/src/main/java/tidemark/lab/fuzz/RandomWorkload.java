@@ -71,7 +71,7 @@ final class RandomWorkload {
       stepOfOneSession();
     }
     endTransactionsAndSettle();
-    mix.allowUnfitTables();
+
     if (changesExclude) {
       changeExclude();
     }

@@ -15,7 +15,6 @@ final class StatementMix {
 
   private final RandomChoices random;
   private final List<Integer> factors;
-  private boolean unfitTablesAllowed;
 
   StatementMix(RandomChoices random) {
     this.random = random;
@@ -24,11 +23,6 @@ final class StatementMix {
         IntStream.range(0, MOST_KINDS)
             .mapToObj(kind -> random.percent(leftOut) ? 0 : random.pick(List.of(1, 1, 1, 4)))
             .toList();
-  }
-
-  /** Tidemark refuses to start for the first time on a source with an unfit table. */
-  void allowUnfitTables() {
-    unfitTablesAllowed = true;
   }
 
   Optional<String> write(SchemaSnapshot schema) {
@@ -49,16 +43,12 @@ final class StatementMix {
     List<Option> options =
         joined(
             List.of(
-                tables.changes(), columns.changes(), new TypeStatements(schema, random).changes()));
-    if (unfitTablesAllowed) {
-      options =
-          joined(
-              List.of(
-                  options,
-                  tables.unlogged(),
-                  columns.unloggedAmongOtherActions(),
-                  columns.virtualColumns()));
-    }
+                tables.changes(),
+                columns.changes(),
+                new TypeStatements(schema, random).changes(),
+                tables.unlogged(),
+                columns.unloggedAmongOtherActions(),
+                columns.virtualColumns()));
     List<Option> weighted = new ArrayList<>();
     for (Option option : options) {
       weighted.add(new Option(option.weight() * factors.get(weighted.size()), option.statement()));

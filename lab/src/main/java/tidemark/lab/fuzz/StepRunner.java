@@ -239,15 +239,15 @@ final class StepRunner implements AutoCloseable {
     backgroundReaders.start(replica.heads().get(0).database());
   }
 
-  /** The command refuses while a table is unfit. Otherwise Tidemark installs itself again. */
   private void resyncAll() throws SQLException {
     // It would wait for that transaction to end.
     driver.kill(UNRELATED_SESSION);
     catchUp();
     installing = true;
     Child resync = tidemark.command("resync", "--all", "--yes");
-    if (!await(() -> !resync.isAlive())) {
-      throw new FindingException(Kind.REPLICA_STOPPED, "resync --all did not end: " + resync.log());
+    if (!await(() -> !resync.isAlive()) || resync.awaitExit(timeout) != 0) {
+      throw new FindingException(
+          Kind.REPLICA_STOPPED, "resync --all failed, or did not end: " + resync.log());
     }
     settle();
   }

@@ -62,7 +62,7 @@ final class TableStatements {
         new Option(3, this::leaveRowsAlone));
   }
 
-  /** These can make a table unfit, which Tidemark refuses at its first start. */
+  /** These can make a table unfit. */
   List<Option> unlogged() {
     return List.of(
         new Option(2, () -> alter(leaf(), "SET UNLOGGED")),
