@@ -21,9 +21,21 @@ Ending a reader used to end the whole attempt, which is why it was put off for 2
 already passed on are skipped by their `ctid`. Each retry takes half the pages, so a table that is locked every second is still copied. That made 200 ms affordable.
 A shorter time would leave a piece of such a table too little time to get anywhere.
 
+## Measured
+PostgreSQL 15 on loopback, 3 cores, a table of 2.5 million rows. Each statement began while a reader was blocked in sending; the copies ended with the source's count and sum of keys.
+
+| Statement | The node runs | The node is frozen (`SIGSTOP`) |
+|---|---|---|
+| `LOCK TABLE` in the first copy, three times | 0.13 to 0.23 s | 0.23 to 0.26 s |
+| `LOCK TABLE` in a new copy of the table, three times | 0.20 to 0.24 s | 0.20 to 0.29 s |
+| `CREATE INDEX CONCURRENTLY`, once | | 1.1 s |
+
+A cut network was not tried. The loop uses none, so it should act alike.
+
 ## What remains
 - A statement with a `lock_timeout` below 0.3 s can still fail behind a copy.
 - `CREATE INDEX CONCURRENTLY` waits for the snapshot of a first copy or a `verify` that is alive. Giving that up would mean starting it again.
+- The loop starts once the snapshot has been exported. A process that freezes just before, while its slot is being made, still holds up `CREATE INDEX CONCURRENTLY`.
 
 ## An unfit table at the first start
 A first start used to refuse if any table was unfit, while the same table, created a second later, was merely closed. It now starts, closes that table and
