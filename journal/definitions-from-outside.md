@@ -40,7 +40,7 @@ At a fixed half second that fingerprint would have cost the source a tenth of a 
 Beside the polling, four sessions ran 4,867 statements in 40 s, four in five of them DDL, on 100 tables and their views with `lock_timeout = 100ms`. None failed.
 
 ## Reading when the DDL is decoded
-With polling alone, a `REVOKE` could be 5 s old and still unread, and the report read the same whether or not there had been one. Now the event trigger writes an empty message
+With polling alone, a `REVOKE` could be 5 s old and still unread, and the report read the same whether or not there had been one. Now the event trigger writes a short message
 for every DDL command. When capture decodes its commit, it reads the definitions at once, and tells the copies the LSN of the first commit that their reading lacks.
 
 | Option | Against |
@@ -52,6 +52,9 @@ for every DDL command. When capture decodes its commit, it reads the definitions
 
 The message also narrows a hole in the proof. A `GRANT` takes no exclusive lock, so a look between its commit record and its becoming visible passed for "unchanged".
 A decoded commit now counts as unread until a look has begun after its transaction ended.
+
+The first version took any message with Tidemark's prefix for DDL. Its test still passed with the trigger's message removed, because the schema comparison writes such
+messages too. Those would have been reported as missing DDL.
 
 ## Left open
 A partition that was created after the last reading has no known bound. Its parent is left out, and the partitions stay as plain tables.

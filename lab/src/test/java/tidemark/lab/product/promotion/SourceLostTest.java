@@ -20,7 +20,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -214,8 +213,10 @@ class SourceLostTest {
    * be read again.
    */
   @SideBySide
-  @Test
-  void aRevocationOfTheLastMomentIsNeverMissedInSilence() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"REVOKE SELECT ON t FROM PUBLIC", "ALTER TABLE t ENABLE ROW LEVEL SECURITY"})
+  void aRestrictionOfTheLastMomentIsReportedAsMissing(String restriction) throws SQLException {
     try (Replication replication =
             Replication.of("CREATE TABLE t (id int PRIMARY KEY); GRANT SELECT ON t TO PUBLIC");
         Connection blocker = replication.source().connect();
@@ -225,13 +226,16 @@ class SourceLostTest {
       awaitDefinitions(replication, replica);
       blocking.execute("BEGIN; LOCK pg_description");
       Lsn before = replication.sourceLsn();
-      replication.source().execute("REVOKE SELECT ON t FROM PUBLIC", "INSERT INTO t VALUES (1)");
+      replication.source().execute(restriction);
+      Lsn after = replication.sourceLsn();
+      replication.source().execute("INSERT INTO t VALUES (1)");
       eventually(() -> assertThat(replica.rows("TABLE t")).containsExactly("1"));
       String missed =
           "SELECT '0/0'::pg_lsn + missed_ddl FROM tidemark.definitions WHERE missed_ddl > "
               + before.bits();
       eventually(() -> assertThat(replica.rows(missed)).hasSize(1));
       String commit = replica.value(missed);
+      assertThat(Lsn.parse(commit)).isLessThanOrEqualTo(after);
 
       Report report = promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
 

@@ -11,8 +11,8 @@ import tidemark.core.source.Event;
 /**
  * The commits with DDL that capture has decoded, and that no reading of the definitions covers yet.
  *
- * <p>The event trigger writes at least one message with Tidemark's prefix for each DDL command. The
- * signature does not matter here: a forged message only causes one more look at the catalogs.
+ * <p>The event trigger writes the message "ddl" for each DDL command. It is not signed: a forged
+ * one causes one more look at the catalogs, and at worst a needless warning.
  */
 public final class UnreadDdl {
   /** Beyond this many, the newest replaces the one before it. */
@@ -34,7 +34,9 @@ public final class UnreadDdl {
 
   /** Has to be given every event of the stream, before unsigned messages are dropped. */
   public void see(Event event) {
-    if (event instanceof Event.Notice notice && notice.prefix().equals(prefix)) {
+    if (event instanceof Event.Notice notice
+        && notice.prefix().equals(prefix)
+        && notice.content().equals("ddl")) {
       openTransactions.add(notice.context().xid());
     } else if (event instanceof Event.Abort abort && abort.context().savepoint() == 0) {
       openTransactions.remove(abort.context().xid());

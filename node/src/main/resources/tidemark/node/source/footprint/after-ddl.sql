@@ -83,7 +83,7 @@ BEGIN
     _named := NULL;
   END;
   IF _named = '{}' AND num_nonnulls(_types, _schemas, _dropped, _dropped_types, _dropped_schemas) = 0 AND _publication IS NOT TRUE THEN
-    -- No table has changed, but a grant, a policy or a function may have. An empty message has capture read those (see UnreadDdl).
+    -- No table has changed, but a grant, a policy or a function may have. This message has capture read those (see UnreadDdl).
     IF tg_event = 'sql_drop' THEN
       PERFORM FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary LIMIT 1;
     ELSE
@@ -91,7 +91,7 @@ BEGIN
       WHERE schema_name IS DISTINCT FROM 'pg_temp' AND command_tag <> 'REFRESH MATERIALIZED VIEW' LIMIT 1;
     END IF;
     IF FOUND THEN
-      PERFORM pg_logical_emit_message(true, '{name}', '') FROM pg_get_replication_slots()
+      PERFORM pg_logical_emit_message(true, '{name}', 'ddl') FROM pg_get_replication_slots()
       WHERE slot_name = '{name}' AND datoid = (SELECT oid FROM pg_database WHERE datname = current_database());
     END IF;
     RETURN;
@@ -101,7 +101,7 @@ BEGIN
   _installed := EXISTS (SELECT FROM pg_get_replication_slots() WHERE slot_name = '{name}'
                         AND datoid = (SELECT oid FROM pg_database WHERE datname = current_database()));
   IF _installed THEN
-    PERFORM pg_logical_emit_message(true, '{name}', ''); -- Gives the savepoint a transaction id.
+    PERFORM pg_logical_emit_message(true, '{name}', 'ddl'); -- For UnreadDdl. It also gives the savepoint a transaction id.
   END IF;
 
   -- A command does not say which partitions, children or typed tables it went through, nor whose index it dropped.
