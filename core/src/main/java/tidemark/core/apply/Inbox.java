@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Item;
@@ -78,6 +79,19 @@ final class Inbox {
       headBytes = before - items.remaining();
     }
     return head;
+  }
+
+  /**
+   * Shows the items after the one that {@link #peek} gave, for as long as the visitor says true.
+   */
+  void lookAhead(Predicate<Item> visitor) {
+    for (Body body : bodies) {
+      for (ByteReader items = body.items().duplicate(); items.remaining() > 0; ) {
+        if (!visitor.test(Item.read(items))) {
+          return;
+        }
+      }
+    }
   }
 
   /** Moves past the item that {@link #peek} gave, and returns its size. */

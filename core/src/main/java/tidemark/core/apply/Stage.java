@@ -92,9 +92,19 @@ public interface Stage {
   /** Adds a chunk to the end of a deferred stream. */
   record Defer(int channel, long stream, byte[] encoded) implements Step {}
 
-  /** The channel has applied all that lies before the barrier. */
-  record Arrive(int channel, long barrier) implements Step {}
+  /**
+   * The channel has applied all that lies before the barrier.
+   *
+   * @param runLength how many barriers, from this one on, it has with nothing between them
+   */
+  record Arrive(int channel, long barrier, int runLength) implements Step {}
 
-  /** Makes the revision and ends the meeting, unless another channel has just done so. */
-  record Revise(long barrier, Lsn commit, String revision) implements Step {}
+  /** A barrier, with the revision that is made at it. */
+  record Barrier(long name, Lsn commit, String revision) {}
+
+  /**
+   * Makes the first revisions of the run and ends the meeting for those, unless another channel has
+   * just done so. It may make as many as the shortest run with which a channel has arrived.
+   */
+  record Revise(List<Barrier> run) implements Step {}
 }

@@ -27,6 +27,14 @@ public final class Worker {
   /** A batch that rows overfill by this much is held in memory one at a time (rule 8). */
   private static final long HUGE_BYTES = 1 << 20;
 
+  /** Where a list of a part's changes comes from. */
+  private enum Origin {
+    DEFERRED_CHUNK,
+    STREAMED_CHUNK,
+    /** The part itself. Its own changes are its last. */
+    PART
+  }
+
   private final int channel;
   private final Inbox inbox;
 
@@ -53,8 +61,11 @@ public final class Worker {
   /** How many more bytes the current batch may take. */
   private long room;
 
-  /** The barrier at which this worker has said that it waits; 0 if there is none. */
-  private long arrivedAt;
+  /** What the current batch may take. */
+  private Clearance cleared = Clearance.NONE;
+
+  /** The barrier at which this worker has said that it waits, and the rest of that run. */
+  private List<Stage.Barrier> arrivedAt = List.of();
 
   public Worker(int channel, Progress recovered) {
     this.channel = channel;
@@ -77,7 +88,7 @@ public final class Worker {
   }
 
   public boolean isAtBarrier() {
-    return arrivedAt != 0;
+    return !arrivedAt.isEmpty();
   }
 
   public void receive(Frame frame) {
@@ -108,7 +119,8 @@ public final class Worker {
     mayFillAhead = false;
     passedBarrier = false;
     room = maxBytes;
-    while (!inbox.isEmpty() && room > 0 && step(batch, clearance, stage)) {
+    cleared = clearance;
+    while (!inbox.isEmpty() && room > 0 && step(batch, stage)) {
       // Each step finishes one item or one frame.
     }
     reach = reach.max(reachUnder(clearance));
@@ -148,7 +160,7 @@ public final class Worker {
     return applied.covers(part.commit()) || clearance.allows(part.commit());
   }
 
-  private boolean step(Batch batch, Clearance clearance, Stage stage) {
+  private boolean step(Batch batch, Stage stage) {
     if (inbox.attempt().orElseThrow() != attempt) {
       attempt = inbox.attempt().orElseThrow();
       changeStage(batch, new Stage.Clear(channel));
@@ -159,7 +171,7 @@ public final class Worker {
       return true;
     }
     if (next.get() instanceof Item.Part part) {
-      if (!mayPass(part, clearance) || !applyPart(part, batch, stage)) {
+      if (!mayPass(part, cleared) || !applyPart(part, batch, stage)) {
         return false;
       }
     } else if (next.get() instanceof Item.Chunk chunk) {
@@ -185,7 +197,7 @@ public final class Worker {
     }
     if ((streamed && !applyChunks(part.stream(), Stage.Staged::changes, part, batch, stage))
         || !replay(part, batch, stage)
-        || !applyChanges(part.changes(), part, false, batch, stage)) {
+        || !applyChanges(part.changes(), part, Origin.PART, batch, stage)) {
       return false;
     }
     applied = part.commit();
@@ -231,7 +243,8 @@ public final class Worker {
         return true;
       }
       List<Change> changes = decoder.apply(chunk.get());
-      if (!applyChanges(changes, part, stream != part.stream(), batch, stage)) {
+      Origin origin = stream == part.stream() ? Origin.STREAMED_CHUNK : Origin.DEFERRED_CHUNK;
+      if (!applyChanges(changes, part, origin, batch, stage)) {
         return false;
       }
       taken.put(stream, chunk.get().number());
@@ -245,21 +258,24 @@ public final class Worker {
 
   /** Applies those of the changes that lie beyond the ordinal. Returns whether all are done. */
   private boolean applyChanges(
-      List<Change> changes, Item.Part part, boolean replayed, Batch batch, Stage stage) {
+      List<Change> changes, Item.Part part, Origin origin, Batch batch, Stage stage) {
     Lsn commit = part.commit().lsn();
     Invariant.check(ordinal >= passed, "only applied changes are passed");
     Map<Integer, Closure> closed = batch.catalog().closed();
     while (ordinal - passed < changes.size()) {
       Change change = changes.get((int) (ordinal - passed));
       if (change.kind() == Change.Kind.BARRIER) {
-        if (!meet(change, commit, batch, stage)) {
+        List<Change> rest = changes.subList((int) (ordinal - passed), changes.size());
+        if (!meet(rest, origin, commit, batch, stage)) {
           return false;
         }
       } else if (passedBarrier) {
         return false;
       } else if (change.kind() == Change.Kind.REPLAY) {
         ordinal++;
-      } else if (!replayed && !closed.isEmpty() && closed.containsKey(change.table())) {
+      } else if (origin != Origin.DEFERRED_CHUNK
+          && !closed.isEmpty()
+          && closed.containsKey(change.table())) {
         batch.addToClosed(channel, change, part);
         stageChanged = true;
         ordinal++;
@@ -303,21 +319,25 @@ public final class Worker {
   /**
    * Every channel has this barrier in a part under the same gate, so all will get here. Returns
    * whether it has been passed.
+   *
+   * @param rest the barrier, and the changes after it in the same list
    */
-  private boolean meet(Change barrier, Lsn commit, Batch batch, Stage stage) {
-    long name = barrier.barrier();
-    if (arrivedAt != name) {
-      arrivedAt = name;
-      batch.add(new Stage.Arrive(channel, name));
-      return false;
-    }
-    Stage.Meeting meeting = stage.meeting(name);
+  private boolean meet(List<Change> rest, Origin origin, Lsn commit, Batch batch, Stage stage) {
+    Change barrier = rest.get(0);
+    Stage.Meeting meeting = stage.meeting(barrier.barrier());
     if (meeting == Stage.Meeting.OVER) {
       ordinal++;
-      arrivedAt = 0;
+      arrivedAt = List.of();
       passedBarrier = true;
+    } else if (arrivedAt.isEmpty()) {
+      BarrierRun run = new BarrierRun();
+      if (run.add(rest, commit) && origin == Origin.PART) {
+        inbox.lookAhead(item -> run.add(item, cleared));
+      }
+      arrivedAt = run.barriers();
+      batch.add(new Stage.Arrive(channel, barrier.barrier(), arrivedAt.size()));
     } else if (meeting == Stage.Meeting.COMPLETE && barrier.row().columns() > 0) {
-      batch.add(new Stage.Revise(name, commit, barrier.row().text(0)));
+      batch.add(new Stage.Revise(arrivedAt));
     }
     return meeting == Stage.Meeting.OVER;
   }

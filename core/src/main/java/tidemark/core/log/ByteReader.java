@@ -19,6 +19,13 @@ public final class ByteReader {
     this.bytes = bytes;
   }
 
+  /** A second reader of the remaining bytes. Reading from it leaves this one where it is. */
+  public ByteReader duplicate() {
+    ByteReader copy = new ByteReader(what, bytes);
+    copy.position = position;
+    return copy;
+  }
+
   public int remaining() {
     return bytes.length - position;
   }

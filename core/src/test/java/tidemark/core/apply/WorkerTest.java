@@ -158,6 +158,30 @@ class WorkerTest {
     assertThat(worker.fill(batch, regrown, NOTHING_STAGED, BATCH_BYTES).reach()).isEqualTo(at(20));
   }
 
+  @Test
+  void aRunOfBarriersSpansCommitsAndEndsAtTheFirstRow() {
+    receive(10, change(INSERT, "1", "a", "x"), barrier(1), barrier(2));
+    receive(20, barrier(3), change(INSERT, "2", "b", "y"), barrier(4));
+
+    fill(20);
+
+    assertThat(batch.steps()).contains(new Stage.Arrive(0, 1, 3));
+  }
+
+  @Test
+  void aRunOfBarriersEndsAtTheGate() {
+    receive(10, barrier(1), barrier(2));
+    receive(20, barrier(3));
+
+    fill(15);
+
+    assertThat(batch.steps()).contains(new Stage.Arrive(0, 1, 2));
+  }
+
+  private static Change barrier(long name) {
+    return new Change(Change.Kind.BARRIER, 0, 0, name, row());
+  }
+
   private static Change change(Change.Kind kind, String... columns) {
     return new Change(kind, TABLE, 0, 0, row(columns));
   }

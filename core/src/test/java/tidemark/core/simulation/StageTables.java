@@ -1,6 +1,5 @@
 package tidemark.core.simulation;
 
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +26,10 @@ final class StageTables implements Stage {
   private final Map<ChunkId, Staged> chunks = new HashMap<>();
   private final Map<Long, Handed> handovers = new HashMap<>();
 
-  private final Map<Integer, Long> arrivals = new HashMap<>();
+  private final Map<Integer, Arrive> arrivals = new HashMap<>();
+
+  /** Under {@link #EVERYONE}, the barriers that the last meeting has ended. */
+  private final Map<Integer, List<Long>> ended = new HashMap<>();
 
   /** So many channels make a meeting complete. */
   private final int quorum;
@@ -55,10 +57,11 @@ final class StageTables implements Stage {
 
   @Override
   public Meeting meeting(long barrier) {
-    if (arrivals.getOrDefault(EVERYONE, 0L) == barrier) {
+    if (ended.getOrDefault(EVERYONE, List.of()).contains(barrier)) {
       return Meeting.OVER;
     }
-    boolean complete = Collections.frequency(arrivals.values(), barrier) >= quorum;
+    boolean complete =
+        arrivals.values().stream().filter(each -> each.barrier() == barrier).count() >= quorum;
     world.reachIf(!complete, Rare.BARRIER_WAITED);
     return complete ? Meeting.COMPLETE : Meeting.GATHERING;
   }
@@ -80,7 +83,7 @@ final class StageTables implements Stage {
       world.reachIf(!left.isEmpty(), Rare.STAGE_CLEARED_FOR_NEW_ATTEMPT);
       left.forEach(id -> disk.remove(chunks, id));
     } else if (step instanceof Arrive arrive) {
-      disk.put(arrivals, arrive.channel(), arrive.barrier());
+      disk.put(arrivals, arrive.channel(), arrive);
     } else if (step instanceof Revise revise) {
       revise(revise);
     } else if (step instanceof HandOver over) {
@@ -92,13 +95,20 @@ final class StageTables implements Stage {
   }
 
   private void revise(Revise step) {
-    if (meeting(step.barrier()) == Meeting.COMPLETE) {
-      if (Fixtures.TRUNCATES.read(step.revision()) instanceof Revision.Truncate truncate) {
-        world.reach(Rare.TABLE_TRUNCATED);
-        truncate.tables().forEach(table -> rows.truncate(table, step.commit()));
-      }
-      disk.put(arrivals, EVERYONE, step.barrier());
+    if (meeting(step.run().get(0).name()) != Meeting.COMPLETE) {
+      return;
     }
+    int common = arrivals.values().stream().mapToInt(Arrive::runLength).min().orElseThrow();
+    List<Barrier> run = step.run().subList(0, common);
+    world.reachIf(
+        !run.get(0).commit().equals(run.get(common - 1).commit()), Rare.MEETING_SPANNED_COMMITS);
+    for (Barrier barrier : run) {
+      if (Fixtures.TRUNCATES.read(barrier.revision()) instanceof Revision.Truncate truncate) {
+        world.reach(Rare.TABLE_TRUNCATED);
+        truncate.tables().forEach(table -> rows.truncate(table, barrier.commit()));
+      }
+    }
+    disk.put(ended, EVERYONE, run.stream().map(Barrier::name).toList());
   }
 
   void collect(Lsn consistent) {

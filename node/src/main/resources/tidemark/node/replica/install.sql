@@ -88,9 +88,11 @@ CREATE TABLE tidemark_data.catalog (
   number int8 PRIMARY KEY, lsn int8 NOT NULL, catalog text NOT NULL,
   revert text NOT NULL DEFAULT '', renewed int4[] NOT NULL DEFAULT '{}', touched int4[] NOT NULL DEFAULT '{}', shown bool NOT NULL DEFAULT true,
   source text NOT NULL DEFAULT '', revision text NOT NULL DEFAULT '', stamp int8 NOT NULL DEFAULT 0, advanced int NOT NULL DEFAULT 0);
+CREATE INDEX ON tidemark_data.catalog (number) WHERE NOT shown;
 
--- The last barrier that each channel has come to; as channel -1, the last that all may pass.
-CREATE TABLE tidemark_data.arrival (channel int PRIMARY KEY, barrier int8 NOT NULL);
+-- The last barrier that each channel has come to, and the length of its run from there (see Stage.Arrive).
+-- As channel -1, the barriers whose revisions the last meeting has "made", and that all may pass.
+CREATE TABLE tidemark_data.arrival (channel int PRIMARY KEY, barrier int8, run_length int, made int8[]);
 
 {readable}
 CREATE FUNCTION tidemark.guard(floor int8 DEFAULT 0) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$

@@ -115,7 +115,8 @@ final class Script {
       add(
           Barriers.ARRIVE,
           arrivals.stream().mapToInt(Stage.Arrive::channel).toArray(),
-          arrivals.stream().mapToLong(Stage.Arrive::barrier).toArray());
+          arrivals.stream().mapToLong(Stage.Arrive::barrier).toArray(),
+          arrivals.stream().mapToInt(Stage.Arrive::runLength).toArray());
     }
     if (revision.isPresent()) {
       flush();

@@ -2,7 +2,6 @@ package tidemark.node.replica.layout;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +31,15 @@ public final class Indexes {
     BUILT,
     LEFT_OUT,
     /** An old version, which the source no longer has, does not fit. It is collected in time. */
-    TOO_EARLY
+    TOO_EARLY,
+    /** The table's definition has changed meanwhile, so the failure says nothing of the index. */
+    OUTDATED
+  }
+
+  /** Tells whether the table's storage still has the definition that this instance was given. */
+  @FunctionalInterface
+  public interface DefinitionCheck {
+    boolean isCurrent() throws SQLException;
   }
 
   private final Session session;
@@ -48,7 +55,7 @@ public final class Indexes {
     for (String storage : List.of(layout.current(), layout.undo())) {
       for (String definition : missing(storage)) {
         session.execute("SAVEPOINT building");
-        boolean built = create("", storage, definition) == Outcome.BUILT;
+        boolean built = create("", storage, definition, () -> true) == Outcome.BUILT;
         session.execute(built ? "RELEASE building" : "ROLLBACK TO building; RELEASE building");
       }
     }
@@ -56,19 +63,29 @@ public final class Indexes {
 
   /**
    * Outside any transaction. It waits for old readers, and holds up no one. Returns false if it has
-   * to be called again later.
+   * to be called again later, as when a schema change has overtaken it.
    */
-  public boolean reconcile() throws SQLException {
+  public boolean reconcile(DefinitionCheck check) throws SQLException {
     boolean complete = true;
     for (String storage : List.of(layout.current(), layout.undo())) {
-      Set<String> wanted = new HashSet<>(layout.table().indexes());
+      Set<String> missing = new LinkedHashSet<>(layout.table().indexes());
       for (Built index : built(storage)) {
-        if (!index.valid() || !wanted.remove(index.definition())) {
+        if (!index.valid() || !missing.remove(index.definition())) {
+          if (!check.isCurrent()) {
+            return false;
+          }
           session.execute("DROP INDEX CONCURRENTLY IF EXISTS tidemark_data." + index.name());
         }
       }
-      for (String definition : missing(storage)) {
-        complete &= create("CONCURRENTLY", storage, definition) != Outcome.TOO_EARLY;
+      for (String definition : missing) {
+        Outcome outcome =
+            check.isCurrent()
+                ? create("CONCURRENTLY", storage, definition, check)
+                : Outcome.OUTDATED;
+        if (outcome == Outcome.OUTDATED) {
+          return false;
+        }
+        complete &= outcome != Outcome.TOO_EARLY;
       }
     }
     return complete;
@@ -86,7 +103,7 @@ public final class Indexes {
    */
   public boolean dropThoseThatFail(TrialWrite write) throws SQLException {
     if (layout.table().indexes().isEmpty()
-        && !tablesWithAny(session).contains(layout.table().id())) {
+        && !tablesByIndexName(session).containsValue(layout.table().id())) {
       return false;
     }
     session.execute("LOCK " + layout.versions());
@@ -122,13 +139,15 @@ public final class Indexes {
     }
   }
 
-  /** The ids of the tables that have such an index now. */
-  public static Set<Integer> tablesWithAny(Session session) throws SQLException {
-    return Set.copyOf(
-        session.list(
-            "SELECT split_part(relname, '_', 3)::oid::int4 FROM pg_class WHERE relkind = 'i'"
+  /** All such indexes that exist now, each with the id of its table. */
+  public static Map<String, Integer> tablesByIndexName(Session session) throws SQLException {
+    return session
+        .list(
+            "SELECT relname, split_part(relname, '_', 3)::oid::int4 FROM pg_class WHERE relkind = 'i'"
                 + " AND relnamespace = 'tidemark_data'::regnamespace AND relname ~ '^index_[0-9a-f]+_[0-9]+$'",
-            row -> row.getInt(1)));
+            row -> Map.entry(row.getString(1), row.getInt(2)))
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   private Set<String> missing(String storage) throws SQLException {
@@ -146,7 +165,8 @@ public final class Indexes {
         storage);
   }
 
-  private Outcome create(String how, String storage, String definition) throws SQLException {
+  private Outcome create(String how, String storage, String definition, DefinitionCheck check)
+      throws SQLException {
     try {
       session.execute(layout.indexes().on(how, storage, definition));
       return Outcome.BUILT;
@@ -154,6 +174,9 @@ public final class Indexes {
       if (storage.equals(layout.undo())
           && Objects.toString(e.getSQLState(), "").matches(UNFIT_VALUE)) {
         return Outcome.TOO_EARLY;
+      }
+      if (Database.isRejection(e) && !check.isCurrent()) {
+        return Outcome.OUTDATED;
       }
       leaveOut(layout.table(), definition, e);
       return Outcome.LEFT_OUT;

@@ -57,11 +57,15 @@ public record Layout(Table table) {
   }
 
   public String create() {
+    return createStorage() + routines().create(List.of());
+  }
+
+  /** The tables, without their indexes and routines. */
+  public String createStorage() {
     Map<String, String> values = objects();
     values.put("storage", Sql.list(stored(Layout::generated), "CHECK (_tm_to < 0) NO INHERIT"));
     return new GeneratedColumnCheck(table).ofAll()
-        + Sql.template(Layout.class, "table.sql", values)
-        + routines().create(List.of());
+        + Sql.template(Layout.class, "table.sql", values);
   }
 
   public String drop() {

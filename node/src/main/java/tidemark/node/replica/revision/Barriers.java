@@ -1,5 +1,6 @@
 package tidemark.node.replica.revision;
 
+import java.sql.Array;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -7,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
@@ -15,6 +18,7 @@ import tidemark.core.apply.Stage;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.revision.Revision;
+import tidemark.core.revision.RevisionGroup;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.Notices;
@@ -41,10 +45,14 @@ public final class Barriers {
   private static final String MEETING = Sql.load(Barriers.class, "meeting.sql");
 
   public static final String ARRIVE =
-      "INSERT INTO tidemark_data.arrival SELECT * FROM unnest(?::int4[], ?::int8[]) ON CONFLICT (channel) DO UPDATE SET barrier = excluded.barrier";
+      "INSERT INTO tidemark_data.arrival SELECT * FROM unnest(?::int4[], ?::int8[], ?::int4[])"
+          + " ON CONFLICT (channel) DO UPDATE SET barrier = excluded.barrier, run_length = excluded.run_length";
 
-  /** Stands in the table of arrivals, like a channel, once a barrier's revision has been made. */
-  private static final int EVERYONE = -1;
+  private static final String END_MEETING =
+      "INSERT INTO tidemark_data.arrival (channel, made) VALUES (-1, ?) ON CONFLICT (channel) DO UPDATE SET made = excluded.made";
+
+  /** The row of {@code meeting.sql}. Until all channels have arrived, the run's length is 0. */
+  private record Attendance(Set<Long> over, int commonRunLength) {}
 
   /**
    * The source's catalog, in the forms that each batch needs.
@@ -68,8 +76,14 @@ public final class Barriers {
   private final Eviction eviction;
   private volatile Current current = new Current(-1, Catalog.EMPTY, Map.of(), Map.of(), Map.of());
 
-  /** The last barrier that is known to be over. */
-  private volatile long passed;
+  /** The barriers that the last known meeting has ended. */
+  private volatile Set<Long> passed = Set.of();
+
+  /**
+   * How many revisions to try in one transaction. After a failure it starts again from one, and
+   * doubles with each success, so that little work is repeated on the way to the cause.
+   */
+  private final AtomicInteger groupLimit = new AtomicInteger(Integer.MAX_VALUE);
 
   /** The barrier whose revision one of this node's lanes is making right now; 0 if none. */
   private volatile long inProgress;
@@ -123,54 +137,78 @@ public final class Barriers {
     if (barrier == inProgress) {
       return Stage.Meeting.GATHERING; // Nothing to do but wait, and no need to ask the server.
     }
-    Stage.Meeting meeting = barrier == passed ? Stage.Meeting.OVER : lookUp(session, barrier);
-    if (meeting == Stage.Meeting.OVER && barrier != passed) {
-      refresh(session);
-      passed = barrier;
-      making = Optional.empty();
+    if (passed.contains(barrier)) {
+      return Stage.Meeting.OVER;
     }
-    return meeting;
+    Attendance attendance = lookUp(session, barrier);
+    if (attendance.over().isEmpty()) {
+      return attendance.commonRunLength() > 0 ? Stage.Meeting.COMPLETE : Stage.Meeting.GATHERING;
+    }
+    refresh(session);
+    passed = attendance.over();
+    making = Optional.empty();
+    return Stage.Meeting.OVER;
   }
 
-  private static Stage.Meeting lookUp(Session session, long barrier) throws SQLException {
-    return Stage.Meeting.valueOf(session.text(MEETING, barrier));
+  private static Attendance lookUp(Session session, long barrier) throws SQLException {
+    return session
+        .first(
+            MEETING,
+            row -> {
+              Array over = row.getArray(1);
+              return new Attendance(
+                  over == null ? Set.of() : Set.copyOf(List.of((Long[]) over.getArray())),
+                  row.getInt(2));
+            },
+            barrier,
+            barrier)
+        .orElseThrow();
   }
 
   /** Runs in the transaction of a worker that has proved that it is no zombie. */
   public void revise(Session session, Stage.Revise step) throws SQLException {
     session.execute(
         Eviction.SHORT_SPELL + "; SET LOCAL client_min_messages = error; " + Revisions.EXCLUSIVELY);
-    if (lookUp(session, step.barrier()) != Stage.Meeting.COMPLETE) {
+    Stage.Barrier first = step.run().get(0);
+    Attendance attendance = lookUp(session, first.name());
+    if (!attendance.over().isEmpty() || attendance.commonRunLength() == 0) {
       return; // One server that holds several shards' channels gets the revision on each first one.
     }
-    Revision revision = (Revision) Notices.CODEC.read(step.revision());
-    if (!(revision instanceof Revision.End)) {
-      named = name(revision);
-    }
+    List<Stage.Barrier> run =
+        step.run().stream()
+            .limit(Math.min(attendance.commonRunLength(), groupLimit.get()))
+            .toList();
+    rememberName(read(first));
     making = Optional.of(named);
     int silence = session.connection().getNetworkTimeout();
     session.impatient(Duration.ZERO); // Rewriting a table takes as long as it takes.
     Scope evicting = eviction.clearWayFor(session);
-    inProgress = step.barrier();
+    inProgress = first.name();
+    int made;
     try (evicting) {
-      if (!migrate(session, revision, step.commit())) {
-        return; // The meeting goes on, so the worker asks for the revision again.
-      }
+      made = migrate(session, run);
     } finally {
       inProgress = 0;
       if (!session.connection().isClosed()) {
         session.impatient(Duration.ofMillis(silence));
       }
     }
-    if (revision instanceof Revision.Open
-        && !new Revisions(session).latest().source().isCopyingAny()) {
-      session.execute(Fragments.DELETE_UNSPENT);
+    // If none is finished the meeting goes on, and the worker asks for the revision again.
+    if (made > 0) {
+      session.call(
+          END_MEETING, (Object) run.stream().limit(made).mapToLong(Stage.Barrier::name).toArray());
+      groupLimit.updateAndGet(limit -> (int) Math.min(Integer.MAX_VALUE, 2L * limit));
     }
-    session.call(ARRIVE, new int[] {EVERYONE}, new long[] {step.barrier()});
-    if (revision instanceof Revision.End) {
-      eviction.succeeded();
+  }
+
+  private static Revision read(Stage.Barrier barrier) {
+    return (Revision) Notices.CODEC.read(barrier.revision());
+  }
+
+  private void rememberName(Revision revision) {
+    if (!(revision instanceof Revision.End)) {
+      named = name(revision);
     }
-    LOG.debug("followed {} at {}", revision.command(), step.commit());
   }
 
   private String name(Revision revision) {
@@ -188,13 +226,50 @@ public final class Barriers {
     return (revision.command() + " " + String.join(", ", tables)).strip();
   }
 
-  private boolean migrate(Session session, Revision revision, Lsn commit) throws SQLException {
+  /** Returns how many of the revisions it has finished. */
+  private int migrate(Session session, List<Stage.Barrier> run) throws SQLException {
+    int made = run.size() > 1 ? migrateTogether(session, run) : 0;
+    if (made > 0) {
+      return made;
+    }
+    return migrateAlone(session, read(run.get(0)), run.get(0).commit()) ? 1 : 0;
+  }
+
+  /** What fails here is taken back. Making it alone then finds the cause, and deals with it. */
+  private int migrateTogether(Session session, List<Stage.Barrier> run) throws SQLException {
+    GroupMigrator migrator = new GroupMigrator(session, behindHead);
+    List<RevisionGroup.Member> group = migrator.groupFrom(run);
+    if (!group.isEmpty() && !migrator.tryToMake(group)) {
+      groupLimit.set(1);
+      return 0;
+    }
+    group.forEach(member -> finished(member.revision(), member.commit()));
+    return group.size();
+  }
+
+  private boolean migrateAlone(Session session, Revision revision, Lsn commit) throws SQLException {
     CopyMigrator migrator = new CopyMigrator(session, behindHead);
     try {
-      return migrator.follow(revision, commit);
+      if (!migrator.follow(revision, commit)) {
+        return false;
+      }
     } catch (SQLException e) {
       throw explain(session, e, migrator.attempted());
     }
+    if (revision instanceof Revision.Open
+        && !new Revisions(session).latest().source().isCopyingAny()) {
+      session.execute(Fragments.DELETE_UNSPENT);
+    }
+    finished(revision, commit);
+    return true;
+  }
+
+  private void finished(Revision revision, Lsn commit) {
+    rememberName(revision);
+    if (revision instanceof Revision.End) {
+      eviction.succeeded();
+    }
+    LOG.debug("followed {} at {}", revision.command(), commit);
   }
 
   private SQLException explain(Session session, SQLException failure, Difference difference)

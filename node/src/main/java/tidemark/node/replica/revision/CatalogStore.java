@@ -6,6 +6,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -93,21 +94,31 @@ final class CatalogStore {
     return remember(entry, new Columns(hash(catalog + source), "", catalog, source));
   }
 
-  /** For the next entry, whose source catalog is what the revision makes of the latest one's. */
-  Columns following(Revisions.Entry entry, Revision revision) throws SQLException {
-    if (!entry.source().equals(entry.catalog())) {
-      return whole(entry);
-    }
-    String text = Notices.CODEC.write(revision);
+  /** For the next entries. Only the last is kept in memory: readers seldom ask for the others. */
+  List<Columns> columnsFor(List<Revisions.Addition> additions) throws SQLException {
+    List<Columns> all = new ArrayList<>();
     long stamp =
-        hash(
-            session.text("SELECT stamp FROM tidemark_data.catalog ORDER BY number DESC LIMIT 1")
-                + text);
-    return remember(
-        entry,
-        entry.number() % LONGEST_CHAIN == 0
-            ? new Columns(stamp, "", Json.write(entry.catalog()), "")
-            : new Columns(stamp, text, "", ""));
+        session.number("SELECT stamp FROM tidemark_data.catalog ORDER BY number DESC LIMIT 1");
+    for (Revisions.Addition addition : additions) {
+      Revisions.Entry entry = addition.entry();
+      Columns columns =
+          addition.revision().isPresent() && entry.source().equals(entry.catalog())
+              ? following(stamp, entry, addition.revision().get())
+              : whole(entry);
+      all.add(columns);
+      stamp = columns.stamp();
+    }
+    remember(additions.get(all.size() - 1).entry(), all.get(all.size() - 1));
+    return all;
+  }
+
+  /** For an entry whose catalog is what the revision makes of the one with that stamp. */
+  private static Columns following(long previousStamp, Revisions.Entry entry, Revision revision) {
+    String text = Notices.CODEC.write(revision);
+    long stamp = hash(previousStamp + text);
+    return entry.number() % LONGEST_CHAIN == 0
+        ? new Columns(stamp, "", Json.write(entry.catalog()), "")
+        : new Columns(stamp, text, "", "");
   }
 
   private static Columns remember(Revisions.Entry entry, Columns columns) {

@@ -226,12 +226,10 @@ public final class CopyMigrator {
         || !revert.isEmpty()
         || !held.equals(before.catalog())
         || !target.source().equals(before.source())) {
+      Revisions.Entry entry = new Revisions.Entry(number, commit, held, target.source());
       revisions.add(
-          new Revisions.Entry(number, commit, held, target.source()),
-          step.whole(),
-          step.advanced(),
-          revert,
-          difference);
+          List.of(
+              new Revisions.Addition(entry, step.whole(), step.advanced(), revert, difference)));
     }
     if (request.show()) {
       show(commit);

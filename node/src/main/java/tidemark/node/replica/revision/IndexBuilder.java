@@ -1,12 +1,14 @@
 package tidemark.node.replica.revision;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.Maps;
 import java.sql.SQLException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import tidemark.core.schema.Table;
+import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.Replica;
 import tidemark.node.replica.UnbuiltException;
@@ -21,42 +23,69 @@ public final class IndexBuilder {
   private static final long RETRY_MILLIS = 2000;
 
   private final Session session;
+  private final Revisions revisions;
+
+  /** The ids of the tables whose indexes may differ from their definitions. */
+  private final Set<Integer> due = new LinkedHashSet<>();
+
+  private long seenRevision = -1;
+  private Map<Integer, Table> tables = Map.of();
+  private Set<String> seenIndexes = Set.of();
 
   public IndexBuilder(Scope scope, Replica replica) throws SQLException, UnbuiltException {
     session = replica.open(scope, "index");
     session.execute("SET maintenance_work_mem = '256MB'; SET client_min_messages = error");
+    revisions = new Revisions(session);
   }
 
   public void run() throws SQLException, InterruptedException {
-    Revisions revisions = new Revisions(session);
-    Set<Table> known = Set.of();
-    Set<Table> due = new LinkedHashSet<>();
-    for (long seen = -1; ; Thread.sleep(due.isEmpty() ? PAUSE_MILLIS : RETRY_MILLIS)) {
-      Optional<Revisions.Entry> latest = revisions.latestAfter(seen);
-      if (latest.isPresent()) {
-        Set<Table> tables = Set.copyOf(latest.get().catalog().tables());
-        due.addAll(Sets.difference(tables, known));
-        if (latest.get().number() > seen + 1) {
-          due.addAll(withIndexes(tables));
-        }
-        due.retainAll(tables);
-        known = tables;
-        seen = latest.get().number();
-      }
-      for (Table table : List.copyOf(due)) {
-        if (new Indexes(session, table).reconcile()) {
-          due.remove(table);
+    while (true) {
+      followCatalog();
+      boolean settled = true;
+      for (int id : List.copyOf(due)) {
+        due.remove(id);
+        if (tables.containsKey(id) && !reconcile(tables.get(id))) {
+          due.add(id);
+          settled = false;
         }
       }
+      Thread.sleep(settled ? PAUSE_MILLIS : RETRY_MILLIS);
     }
   }
 
-  /**
-   * An index that was created and dropped between two looks leaves its table as it was. It has to
-   * go all the same: its expression may fail on the rows that follow.
-   */
-  private List<Table> withIndexes(Set<Table> tables) throws SQLException {
-    Set<Integer> indexed = Indexes.tablesWithAny(session);
-    return tables.stream().filter(table -> indexed.contains(table.id())).toList();
+  /** It holds no lock, so a barrier may change or drop the table at any point. */
+  private boolean reconcile(Table table) throws SQLException {
+    try {
+      return new Indexes(session, table).reconcile(() -> isCurrent(table));
+    } catch (SQLException e) {
+      if (Database.isAway(e) || isCurrent(table)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private boolean isCurrent(Table table) throws SQLException {
+    followCatalog();
+    return table.equals(tables.get(table.id()));
+  }
+
+  private void followCatalog() throws SQLException {
+    Optional<Revisions.Entry> latest = revisions.latestAfter(seenRevision);
+    if (latest.isEmpty()) {
+      return;
+    }
+    for (Table table : latest.get().catalog().tables()) {
+      if (!table.equals(tables.get(table.id()))) {
+        due.add(table.id());
+      }
+    }
+    // An index that was created and dropped between two looks leaves its table as it was.
+    // It has to go all the same: its expression may fail on the rows that follow.
+    Map<String, Integer> indexes = Indexes.tablesByIndexName(session);
+    due.addAll(Maps.filterKeys(indexes, name -> !seenIndexes.contains(name)).values());
+    seenIndexes = indexes.keySet();
+    tables = latest.get().catalog().tablesById();
+    seenRevision = latest.get().number();
   }
 }

@@ -15,7 +15,6 @@ import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.replica.layout.Difference;
 import tidemark.node.replica.layout.GeneratedColumnCheck;
-import tidemark.node.replica.layout.Indexes;
 import tidemark.node.replica.layout.Layout;
 import tidemark.node.replica.layout.SafeDrop;
 import tidemark.node.replica.view.ShardView;
@@ -50,7 +49,7 @@ final class Migration {
     for (int id : outcome.emptied()) {
       // Deleting is slower than new storage, but is in no reader's way.
       Layout layout = new Layout(after.table(id).orElseThrow());
-      if (!changed.contains(id) && !after.closed().containsKey(id) && isSmall(layout)) {
+      if (!changed.contains(id) && !after.closed().containsKey(id) && isSmall(session, layout)) {
         steps.add(
             layout.routines().deleteAll(retirement.since(), Retirement.parkedIn(session, layout)),
             "");
@@ -62,6 +61,33 @@ final class Migration {
 
   /** Returns the script that takes the storage back. */
   String run(Difference difference, Catalog shown, Map<Integer, Map<Integer, String>> fills)
+      throws SQLException {
+    suspendViews(shown, difference.views());
+    String revert = changeStorage(difference, fills);
+    DerivedObjects derived = new DerivedObjects();
+    derived.add(difference);
+    derived.create(session, difference.after());
+    return revert;
+  }
+
+  /** Runs the scripts that {@link #run} returned, the latest first. */
+  void revert(Difference difference, List<String> scripts) throws SQLException {
+    suspendViews(difference.before(), difference.views());
+    execute(difference, String.join(";\n", scripts));
+    DerivedObjects derived = new DerivedObjects();
+    derived.addRoutines(difference);
+    derived.create(session, difference.after());
+  }
+
+  /** On a lone server, the views that rest on storage that is to change refuse from now on. */
+  void suspendViews(Catalog shown, Set<Integer> relations) throws SQLException {
+    if (!behindHead && !relations.isEmpty()) {
+      Views.suspend(session, shown, relations);
+    }
+  }
+
+  /** The middle of {@link #run}: the views are suspended, and the {@link DerivedObjects} follow. */
+  String changeStorage(Difference difference, Map<Integer, Map<Integer, String>> fills)
       throws SQLException {
     retirement.changeTypes(difference, steps);
     Map<Integer, Table> before = difference.before().tablesById();
@@ -76,72 +102,69 @@ final class Migration {
       }
       if (after.containsKey(id)) {
         Layout layout = new Layout(after.get(id));
-        steps.add(layout.create() + layout.indexes().key(), layout.drop());
+        steps.add(layout.createStorage() + layout.indexes().key(), layout.drop());
       }
     }
-    withoutViews(difference, shown, steps.forward());
-    for (Table table : difference.after().tables()) {
-      boolean sameIndexes =
-          !difference.renewed().contains(table.id())
-              && before.containsKey(table.id())
-              && before.get(table.id()).indexes().equals(table.indexes());
-      if (!sameIndexes && !table.indexes().isEmpty() && isSmall(new Layout(table))) {
-        new Indexes(session, table).createMissing();
-      }
-    }
+    execute(difference, steps.forward());
     return steps.backward();
   }
 
   /** Gives a lone server's readers the new names and columns. On shards, the head does that. */
   void show(Difference difference) throws SQLException {
+    show(difference, Map.of());
+  }
+
+  /** The same after several transactions: some relations are readable from an earlier commit. */
+  void show(Difference difference, Map<Integer, Lsn> lastChanges) throws SQLException {
     if (!behindHead) {
       Views views = new Views(difference);
       views.vacate(session);
-      session.execute(String.join(";\n", views.create(retirement.since(), "")));
+      session.execute(
+          String.join(
+              ";\n", views.create(id -> lastChanges.getOrDefault(id, retirement.since()), "")));
       views.reattachDependents(session);
     }
   }
 
-  /** Runs a script that changes the storage. The views that rested on it refuse from now on. */
-  void withoutViews(Difference difference, Catalog shown, String script) throws SQLException {
-    Lsn since = retirement.since();
-    if (!behindHead) {
-      Views.suspend(session, shown, difference.views());
-      session.execute(script);
+  /** Runs a script that changes the storage. The changed tables lose their routines. */
+  private void execute(Difference difference, String script) throws SQLException {
+    Set<Integer> changed = difference.tables();
+    if (changed.isEmpty() && script.isEmpty()) {
       return;
     }
-    Set<Integer> changed = difference.tables();
+    Lsn since = retirement.since();
     List<String> all = new ArrayList<>();
     for (Table table : difference.before().tables()) {
       if (changed.contains(table.id())) {
-        all.add(new ShardView(table).refusing(since));
+        if (behindHead) {
+          all.add(new ShardView(table).refusing(since));
+        }
+        all.add(new Layout(table).routines().drop());
       }
     }
     all.add(script);
     for (Table table : difference.after().tables()) {
-      if (changed.contains(table.id())) {
+      if (behindHead && changed.contains(table.id())) {
         all.add(new ShardView(table).create(difference.after(), since));
       }
     }
     session.execute(String.join(";\n", all));
   }
 
-  private void retire(Layout layout) throws SQLException {
-    int id = layout.table().id();
-    steps.add(
-        layout.routines().drop(), layout.routines().create(Retirement.parkedIn(session, layout)));
+  private void retire(Layout layout) {
     retirement.retire(
-        "TABLE", id, List.of(layout.versions(), layout.current(), layout.undo()), steps);
+        "TABLE",
+        layout.table().id(),
+        List.of(layout.versions(), layout.current(), layout.undo()),
+        steps);
   }
 
-  private void alter(Table before, Table after, Map<Integer, String> fills) throws SQLException {
+  private void alter(Table before, Table after, Map<Integer, String> fills) {
     Layout old = new Layout(before);
     Layout layout = new Layout(after);
-    List<String> parked = new ArrayList<>(Retirement.parkedIn(session, old));
     if (!after.computed().isEmpty()) {
       steps.add(new GeneratedColumnCheck(after).ofAll(), "");
     }
-    steps.add(old.routines().drop(), old.routines().create(parked));
     for (String kind : List.of("versions", "current", "undo", "digest")) {
       if (!old.name(kind).equals(layout.name(kind))) {
         String rename = "ALTER TABLE IF EXISTS %s RENAME TO %s";
@@ -160,7 +183,6 @@ final class Migration {
       String name = after.column(column.number()).map(Table.Column::name).orElse("");
       if (name.isEmpty()) {
         name = retirement.parked(column);
-        parked.add(name);
       }
       renameColumn(layout, column.name(), name);
     }
@@ -168,7 +190,6 @@ final class Migration {
     if (reindex) {
       steps.add(layout.indexes().key(), dropDigest);
     }
-    steps.add(layout.routines().create(parked), layout.routines().drop());
   }
 
   private void renameColumn(Layout layout, String from, String to) {
@@ -209,7 +230,7 @@ final class Migration {
         .toList();
   }
 
-  private boolean isSmall(Layout layout) throws SQLException {
+  static boolean isSmall(Session session, Layout layout) throws SQLException {
     return session.holds(
         "SELECT pg_table_size(to_regclass(?)) <= ?", layout.current(), SMALL_BYTES);
   }

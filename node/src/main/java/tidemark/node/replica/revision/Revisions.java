@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.core.quarantine.QuarantinedRelation;
@@ -46,6 +47,20 @@ public final class Revisions {
       return new Entry(number, since, source);
     }
   }
+
+  /**
+   * An entry that is to be appended.
+   *
+   * @param revision present if it alone leads from the entry before to this one
+   * @param advanced see {@link #tablesAdvanced}
+   * @param revert the script that takes the storage back
+   */
+  record Addition(
+      Entry entry,
+      Optional<Revision> revision,
+      int advanced,
+      String revert,
+      Difference difference) {}
 
   private final Session session;
   private final CatalogStore store;
@@ -143,30 +158,27 @@ public final class Revisions {
         .formatted(columns.stamp(), Sql.literal(columns.catalog()), Sql.literal(columns.source()));
   }
 
-  /**
-   * Appends an entry, which is not shown yet.
-   *
-   * @param revision present if it alone leads from the latest entry to this one
-   * @param advanced see {@link #tablesAdvanced}
-   */
-  void add(
-      Entry entry, Optional<Revision> revision, int advanced, String revert, Difference difference)
-      throws SQLException {
-    CatalogStore.Columns columns =
-        revision.isPresent() ? store.following(entry, revision.get()) : CatalogStore.whole(entry);
+  /** Appends entries, which are not shown yet. */
+  void add(List<Addition> additions) throws SQLException {
+    if (additions.isEmpty()) {
+      return;
+    }
+    List<CatalogStore.Columns> columns = store.columnsFor(additions);
     session.call(
         "INSERT INTO tidemark_data.catalog (number, lsn, stamp, revision, catalog, source, advanced, revert, renewed, touched, shown)"
-            + " VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, false)",
-        entry.number(),
-        entry.since().bits(),
-        columns.stamp(),
-        columns.revision(),
-        columns.catalog(),
-        columns.source(),
-        advanced,
-        revert,
-        array(difference.renewed()),
-        array(difference.views()));
+            + " SELECT number, lsn, stamp, revision, catalog, source, advanced, revert, renewed::int4[], touched::int4[], false"
+            + " FROM unnest(?::int8[], ?::int8[], ?::int8[], ?::text[], ?::text[], ?::text[], ?::int4[], ?::text[], ?::text[], ?::text[])"
+            + " entry(number, lsn, stamp, revision, catalog, source, advanced, revert, renewed, touched)",
+        additions.stream().mapToLong(each -> each.entry().number()).toArray(),
+        additions.stream().mapToLong(each -> each.entry().since().bits()).toArray(),
+        columns.stream().mapToLong(CatalogStore.Columns::stamp).toArray(),
+        columns.stream().map(CatalogStore.Columns::revision).toArray(String[]::new),
+        columns.stream().map(CatalogStore.Columns::catalog).toArray(String[]::new),
+        columns.stream().map(CatalogStore.Columns::source).toArray(String[]::new),
+        additions.stream().mapToInt(Addition::advanced).toArray(),
+        additions.stream().map(Addition::revert).toArray(String[]::new),
+        additions.stream().map(each -> array(each.difference().renewed())).toArray(String[]::new),
+        additions.stream().map(each -> array(each.difference().views())).toArray(String[]::new));
   }
 
   /**
@@ -179,10 +191,20 @@ public final class Revisions {
 
   /** What lies between the views and the storage. Nothing, if they agree. */
   Optional<Difference> unshown() throws SQLException {
-    if (!session.holds("SELECT NOT bool_and(shown) FROM tidemark_data.catalog")) {
+    if (!session.holds("SELECT EXISTS (SELECT FROM tidemark_data.catalog WHERE NOT shown)")) {
       return Optional.empty();
     }
     return Optional.of(new Difference(shown().catalog(), latest().catalog(), touched("NOT shown")));
+  }
+
+  /** For each relation whose view is yet to be made again, the last commit that changed it. */
+  Map<Integer, Lsn> lastUnshownChanges() throws SQLException {
+    return session
+        .list(
+            "SELECT id, max(lsn) FROM tidemark_data.catalog, unnest(touched) id WHERE NOT shown GROUP BY id",
+            row -> Map.entry(row.getInt(1), new Lsn(row.getLong(2))))
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   void markShown() throws SQLException {
@@ -209,7 +231,7 @@ public final class Revisions {
       if (unshown.isPresent()) {
         migration.show(unshown.get());
       }
-      migration.withoutViews(difference, present, String.join(";\n", scripts));
+      migration.revert(difference, scripts);
       migration.show(difference);
       session.execute("DELETE FROM tidemark_data.catalog WHERE " + above);
     }
@@ -224,8 +246,8 @@ public final class Revisions {
             row -> row.getInt(1)));
   }
 
-  private static int[] array(Set<Integer> ids) {
-    return ids.stream().mapToInt(Integer::intValue).toArray();
+  private static String array(Set<Integer> ids) {
+    return ids.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
@@ -245,8 +246,13 @@ public final class Views {
    * @param shardGuard a head's condition for its shards; empty on a lone server
    */
   public List<String> create(Lsn since, String shardGuard) {
+    return create(id -> since, shardGuard);
+  }
+
+  /** The same with an LSN for each relation. */
+  public List<String> create(IntFunction<Lsn> since, String shardGuard) {
     List<String> script = new ArrayList<>(claimingNames);
-    after.keySet().forEach(id -> script.add(create(id, since, shardGuard)));
+    after.keySet().forEach(id -> script.add(create(id, since.apply(id), shardGuard)));
     script.addAll(grants);
     return script;
   }

@@ -1,0 +1,44 @@
+package tidemark.core.apply;
+
+import java.util.ArrayList;
+import java.util.List;
+import tidemark.core.gate.Clearance;
+import tidemark.core.log.Change;
+import tidemark.core.log.Item;
+import tidemark.core.log.Lsn;
+
+/**
+ * Collects the barriers that follow one another in a channel with nothing else between them. Every
+ * channel has the same barriers in the same order, so one meeting can serve for as many of them as
+ * all channels have found.
+ */
+final class BarrierRun {
+  /** Bounds the work of looking ahead, which every channel repeats at every meeting. */
+  static final int LONGEST = 128;
+
+  private final List<Stage.Barrier> barriers = new ArrayList<>();
+
+  /** Takes the barriers at the start of the list. Returns whether the run may go on after it. */
+  boolean add(List<Change> changes, Lsn commit) {
+    for (Change change : changes) {
+      if (change.kind() != Change.Kind.BARRIER || barriers.size() == LONGEST) {
+        return false;
+      }
+      String revision = change.row().columns() > 0 ? change.row().text(0) : "";
+      barriers.add(new Stage.Barrier(change.barrier(), commit, revision));
+    }
+    return true;
+  }
+
+  /** The same for the channel's next item. A streamed part begins with chunks that may be rows. */
+  boolean add(Item item, Clearance clearance) {
+    return item instanceof Item.Part part
+        && part.stream() == Item.NO_STREAM
+        && clearance.allows(part.commit())
+        && add(part.changes(), part.commit().lsn());
+  }
+
+  List<Stage.Barrier> barriers() {
+    return List.copyOf(barriers);
+  }
+}

@@ -1,0 +1,59 @@
+package tidemark.node.replica.revision;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.postgres.Session;
+import tidemark.node.replica.layout.Difference;
+import tidemark.node.replica.layout.Indexes;
+import tidemark.node.replica.layout.Layout;
+
+/**
+ * The functions and indexes that changed tables lack. They follow from a table's definition alone,
+ * so they are created once, after any number of changes to its storage, forward or back.
+ */
+final class DerivedObjects {
+  private final Set<Integer> lackingRoutines = new HashSet<>();
+  private final Set<Integer> lackingIndexes = new HashSet<>();
+
+  /** For a change that has dropped the routines of the changed tables. */
+  void addRoutines(Difference difference) {
+    lackingRoutines.addAll(difference.tables());
+  }
+
+  /** The same, and the indexes that the change brings. */
+  void add(Difference difference) {
+    addRoutines(difference);
+    Map<Integer, Table> before = difference.before().tablesById();
+    for (Table table : difference.after().tables()) {
+      if (!table.indexes().isEmpty()
+          && (difference.renewed().contains(table.id())
+              || !before.containsKey(table.id())
+              || !before.get(table.id()).indexes().equals(table.indexes()))) {
+        lackingIndexes.add(table.id());
+      }
+    }
+  }
+
+  /** The storage is that of this catalog. Large tables are left to the {@link IndexBuilder}. */
+  void create(Session session, Catalog catalog) throws SQLException {
+    List<String> routines = new ArrayList<>();
+    for (Table table : catalog.tables()) {
+      if (lackingRoutines.contains(table.id())) {
+        Layout layout = new Layout(table);
+        routines.add(layout.routines().create(Retirement.parkedIn(session, layout)));
+      }
+      if (lackingIndexes.contains(table.id()) && Migration.isSmall(session, new Layout(table))) {
+        new Indexes(session, table).createMissing();
+      }
+    }
+    if (!routines.isEmpty()) {
+      session.execute(String.join("", routines));
+    }
+  }
+}

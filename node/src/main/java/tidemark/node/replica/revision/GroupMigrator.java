@@ -1,0 +1,139 @@
+package tidemark.node.replica.revision;
+
+import com.google.common.collect.Sets;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.apply.Stage;
+import tidemark.core.log.Lsn;
+import tidemark.core.revision.Revision;
+import tidemark.core.revision.RevisionGroup;
+import tidemark.core.schema.Catalog;
+import tidemark.node.Notices;
+import tidemark.node.postgres.Database;
+import tidemark.node.postgres.Session;
+import tidemark.node.replica.layout.Difference;
+import tidemark.node.replica.quarantine.QuarantineTable;
+
+/**
+ * Makes a {@link RevisionGroup} on a copy, in the caller's transaction.
+ *
+ * <p>The copy ends up as if {@link CopyMigrator} had made each revision: every one has its own
+ * catalog and its own way back, so the consistent LSN may land between any two. But a table's view,
+ * functions and indexes are made only once, for its last state.
+ */
+final class GroupMigrator {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupMigrator.class);
+
+  /** Readers of a group's tables wait until it commits. This keeps that to some 300 ms. */
+  private static final int MOST_CHANGES = 64;
+
+  /** A group holds many locks, so it hardly waits for one. */
+  private static final String BEGIN = "SAVEPOINT together; SET LOCAL lock_timeout = '100ms'";
+
+  private final Session session;
+  private final boolean behindHead;
+  private final Revisions revisions;
+  private Revisions.Entry latest;
+
+  /** The caller holds {@link Revisions#EXCLUSIVELY}. */
+  GroupMigrator(Session session, boolean behindHead) throws SQLException {
+    this.session = session;
+    this.behindHead = behindHead;
+    revisions = new Revisions(session);
+    latest = revisions.latest();
+  }
+
+  /** The first revisions of the run that can be made together. There may be none. */
+  List<RevisionGroup.Member> groupFrom(List<Stage.Barrier> run) throws SQLException {
+    if (!latest.catalog().equals(latest.source())
+        || !new QuarantineTable(session).inForce().isEmpty()
+        || revisions.tablesAdvanced(run.get(0).commit()) > 0) {
+      return List.of();
+    }
+    RevisionGroup group =
+        new RevisionGroup(
+            latest.source(), Math.min(MOST_CHANGES, LockBudget.tablesOnCopy(session)));
+    for (Stage.Barrier barrier : run) {
+      if (!group.offer((Revision) Notices.CODEC.read(barrier.revision()), barrier.commit())) {
+        break;
+      }
+    }
+    return group.members();
+  }
+
+  /** Returns false, and has changed nothing, if a statement fails or has to wait for a lock. */
+  boolean tryToMake(List<RevisionGroup.Member> group) throws SQLException {
+    int ended = group.size();
+    while (ended > 0 && !(group.get(ended - 1).revision() instanceof Revision.End)) {
+      ended--;
+    }
+    session.execute(BEGIN);
+    try {
+      // Readers get the names and columns of whole transactions only.
+      if (ended > 0) {
+        changeStorage(group.subList(0, ended));
+        show(group.get(ended - 1).commit());
+      }
+      if (ended < group.size()) {
+        changeStorage(group.subList(ended, group.size()));
+      }
+    } catch (SQLException e) {
+      if (Database.isAway(e)) {
+        throw e;
+      }
+      LOG.debug("cannot make {} schema changes together: {}", group.size(), Database.firstLine(e));
+      session.execute("ROLLBACK TO together; RELEASE together");
+      return false;
+    }
+    session.execute("RELEASE together; " + Eviction.SHORT_SPELL);
+    return true;
+  }
+
+  private void changeStorage(List<RevisionGroup.Member> members) throws SQLException {
+    Catalog shown = revisions.shown().catalog();
+    Catalog last = members.get(members.size() - 1).outcome().catalog();
+    // Readers' locks are taken first, so that it waits for no reader while others wait for it.
+    Set<Integer> suspended =
+        new HashSet<>(new Difference(latest.catalog(), last, Set.of()).views());
+    migration(members.get(0).commit(), 0).suspendViews(shown, suspended);
+    DerivedObjects derived = new DerivedObjects();
+    List<Revisions.Addition> additions = new ArrayList<>();
+    for (RevisionGroup.Member member : members) {
+      Catalog after = member.outcome().catalog();
+      if (member.outcome().emptied().isEmpty() && after.equals(latest.catalog())) {
+        continue;
+      }
+      Migration migration = migration(member.commit(), latest.number() + 1);
+      Difference difference = migration.plan(latest.catalog(), member.outcome());
+      migration.suspendViews(shown, Sets.difference(difference.views(), suspended));
+      suspended.addAll(difference.views());
+      String revert = migration.changeStorage(difference, member.revision().fills());
+      derived.add(difference);
+      if (!revert.isEmpty() || !after.equals(latest.catalog())) {
+        latest = new Revisions.Entry(latest.number() + 1, member.commit(), after);
+        additions.add(
+            new Revisions.Addition(latest, Optional.of(member.revision()), 0, revert, difference));
+      }
+    }
+    derived.create(session, last);
+    revisions.add(additions);
+  }
+
+  private void show(Lsn commit) throws SQLException {
+    Optional<Difference> unshown = revisions.unshown();
+    if (unshown.isPresent()) {
+      migration(commit, 0).show(unshown.get(), revisions.lastUnshownChanges());
+      revisions.markShown();
+    }
+  }
+
+  private Migration migration(Lsn commit, long number) {
+    return new Migration(session, behindHead, new Retirement(commit, number));
+  }
+}
