@@ -33,7 +33,7 @@ public final class RevisionGroup {
 
   /** Adds the next revision if it can join. Once one cannot, no later one may be offered. */
   public boolean offer(Revision revision, Lsn commit) {
-    if (revision instanceof Revision.Open || revision instanceof Revision.Close) {
+    if (revision instanceof Revision.Open) {
       return false;
     }
     Revision.Outcome outcome = revision.applyTo(catalog);
