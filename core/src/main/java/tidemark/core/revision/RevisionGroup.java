@@ -2,9 +2,10 @@ package tidemark.core.revision;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
@@ -13,9 +14,14 @@ import tidemark.core.schema.Table;
  * Consecutive revisions that a copy can make in one transaction, although they may come from many
  * transactions of the source.
  *
- * <p>A revision is left to be made alone if it changes a type, since a new enum label cannot be
- * used in the transaction that adds it; or if it closes, opens or empties a closed table, which
- * involves that table's deferred changes.
+ * <p>A revision is left to be made alone if it
+ *
+ * <ul>
+ *   <li>changes a type: a new enum label cannot be used in the transaction that adds it;
+ *   <li>closes, opens or empties a closed table, which involves that table's deferred changes;
+ *   <li>takes a relation's name away. Readers look names up outside their snapshots, so they would
+ *       miss the table while the consistent LSN is still before the group's earlier commits.
+ * </ul>
  */
 public final class RevisionGroup {
   /** One revision of the group, with the catalog that it leads to. */
@@ -38,8 +44,12 @@ public final class RevisionGroup {
     }
     Revision.Outcome outcome = revision.applyTo(catalog);
     Catalog after = outcome.catalog();
-    remainingChanges -= outcome.emptied().size() + changedTables(catalog, after);
+    List<Table> replaced = replaced(catalog.tables(), after.tables());
+    int added = after.tables().size() - catalog.tables().size();
+    remainingChanges -= outcome.emptied().size() + replaced.size() + added;
     if (remainingChanges < 0
+        || !replaced.stream().allMatch(table -> keepsName(table, after))
+        || !keepsParentsNames(after)
         || !after.types().equals(catalog.types())
         || !after.closed().equals(catalog.closed())
         || !Collections.disjoint(outcome.emptied(), after.closed().keySet())) {
@@ -50,16 +60,30 @@ public final class RevisionGroup {
     return true;
   }
 
-  private static int changedTables(Catalog before, Catalog after) {
-    if (before.tables().equals(after.tables())) {
-      return 0;
-    }
-    Map<Integer, Table> gone = new HashMap<>(before.tablesById());
-    int changed = 0;
-    for (Table table : after.tables()) {
-      changed += table.equals(gone.remove(table.id())) ? 0 : 1;
-    }
-    return changed + gone.size();
+  /** The earlier tables that differ later. Tables keep their order, so none has to be looked up. */
+  private static List<Table> replaced(List<Table> before, List<Table> after) {
+    return IntStream.range(0, before.size())
+        .filter(i -> i >= after.size() || !before.get(i).equals(after.get(i)))
+        .mapToObj(before::get)
+        .toList();
+  }
+
+  private static boolean keepsName(Table table, Catalog after) {
+    return after
+        .table(table.id())
+        .filter(later -> later.schema().equals(table.schema()) && later.name().equals(table.name()))
+        .isPresent();
+  }
+
+  private boolean keepsParentsNames(Catalog after) {
+    return catalog.parents().equals(after.parents())
+        || parentsNames(after).containsAll(parentsNames(catalog));
+  }
+
+  private static Set<List<Object>> parentsNames(Catalog catalog) {
+    return catalog.parents().stream()
+        .map(parent -> List.<Object>of(parent.id(), parent.schema(), parent.name()))
+        .collect(Collectors.toSet());
   }
 
   public List<Member> members() {
