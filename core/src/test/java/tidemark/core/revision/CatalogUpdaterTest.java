@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
 import tidemark.core.revision.RelationState.ColumnState;
 import tidemark.core.revision.RelationState.Flag;
 import tidemark.core.revision.RelationState.KeyColumnState;
@@ -153,6 +154,18 @@ class CatalogUpdaterTest {
                 .orElseThrow()
                 .examined())
         .containsExactly(LEAF);
+  }
+
+  @Test
+  void aRevisionThatTakesANameAwayJoinsNoGroup() {
+    start(new Relation(ROOT).partitioned(), new Relation(LEAF));
+    assertThat(joinsGroup(new Relation(MIDDLE).flag(Flag.EMPTY).flag(Flag.CURRENT))).isTrue();
+    assertThat(joinsGroup(new Relation(LEAF).named("renamed"))).isFalse();
+    assertThat(joinsGroup(new Relation(ROOT).partitioned().named("renamed"))).isFalse();
+  }
+
+  private boolean joinsGroup(Relation changed) {
+    return new RevisionGroup(catalog, 10).offer(ddl(Origin.TRIGGER, now(), changed), Lsn.ZERO);
   }
 
   private void start(Relation... relations) {
