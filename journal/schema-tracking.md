@@ -102,4 +102,4 @@ Three ways to learn the savepoint without `pg_lock_status()` were weighed, and n
 
 Of what is left in a load, `CREATE TABLE` and `ADD PRIMARY KEY` are nearly half: each changes the replica identity, and the first also a publication.
 
-**The replica is much slower than the source at DDL,** about 30 ms for each statement. It had the load above 58 s after the source, on 4 cores, and 70 s after when it was one transaction.
+**The replica was much slower than the source at DDL** until it made [changes in groups](ddl-in-groups.md): about 30 ms for each statement. It had the load above 58 s after the source, on 4 cores, and 70 s after when it was one transaction.

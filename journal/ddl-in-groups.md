@@ -1,0 +1,46 @@
+# Making schema changes in groups
+
+## The problem
+The replica followed about 30 DDL statements a second, several times fewer than the source ran, and all tables waited meanwhile.
+`FOLLOW=1 experiments/ddl-cost/measure.sh load` (150 tables, 1,950 statements) ended 58 s behind.
+
+## Where the time went
+The same statements, queued behind a pause, took the replica 72 s. PostgreSQL 15 with `fsync`, 40 channels; source, replica and Tidemark shared four
+cores of a busy machine. One run each, with `pg_stat_statements` and Java's flight recorder on.
+
+| | Before | In groups |
+|---|---|---|
+| Time to catch up | 72.0 s | 13.7 s |
+| Statements on the replica | 154,944 | 17,378 |
+| Transactions of workers | 7,279 | 204 |
+| Moving the channels' positions | 3.8 s | 0.2 s |
+| Reading the stored catalogs | 4.3 s | 0.2 s |
+| Views and functions created | 2,250 and 2,700 | 510 and 914 |
+| The index builder's and the barriers' looks at a table's indexes | 29,684 | 941 |
+| Tidemark's processor time | 50 s | 16 s |
+
+No single wait was to blame. Each statement was two barriers, each barrier two transactions, and every change made the table's view twice
+and its functions once. The index builder looked at **every** table with an index whenever it had missed a revision.
+
+## The decision
+| Option | Verdict |
+|---|---|
+| No barrier for a change that the replica does not see, such as a default | It saves 2 statements in 13 here, and the copy needs those revisions to judge the next one |
+| Make only the net change of many commits | The consistent LSN of a site, and so a promotion, can land between any two commits. Each needs its own way back |
+| **One meeting and one transaction for consecutive barriers; storage changes for each revision, everything else once** | Chosen |
+
+A channel arrives with the length of its *run*: the barriers that it has next, under the gate, with no row between them (`BarrierRun`). The shortest run is
+safe for all. `RevisionGroup` decides how many of those go together, and `GroupMigrator` makes them. Functions left the scripts that take a revision
+back, since they follow from the table's definition (`DerivedObjects`). A group that fails or waits 100 ms for a lock is rolled back, and the revisions
+are made one by one, so quarantine and eviction are as they were.
+
+**What failed:** at first drops and renames joined groups too. The fuzzer found in three of four rounds that a table was unknown while the consistent
+LSN was still several commits before its drop. Such a revision is now made alone.
+
+## What is left
+The aim was ten times the rate, and this is five. Over half of what PostgreSQL now spends is `CREATE TABLE` and `CREATE INDEX`: the replica has three
+tables and two sets of indexes for each of the source's, and `ADD PRIMARY KEY` on an empty table makes them anew.
+
+- A row between two statements ends a group. So does each drop, rename, change of a type, or closing of a table.
+- While a copy has a table in quarantine, it makes no groups.
+- Each revision still makes some passes over all tables in memory.
