@@ -12,7 +12,7 @@ These were reasoned through; nothing was measured.
 |---|---|
 | Stop applying before the closing commit, until the table is open | Deadlocks: a table larger than `queue.cap` never fits, and with one copy of the queues the opening waits for the site. It also misses a failure on the replica, which no one can foresee |
 | Apply everything, and only withhold the LSN | Correct, but applying the closing sets the table's storage aside, so it refuses readers for the whole wait. For a table that is unfit, that can be days |
-| The same, with the old views left on the old storage | Every view, also of a shard, would need two versions. Not built |
+| The same, with the old views left on the old storage | Thought at first to need two versions of every view. [Added later](#readable-for-the-whole-wait) |
 | **Withhold the LSN, and put off applying for as long as that costs nothing** | Chosen |
 
 ## The choice
@@ -26,6 +26,19 @@ just before it. Capture lifts that when it sends the first rows of a copy, or wh
 
 A restarted server must prove that it has all that was published, normally by reaching the gate. A waiting site never does. But it has published nothing beyond the last whole LSN, so reaching
 that is the proof. This assumes that the setting was not turned on during the present wait.
+
+## Readable for the whole wait
+Putting off the apply ends when the first rows of the new copy arrive, and the closed table then refused readers for as long as the copy took. A site that was chosen
+to stay whole was whole only for a promotion.
+
+No second version of a view is needed. A view follows its tables and columns by OID, and a revision destroys nothing before its LSN is published. So a waiting site
+simply does not touch its views until a transaction ends with every table open (`ViewDeferral`), and then makes them once, for the latest catalog.
+
+The risk is the reverse one: an old view is wrong at any later LSN, and would not say so. Only a site that stops waiting can publish such an LSN. So the deferral is a row on the copy,
+`publish.sql` does nothing for a gate that does not wait while that row exists, and such a gate first has the views made.
+
+PostgreSQL refuses to change the type of a column that a view uses, so such a table still refuses until the jump. The final change of all views is one transaction,
+so the deferral also ends when it would take too many locks.
 
 ## Under load
 One run of 100 s on a lone server and one on two shards, in step, with 4 MB of queue and about 350 transactions a second. A table of 30,000 rows was rewritten

@@ -134,9 +134,10 @@ final class Pacer {
   }
 
   /**
-   * A site that waits for closed tables keeps them readable by not applying the commit that closed
-   * them. That ends when their new rows are on the way, since a table opens only after the sites
-   * have taken those, or when the frames kept for the site threaten to fill the queues.
+   * A site that waits for closed tables piles up no old row versions while it does not apply the
+   * commit that closed them. That ends when their new rows are on the way, since a table opens only
+   * after the sites have taken those, or when the frames kept for the site threaten to fill the
+   * queues.
    */
   private Moment holdBefore() {
     Moment closing = capture.catalog().incompleteSince();

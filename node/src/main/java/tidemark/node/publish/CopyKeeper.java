@@ -14,10 +14,12 @@ import tidemark.node.gate.Hub;
 import tidemark.node.gate.Proof;
 import tidemark.node.gate.SiteState;
 import tidemark.node.gate.Term;
+import tidemark.node.postgres.Database;
 import tidemark.node.replica.PromotedException;
 import tidemark.node.replica.Replica;
 import tidemark.node.replica.UnbuiltException;
 import tidemark.node.replica.collect.Collector;
+import tidemark.node.replica.revision.Eviction;
 import tidemark.node.replica.revision.IndexBuilder;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -81,6 +83,8 @@ public final class CopyKeeper {
       hub.cursorsChanged();
       return;
     }
+    session.showDeferredViews(
+        new Eviction(Database.replica(state.copy().uri()), term.config().apply().evictAfter()));
     session.watchQuarantine(state::setQuarantined);
     if (state.copy().behindHead()) {
       session.keepSchemaMarker(state::setSchemaMarker);

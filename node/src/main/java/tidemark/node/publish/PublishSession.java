@@ -21,6 +21,8 @@ import tidemark.node.replica.Replica;
 import tidemark.node.replica.UnbuiltException;
 import tidemark.node.replica.head.SchemaMarker;
 import tidemark.node.replica.quarantine.QuarantineTable;
+import tidemark.node.replica.revision.CopyMigrator;
+import tidemark.node.replica.revision.Eviction;
 import tidemark.node.replica.revision.Revisions;
 import tidemark.node.task.Scope;
 
@@ -71,6 +73,13 @@ public final class PublishSession {
     return site.waitsForClosedTables() && site.heads().isEmpty();
   }
 
+  /** A site that does not wait for closed tables may have done so until now. */
+  public void showDeferredViews(Eviction eviction) throws SQLException {
+    if (!site.waitsForClosedTables()) {
+      CopyMigrator.showDeferredViews(session, !site.heads().isEmpty(), eviction);
+    }
+  }
+
   /** Returns the LSN that readers now see. */
   public Moment reveal(Moment whole) throws SQLException {
     return session
@@ -80,7 +89,9 @@ public final class PublishSession {
 
   /** Returns how far all channels are durably applied. */
   public Moment publish(Proposal proposal) throws SQLException {
-    return session.first(PUBLISH, this::published, parameters(proposal)).orElseThrow();
+    return session
+        .first(PUBLISH, this::published, parameters(proposal))
+        .orElseThrow(PublishSession::unpublishable);
   }
 
   /** Publishes, and also returns the cursors, which costs more with many channels. */
@@ -90,7 +101,7 @@ public final class PublishSession {
             CHECKPOINT,
             row -> new Checkpoint(published(row), numbers(row, 5), numbers(row, 6)),
             parameters(proposal, channels, channels))
-        .orElseThrow();
+        .orElseThrow(PublishSession::unpublishable);
   }
 
   /** {@code listener} hears of a change before an LSN that it bears on is returned. */
@@ -178,16 +189,20 @@ public final class PublishSession {
       }
     }
     if (revised) {
-      Revisions.Entry entry = revisions.at(consistent.lsn());
-      catalogs.accept(entry.ofSource());
-      if (markerListener.isPresent()) {
-        // A copy that has just been built has no views from before its floor.
-        Lsn floor = floor();
-        Revisions.Entry held = consistent.lsn().covers(floor) ? entry : revisions.at(floor);
-        markerListener.get().accept(SchemaMarker.ensure(session, held.source(), held.since()));
-      }
+      catalogs.accept(revisions.at(consistent.lsn()).ofSource());
+    }
+    if (markerListener.isPresent() && (revised || quarantineChanged)) {
+      // A waiting site has no views after its last whole LSN, and a new copy none before its floor.
+      Moment shown = site.waitsForClosedTables() ? revisions.lastWhole(consistent) : consistent;
+      Revisions.Entry held = revisions.at(shown.lsn().max(floor()));
+      markerListener.get().accept(SchemaMarker.ensure(session, held.source(), held.since()));
     }
     return consistent;
+  }
+
+  private static SQLException unpublishable() {
+    return new SQLException(
+        "the copy is being built anew, or still has the views of a site that waits", "40001");
   }
 
   private static String statement(String cursors) {

@@ -19,6 +19,8 @@ SET (durable_lsn, durable_micros, lsn, micros) = (
     writer = greatest(c.writer, pg_current_xact_id())
 FROM proposal p
 WHERE c.writer >= (SELECT writer FROM tidemark.consistent ORDER BY writer DESC LIMIT 1)
+  -- Deferred views are right only for the LSN at which a site waits.
+  AND (p.waits OR NOT EXISTS (SELECT FROM tidemark_data.view_deferral))
 RETURNING c.durable_lsn, c.durable_micros,
           (SELECT number FROM tidemark_data.catalog WHERE lsn <= c.durable_lsn ORDER BY number DESC LIMIT 1),
           {quarantine} AS quarantine{cursors}

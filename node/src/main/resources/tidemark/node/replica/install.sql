@@ -90,6 +90,9 @@ CREATE TABLE tidemark_data.catalog (
   source text NOT NULL DEFAULT '', revision text NOT NULL DEFAULT '', stamp int8 NOT NULL DEFAULT 0, advanced int NOT NULL DEFAULT 0);
 CREATE INDEX ON tidemark_data.catalog (number) WHERE NOT shown;
 
+-- Has a row while a site that waits for closed tables leaves views on the storage of an earlier catalog (see ViewDeferral).
+CREATE TABLE tidemark_data.view_deferral (pending bool PRIMARY KEY);
+
 -- The last barrier that each channel has come to, and the length of its run from there (see Stage.Arrive).
 -- As channel -1, the barriers whose revisions the last meeting has "made", and that all may pass.
 CREATE TABLE tidemark_data.arrival (channel int PRIMARY KEY, barrier int8, run_length int, made int8[]);

@@ -30,7 +30,7 @@ import tidemark.node.monitor.Status;
 /**
  * A closed table is named wherever one looks, and a site that is set to wait for it stays at the
  * last whole state. One replicator, in step and with small queues, feeds a site that goes on and
- * three that wait: two lone servers, and shards behind a head.
+ * four that wait: three lone servers, and shards behind a head.
  */
 @StartsEarly
 class ClosedTablesTest {
@@ -62,12 +62,13 @@ class ClosedTablesTest {
       Database source = sourceServer.createDatabase("source");
       source.execute(SCHEMA);
       Database early = Servers.newDatabase();
+      Database relenting = Servers.newDatabase();
       Database standby = lone.heads().get(0).database();
       Database head = shards.heads().get(0).database();
-      try (Replication started = start(source, early, lone, shards)) {
+      try (Replication started = start(source, early, relenting, lone, shards)) {
         replication = started;
         cluster = started.cluster();
-        awaitSame(early, standby, head);
+        awaitSame(early, relenting, standby, head);
         try (SteadyWriter ticking =
             new SteadyWriter(
                 source, Duration.ofMillis(10), unused -> "INSERT INTO ticks DEFAULT VALUES")) {
@@ -78,17 +79,31 @@ class ClosedTablesTest {
           restart(lone, shards);
           assertHeldAndReadable(first, early, standby, head);
 
-          source.execute("ALTER TABLE holds DROP _tm_unfit");
+          source.execute(
+              "ALTER TABLE closings ADD note text DEFAULT 'later'",
+              "ALTER TABLE holds DROP _tm_unfit");
           finish(cluster.command("wait", "--whole", "--site=shards"), 0);
           finish(cluster.command("wait", "--whole"), 0);
+          for (Database site : List.of(early, standby, head)) {
+            eventually(() -> assertThat(refusal(site, "SELECT note FROM closings")).isEmpty());
+            assertThat(site.rows("SELECT DISTINCT note FROM closings")).containsExactly("later");
+          }
           WholeState second = closeHolds();
           assertHeldAndReadable(second, early, standby, head);
           assertPromotedTo(second, early, "--site=early");
 
           // The sites now have to apply the closing, or this other table could not open.
           finish(cluster.command("resync", "rates"), 0);
+          source.execute(
+              "ALTER TABLE closings DROP note; ALTER TABLE closings RENAME TO closings_later",
+              "TRUNCATE rates");
+          assertHeldAndReadable(second, standby, head, relenting);
+          cluster.set("sites.relenting.on-closed-table", "continue");
           restart(lone, shards);
-          assertHeld(second, standby, head);
+          assertHeldAndReadable(second, standby, head);
+          eventually(() -> assertThat(refusal(relenting, "TABLE closings_later")).isEmpty());
+          assertThat(relenting.rows("TABLE rates")).isEmpty();
+          assertThat(refusal(relenting, "TABLE holds")).isEqualTo("40001");
           assertPromotedTo(second, standby, "--site=standby");
           assertPromotedTo(second, head, "--site=shards");
         }
@@ -100,7 +115,8 @@ class ClosedTablesTest {
     }
   }
 
-  private static Replication start(Database source, Database early, Site lone, Site shards) {
+  private static Replication start(
+      Database source, Database early, Database relenting, Site lone, Site shards) {
     return Replication.between(
         source,
         Servers.newDatabase(),
@@ -110,6 +126,8 @@ class ClosedTablesTest {
                 .channels(4)
                 .set("sites.early.replica", early.uri())
                 .set("sites.early.on-closed-table", "wait")
+                .set("sites.relenting.replica", relenting.uri())
+                .set("sites.relenting.on-closed-table", "wait")
                 .set("sites.standby.on-closed-table", "wait")
                 .set("sites.shards.on-closed-table", "wait")
                 .set("queue.cap", "2MB")

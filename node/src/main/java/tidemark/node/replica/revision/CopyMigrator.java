@@ -10,18 +10,21 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import tidemark.core.apply.Stage;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.Moment;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.revision.CatalogSteps;
 import tidemark.core.revision.Revision;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
+import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.layout.Difference;
 import tidemark.node.replica.quarantine.ContainedChange;
 import tidemark.node.replica.quarantine.QuarantineTable;
 import tidemark.node.replica.view.ShardView;
 import tidemark.node.replica.view.Views;
+import tidemark.node.task.Scope;
 
 /**
  * Makes one revision on a copy, in the caller's transaction. A relation for which that fails is put
@@ -32,6 +35,7 @@ public final class CopyMigrator {
   private final boolean behindHead;
   private final Revisions revisions;
   private final QuarantineTable quarantine;
+  private final ViewDeferral deferral;
   private final Revisions.Entry before;
   private final List<QuarantinedRelation> quarantined;
   private final ReducedCatalog present;
@@ -67,6 +71,7 @@ public final class CopyMigrator {
     this.behindHead = behindHead;
     revisions = new Revisions(session);
     quarantine = new QuarantineTable(session);
+    deferral = new ViewDeferral(session, behindHead);
     before = revisions.latest();
     quarantined = quarantine.inForce();
     present = ReducedCatalog.of(before.source(), before.catalog(), quarantined);
@@ -99,6 +104,36 @@ public final class CopyMigrator {
     }
     session.execute("ROLLBACK");
     return restorable;
+  }
+
+  /**
+   * For a site that no longer waits for closed tables: gives a copy the views that it has deferred,
+   * if any. Readers that are in the way are ended, as for any schema change.
+   */
+  public static void showDeferredViews(Session session, boolean behindHead, Eviction eviction)
+      throws SQLException {
+    while (new ViewDeferral(session, behindHead).isPending()) {
+      Scope evicting = eviction.clearWayFor(session);
+      try (evicting) {
+        session.execute("BEGIN; SET LOCAL client_min_messages = error; " + Revisions.EXCLUSIVELY);
+        session.execute("UPDATE tidemark.consistent SET waits = false; " + Eviction.SHORT_SPELL);
+        CopyMigrator migrator = new CopyMigrator(session, behindHead);
+        Lsn since = migrator.before.since();
+        Revision end = new Revision.End(new Moment(since, 0));
+        migrator.follow(
+            end,
+            since,
+            new Revision.Outcome(migrator.before.source(), Set.of()),
+            new Step(Optional.of(end), 0));
+        session.execute("COMMIT");
+      } catch (SQLException e) {
+        if (!Database.isLockWait(e)) {
+          throw e;
+        }
+        session.execute("ROLLBACK");
+        eviction.blocked(session, new Difference(Catalog.EMPTY, Catalog.EMPTY, Set.of()));
+      }
+    }
   }
 
   Difference attempted() {
@@ -210,14 +245,24 @@ public final class CopyMigrator {
         migration.plan(
             ReducedCatalog.close(before.catalog(), request.released()),
             new Revision.Outcome(held, emptied(request, target, held)));
-    if (!behindHead && Views.holdsNameOfNewType(session, difference)) {
+    boolean freesName = !behindHead && Views.holdsNameOfNewType(session, difference);
+    boolean defers = !freesName && request.step().advanced() == 0 && deferral.isPossible();
+    if (defers) {
+      deferral.beginOrContinue(difference, commit);
+    } else {
+      deferral.end(present, commit);
+    }
+    if (freesName) {
       show(commit);
     }
     attempted = difference;
     if (behindHead) {
       session.execute(ShardView.retireStandIns(present, target, commit));
     }
-    String revert = migration.run(difference, revisions.shown().catalog(), request.fills());
+    String revert =
+        defers
+            ? migration.runUnderViews(difference, request.fills())
+            : migration.run(difference, revisions.shown().catalog(), request.fills());
     if (behindHead) {
       session.execute(ShardView.createStandIns(present, target));
     }
@@ -231,7 +276,10 @@ public final class CopyMigrator {
           List.of(
               new Revisions.Addition(entry, step.whole(), step.advanced(), revert, difference)));
     }
-    if (request.show()) {
+    if (request.show() && (!defers || target.source().closed().isEmpty())) {
+      if (defers) {
+        deferral.end(target, commit);
+      }
       show(commit);
     }
   }

@@ -51,7 +51,9 @@ final class GroupMigrator {
 
   /** The first revisions of the run that can be made together. There may be none. */
   List<RevisionGroup.Member> groupFrom(List<Stage.Barrier> run) throws SQLException {
+    ViewDeferral deferral = new ViewDeferral(session, behindHead);
     if (!latest.catalog().equals(latest.source())
+        || deferral.isPending()
         || !new QuarantineTable(session).inForce().isEmpty()
         || revisions.tablesAdvanced(run.get(0).commit()) > 0) {
       return List.of();
@@ -64,15 +66,29 @@ final class GroupMigrator {
         break;
       }
     }
-    return group.members();
+    if (!deferral.siteWaits()) {
+      return group.members();
+    }
+    // A group changes the views at once, so it takes only whole transactions that close nothing.
+    List<RevisionGroup.Member> open =
+        group.members().stream()
+            .takeWhile(member -> member.outcome().catalog().closed().isEmpty())
+            .toList();
+    return open.subList(0, throughLastEnd(open));
+  }
+
+  /** How many of the members belong to transactions that end among them. */
+  private static int throughLastEnd(List<RevisionGroup.Member> members) {
+    int ended = members.size();
+    while (ended > 0 && !(members.get(ended - 1).revision() instanceof Revision.End)) {
+      ended--;
+    }
+    return ended;
   }
 
   /** Returns false, and has changed nothing, if a statement fails or has to wait for a lock. */
   boolean tryToMake(List<RevisionGroup.Member> group) throws SQLException {
-    int ended = group.size();
-    while (ended > 0 && !(group.get(ended - 1).revision() instanceof Revision.End)) {
-      ended--;
-    }
+    int ended = throughLastEnd(group);
     session.execute(BEGIN);
     try {
       // Readers get the names and columns of whole transactions only.

@@ -31,6 +31,7 @@ final class Migration {
   private final boolean behindHead;
   private final Retirement retirement;
   private final ReversibleScript steps = new ReversibleScript();
+  private boolean changesViews = true;
 
   Migration(Session session, boolean behindHead, Retirement retirement) {
     this.session = session;
@@ -70,6 +71,13 @@ final class Migration {
     return revert;
   }
 
+  /** The same, but it leaves all views as they are. See {@link ViewDeferral}. */
+  String runUnderViews(Difference difference, Map<Integer, Map<Integer, String>> fills)
+      throws SQLException {
+    changesViews = false;
+    return run(difference, Catalog.EMPTY, fills);
+  }
+
   /** Runs the scripts that {@link #run} returned, the latest first. */
   void revert(Difference difference, List<String> scripts) throws SQLException {
     suspendViews(difference.before(), difference.views());
@@ -81,7 +89,7 @@ final class Migration {
 
   /** On a lone server, the views that rest on storage that is to change refuse from now on. */
   void suspendViews(Catalog shown, Set<Integer> relations) throws SQLException {
-    if (!behindHead && !relations.isEmpty()) {
+    if (changesViews && !behindHead && !relations.isEmpty()) {
       Views.suspend(session, shown, relations);
     }
   }
@@ -136,7 +144,7 @@ final class Migration {
     List<String> all = new ArrayList<>();
     for (Table table : difference.before().tables()) {
       if (changed.contains(table.id())) {
-        if (behindHead) {
+        if (changesViews && behindHead) {
           all.add(new ShardView(table).refusing(since));
         }
         all.add(new Layout(table).routines().drop());
@@ -144,7 +152,7 @@ final class Migration {
     }
     all.add(script);
     for (Table table : difference.after().tables()) {
-      if (behindHead && changed.contains(table.id())) {
+      if (changesViews && behindHead && changed.contains(table.id())) {
         all.add(new ShardView(table).create(difference.after(), since));
       }
     }

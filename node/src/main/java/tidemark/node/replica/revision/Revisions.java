@@ -217,9 +217,15 @@ public final class Revisions {
    */
   public Catalog revertTo(Lsn lsn, boolean behindHead) throws SQLException {
     session.execute(EXCLUSIVELY);
+    Entry latest = latest();
+    new ViewDeferral(session, behindHead)
+        .end(
+            ReducedCatalog.of(
+                latest.source(), latest.catalog(), new QuarantineTable(session).inForce()),
+            lsn);
     Entry target = at(lsn);
     String above = "number > " + target.number();
-    Catalog present = latest().catalog();
+    Catalog present = latest.catalog();
     Difference difference = new Difference(present, target.catalog(), touched(above));
     List<String> scripts =
         session.texts(
