@@ -40,6 +40,9 @@ The risk is the reverse one: an old view is wrong at any later LSN, and would no
 PostgreSQL refuses to change the type of a column that a view uses, so such a table still refuses until the jump. The final change of all views is one transaction,
 so the deferral also ends when it would take too many locks.
 
+An outside checker read a waiting site under random DDL, copies and kills: none of 4,731 reads on a lone server was wrong, nor of 2,284 on two shards whose copies also got old and empty disks.
+No read was refused for a closed table. Refusals remain between the end of a wait and its publication, which lasted up to 8 s while a channel stood still.
+
 ## Under load
 One run of 100 s on a lone server and one on two shards, in step, with 4 MB of queue and about 350 transactions a second. A table of 30,000 rows was rewritten
 again and again, and the replicator or the replica was killed during 13 of the 22 copies. None of 2,021 reads was wrong or went backward, and no LSN was published

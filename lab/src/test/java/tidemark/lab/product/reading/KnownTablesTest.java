@@ -73,7 +73,23 @@ class KnownTablesTest {
       } finally {
         spare.postgres().resume();
       }
+
+      assertAFullHeadServesNothingBeyondATableThatItLacks(replication, active, spare.database());
     }
+  }
+
+  /** It cannot help denying the name, but then it gives no LSN at which that would be wrong. */
+  private static void assertAFullHeadServesNothingBeyondATableThatItLacks(
+      Replication replication, Database full, Database other) {
+    eventually(() -> assertThat(refusal(other, "TABLE last")).isEqualTo("40001"));
+    full.execute(
+        "CREATE FUNCTION no_space() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE disk_full; END $$",
+        "CREATE EVENT TRIGGER no_space ON ddl_command_start WHEN TAG IN ('CREATE FOREIGN TABLE') EXECUTE FUNCTION no_space()");
+    replication.source().execute("CREATE TABLE unknown (k int PRIMARY KEY)");
+    eventually(() -> assertThat(refusal(other, "TABLE unknown")).isEmpty());
+    assertThat(refusal(full, "SELECT tidemark.consistent_lsn()")).isEqualTo("40001");
+    assertThat(refusal(full, "TABLE last")).isEqualTo("40001");
+    assertThat(refusal(full, "TABLE unknown")).isEqualTo("42P01");
   }
 
   @SideBySide
