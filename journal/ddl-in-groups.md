@@ -19,6 +19,9 @@ cores of a busy machine. One run each, with `pg_stat_statements` and Java's flig
 | The index builder's and the barriers' looks at a table's indexes | 29,684 | 941 |
 | Tidemark's processor time | 50 s | 16 s |
 
+The second column was measured before drops and renames of tables were kept out of groups; this load has neither. Without the pause and the profilers,
+`measure.sh load` now ends 8.7 s behind, where it ended 58.5 s behind. The source took 9.6 s both times.
+
 No single wait was to blame. Each statement was two barriers, each barrier two transactions, and every change made the table's view twice
 and its functions once. The index builder looked at **every** table with an index whenever it had missed a revision.
 

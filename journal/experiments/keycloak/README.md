@@ -21,6 +21,23 @@ With `--frozen`, Tidemark's process is stopped during the installation, so that 
 
 ## Results
 
+PostgreSQL 15, one run each. Keycloak, both servers and Tidemark shared **four cores** of a busy machine.
+
+| | `start_s` | `migrations_s` | `wal_mb` | `catch_up_s` | `verify` |
+|---|---|---|---|---|---|
+| Without Tidemark, before each of the two runs | 22.7, 25.7 | 7.9, 9.5 | 5.1 | | |
+| With Tidemark at `4cc38f8` | 33.8 | 13.8 | 6.5 | 2.5 | No difference in 1,723 rows |
+| With [schema changes in groups](../../ddl-in-groups.md) | 33.4 | 15.3 | 6.6 | 0.1 | The same |
+
+The migrations take 1.6 to 1.7 times as long. The factor of 6 in the earlier run below did not come back, with the old way of following DDL or the new. In that run
+the triggers alone cost a factor of 1.35, so the rest most likely came from other work on its three cores.
+
+**"left out the index"** was a false alarm of Tidemark's: 12 such lines at `4cc38f8`, and none now. The background index builder worked from a table's
+definition after a later migration had dropped a column or the table, and took the error for the index's own. It now checks that the definition is
+still current before each statement and after a failure (`DdlBacklogTest`).
+
+## An earlier run
+
 PostgreSQL 17.12, one run each. Keycloak, both servers and Tidemark shared **three cores** of a busy machine. Keycloak ran about 1,000 DDL statements and ended with 100 tables.
 
 | | `start_s` | `migrations_s` | `wal_mb` | `catch_up_s` | `verify` |
