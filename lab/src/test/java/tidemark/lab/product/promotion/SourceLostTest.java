@@ -62,6 +62,7 @@ class SourceLostTest {
         Statement oldSnapshot = reader.createStatement()) {
       Replication replication = running.replication();
       Database replica = replication.replica();
+      trading.awaitCommitted(1); // A day that began after the hold keeps what follows unpublished.
       source.execute("UPDATE big SET v = 2 WHERE id < 9; INSERT INTO big (v) VALUES (3)");
       runAhead(trading, replica);
       awaitStored(replica, "big_all", "v = 3");
