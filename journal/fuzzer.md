@@ -81,6 +81,10 @@ The comparison of the catalogs is there to repair such misses within a second, w
 rounds met the first and the `_RETURN` rule, and hand-written replays the rest: at some ten steps a second, a case that needs three statements in order on one table is rare. Hence
 most rounds now favour two tables.
 
+With `--copies 2`, which brings a second head, the active head denied a table before the LSN at which its schema was renamed (`--seed 3400` with
+`--shards 2 --change-exclude`). The thread that has a spare head follow early also did so on the active one. It now leaves that head alone. The cause was
+found by reading; a spare, which refuses all reads, still gives 42P01 for the old name in that moment.
+
 ## False alarms
 
 - A serializable transaction that is already doomed fails at its next read, which may be in Tidemark's trigger. It could not have committed.
@@ -101,5 +105,5 @@ in which the fuzzer missed the commit of a `DETACH PARTITION FINALIZE` that had 
 
 ## Not covered
 
-Commits that race each other, several heads, `include`, a Tidemark role that is no superuser, DDL during `resync --all`, promotion,
+Commits that race each other, reads of a spare head, `include`, a Tidemark role that is no superuser, DDL during `resync --all`, promotion,
 procedures that commit, users' own publications, and DDL that fires no event trigger.

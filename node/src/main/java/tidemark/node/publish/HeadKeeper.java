@@ -94,6 +94,7 @@ public final class HeadKeeper {
     int index = next.orElse(latest.value().head()) % heads.size();
     next = OptionalInt.of(index + 1);
     DatabaseUri head = heads.get(index);
+    spares.setActive(head);
     HeadSession session = new HeadSession(scope, head, layout);
     long epoch = term.leadership().nextEpoch();
     Optional<Moment> resumed = session.resume(latest.value().epoch(), epoch);

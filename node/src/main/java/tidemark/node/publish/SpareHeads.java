@@ -3,6 +3,7 @@ package tidemark.node.publish;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Moment;
 import tidemark.node.config.DatabaseUri;
@@ -31,6 +32,7 @@ final class SpareHeads {
   private final HeadLayout layout;
   private final List<Spare> spares;
   private volatile Revisions.Entry wanted;
+  private volatile Optional<DatabaseUri> active = Optional.empty();
   private long wantedNanos;
   private Moment ceiling = Moment.MAX;
 
@@ -48,6 +50,14 @@ final class SpareHeads {
     }
   }
 
+  /**
+   * The active head must not follow ahead of its readers, as a spare does: it would deny a renamed
+   * table before the LSN of the rename. It follows in the transaction that publishes.
+   */
+  void setActive(DatabaseUri head) {
+    active = Optional.of(head);
+  }
+
   /** What to publish next. It stays put while they follow, or steady DDL would outrun them. */
   Moment limit(Moment reached) {
     return reached.floor(ceiling);
@@ -63,7 +73,9 @@ final class SpareHeads {
     boolean ready =
         published.lsn().covers(revision.since())
             || System.nanoTime() - wantedNanos > PATIENCE_NANOS
-            || spares.stream().allMatch(spare -> spare.away || spare.has.covers(revision.since()));
+            || spares.stream()
+                .allMatch(
+                    spare -> spare.away || spare.isActive() || spare.has.covers(revision.since()));
     ceiling = ready ? Moment.MAX : next;
     return ready;
   }
@@ -77,6 +89,10 @@ final class SpareHeads {
 
     Spare(DatabaseUri uri) {
       this.uri = uri;
+    }
+
+    boolean isActive() {
+      return active.equals(Optional.of(uri));
     }
 
     void lost(String reason) {
@@ -97,6 +113,10 @@ final class SpareHeads {
           told = epoch;
         }
         session.ping();
+        if (isActive()) {
+          site.spareQuarantined(uri, List.of());
+          continue;
+        }
         Revisions.Entry asked = wanted;
         Revisions.Entry published = site.catalogs().at(site.consistent().lsn());
         boolean isPublished = published.since().covers(asked.since());

@@ -59,6 +59,14 @@ class KnownTablesTest {
       }
       eventually(() -> assertThat(refusal(spare.database(), "TABLE new3")).isEqualTo("42P01"));
 
+      // A reader holds up a rename on the spare. The active head keeps the old name meanwhile.
+      try (Connection reader = spare.database().connect()) {
+        assertThat(state(reader, "BEGIN; LOCK heir IN ACCESS SHARE MODE")).isEmpty();
+        replication.source().execute("ALTER TABLE heir RENAME TO renamed");
+        eventually(() -> assertThat(refusal(active, "TABLE heir")).isEqualTo("42P01"));
+        assertThat(refusal(active, "TABLE renamed")).isEmpty();
+      }
+
       spare.postgres().halt();
       spare.wipe();
       spare.postgres().restart();
