@@ -1,6 +1,7 @@
 package tidemark.lab.fuzz;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
@@ -18,9 +19,9 @@ final class BackgroundReaders implements AutoCloseable {
   private final AtomicReference<RuntimeException> failure = new AtomicReference<>();
   private final ExecutorService threads = Executors.newFixedThreadPool(READERS);
 
-  void start(Database head) {
+  void start(List<Database> heads) {
     for (int i = 0; i < READERS; i++) {
-      ReplicaReader reader = new ReplicaReader(head, i);
+      ReplicaReader reader = new ReplicaReader(heads, i);
       threads.execute(() -> keepReading(reader));
     }
   }

@@ -40,17 +40,18 @@ final class ReplicaReader implements AutoCloseable {
   /** No such table; no such schema; the name is now a composite type's. */
   private static final Set<String> UNKNOWN_NAME = Set.of("42P01", "3F000", "42809");
 
-  private final Database head;
+  private final List<Database> heads;
   private final Random random;
   private Connection connection;
+  private int connections;
   private Lsn highest = Lsn.ZERO;
 
   private interface Reading<T> {
     Optional<T> run() throws SQLException;
   }
 
-  ReplicaReader(Database head, long seed) {
-    this.head = head;
+  ReplicaReader(List<Database> heads, long seed) {
+    this.heads = heads;
     random = new Random(seed);
   }
 
@@ -145,7 +146,8 @@ final class ReplicaReader implements AutoCloseable {
   private <T> Optional<T> attempt(Reading<T> reading) {
     try {
       if (connection == null) {
-        connection = Queries.connect(head, "reader");
+        // Only one head serves, and another takes over when it fails.
+        connection = Queries.connect(heads.get(connections++ % heads.size()), "reader");
       }
       return reading.run();
     } catch (SQLException e) {

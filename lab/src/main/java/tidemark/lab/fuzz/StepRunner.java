@@ -122,10 +122,14 @@ final class StepRunner implements AutoCloseable {
             .jvmOption("-XX:TieredStopAtLevel=1");
     launcher.ifPresent(cluster::launcher);
     tidemark = cluster.start();
-    Database head = replica.heads().get(0).database();
+
     backgroundReaders = new BackgroundReaders();
-    backgroundReaders.start(head);
-    reader = new ReplicaReader(head, 0);
+    backgroundReaders.start(heads());
+    reader = new ReplicaReader(heads(), 0);
+  }
+
+  private List<Database> heads() {
+    return replica.heads().stream().map(Site.Server::database).toList();
   }
 
   private static void crash(Postgres server) {
@@ -236,7 +240,7 @@ final class StepRunner implements AutoCloseable {
         () ->
             hasCaughtUp() && reader.readAll(Duration.ZERO).filter(history::agreesWith).isPresent());
     settle();
-    backgroundReaders.start(replica.heads().get(0).database());
+    backgroundReaders.start(heads());
   }
 
   private void resyncAll() throws SQLException {
