@@ -46,4 +46,4 @@ tables and two sets of indexes for each of the source's, and `ADD PRIMARY KEY` o
 
 - A row between two statements ends a group. So does each drop, rename, change of a type, or closing of a table.
 - While a copy has a table in quarantine, it makes no groups.
-- Each revision still makes some passes over all tables in memory.
+- Each revision still makes some passes over all tables in memory. Beside 2,000 other tables the load took 20.1 s and not 13.7 s (one run, on later code).
