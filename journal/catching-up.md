@@ -28,7 +28,7 @@ Draining a PostgreSQL backlog was 1.3 to 1.7 times as fast as one subscription, 
 ## The choice
 Up to four sessions each take a temporary copy of the slot. Each skips to its stretch, which is cheap, decodes it, and waits with the result
 until the reader gets there. The stretches double from 32 to 256 MB: the first is soon there, and the later ones are worth their run-up. The
-walsender is started at the end of the last, and skips there meanwhile. Capture sees one stream, in the walsender's form (`CatchUp`).
+walsender is started at the end of the last, and skips there meanwhile. Capture sees one stream, in the walsender's form (`ParallelCatchUp`).
 
 It is meant for ordinary transactions. A streamed one would begin anew in each stretch, so at the first sign of it, and at any error, the
 stream ends and a walsender takes over. The next try is put off by twice as much log each time. A walsender that falls behind later is

@@ -20,7 +20,7 @@ coordination server cost 2.6 to 7 s though it had no part in the data's way. The
 | A beat in ZooKeeper | A leader on a silent server looks dead for the seconds that its client needs to move |
 | **Both must be silent** | Chosen. A leader that has lost only ZooKeeper is replaced after 15 s, since it cannot place workers |
 
-The lead is a plain record, taken by a compare-and-set that also checks that no beat has come since (`Office`, `Candidate`).
+The lead is a plain record, taken by a compare-and-set that also checks that no beat has come since (`LeaderRecord`, `LeaderElection`).
 
 **This broke the heads' lease, on paper.** A gate that is cut off together with a head and some copies used to stop when its session
 did. Now it goes on, and would renew that head's lease for ever. So a lease runs from the last moment at which the gate was *sure*
@@ -48,7 +48,7 @@ writes 20,000 entries to a ledger of its own; its cipher code was compiled at ou
 quorum 0.20 s. Gate, head and a copy paused together gave 4.1 s, and 3.8 s without an answer. [The other cells](../docs/cluster.md#what-a-fault-costs).
 
 ## Readers of a lost copy
-The gate asks every copy a question *through the head* (`Probe`), so it sees what readers see. It moves them when the answer is
+The gate asks every copy a question *through the head* (`CopyHealthProbe`), so it sees what readers see. It moves them when the answer is
 200 ms late, and to another head when this one reaches no copy of a shard. Readers that are already waiting are harder. Time until
 the error reached a JDBC client, with PostgreSQL 15 / 18:
 
@@ -63,7 +63,7 @@ were under way on it**, until the client's own timeout, so the goal of 0.5 s is 
 
 ## What went wrong
 - Moving readers after a fixed 200 ms fed on itself on 2 cores: each move has every reader connect and plan again, and short-lived
-  backends took half of PostgreSQL's time. The limit is now three times the slowest recent wait (`Patience`).
+  backends took half of PostgreSQL's time. The limit is now three times the slowest recent wait (`AdaptiveTimeout`).
 - A lost head's transactions stayed open on the copies, and within minutes their dead rows had slowed the site down. Raising the fence now ends them.
 - On 2 starved cores, `crash random` once stood still with capture's heap full. In another such run, 122,000 writes of small frames
   were waiting in the queue client's own thread: they timed out there, and were sent again. The window is now bounded in frames too.

@@ -22,7 +22,7 @@ that was overloaded by other work, more so in the later runs. One run each, of 5
   passing. That was the largest cost left, and it has nothing to do with the number of tables.
 - The collector also vacuumed every undo table after each revision. It now forgets only the tables whose storage is new.
 
-A stored revision is applied again by whoever reads it, so `Revision.applyTo` must stay a pure function. Every hundredth catalog is stored whole (every 65th by capture).
+A stored revision is applied again by whoever reads it, so `SchemaChange.applyTo` must stay a pure function. Every hundredth catalog is stored whole (every 65th by capture).
 A difference between two catalogs would have done too, but it would have had to know every field of a catalog.
 
 **Left as it is:** a revision still makes some passes over all tables in memory. A head still reads and writes its whole catalog, though it skips

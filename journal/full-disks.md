@@ -14,10 +14,10 @@ releases the journal. Reading the source showed five ways for that to go wrong.
 
 | | Mended by | Fails without that |
 |---|---|---|
-| **A checkpoint that follows a failed one succeeds** if nothing new has come in, since it looks only at the other half of the cache. The journal is released, and the entries are in memory alone. Shutting down makes just such a pair | `Fuse`: after one failed write no other is tried | `FullDiskTest` (the whole ledger is gone), `StorageTest` |
+| **A checkpoint that follows a failed one succeeds** if nothing new has come in, since it looks only at the other half of the cache. The journal is released, and the entries are in memory alone. Shutting down makes just such a pair | `WriteFailureLatch`: after one failed write no other is tried | `FullDiskTest` (the whole ledger is gone), `PatchedLedgerStorageTest` |
 | After a write that failed half way, the entry log has lost count of its position, and later entries get wrong addresses. Compaction can cause that too | The same fuse, on the log | From reading only |
-| The journal has no checksums and is extended ahead, so a record that was cut short is replayed with zeros for its end. It was never acknowledged, but a ledger's recovery cannot get past it | `Storage` checks the entry's own checksum on replay | `FullDiskTest` ("Entry digest does not match") |
-| **A thread that stalls while adding to the cache**, for as long as a checkpoint takes, leaves its entry's name on bytes that are then reused. The next checkpoint but one stores them over the good copy | `LockedCache` | `StorageTest` ("Found entry 3, should have found entry 1") |
+| The journal has no checksums and is extended ahead, so a record that was cut short is replayed with zeros for its end. It was never acknowledged, but a ledger's recovery cannot get past it | `PatchedLedgerStorage` checks the entry's own checksum on replay | `FullDiskTest` ("Entry digest does not match") |
+| **A thread that stalls while adding to the cache**, for as long as a checkpoint takes, leaves its entry's name on bytes that are then reused. The next checkpoint but one stores them over the good copy | `LockedWriteCache` | `PatchedLedgerStorageTest` ("Found entry 3, should have found entry 1") |
 | A record that is cut short inside a new ledger's key is replayed with a wrong key. The node then refuses that ledger's entries and its fence for good, or fails every start if its index has the true key | `JournalKeys` completes the record before the replay: all our ledgers have the same key | `TornKeyTest` (unauthorized access; a node that stops) |
 
 The first fits the lost frames and the fourth the unreadable one, which a client sees as "Error while reading ledger". The disks of

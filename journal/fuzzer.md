@@ -52,7 +52,7 @@ The versions are pinned because a replica on 18 mostly ends in the first finding
 | A child kept a column's old name | The renaming transaction's snapshot was older than the parent's first child, and the trigger trusted `relhassubclass` | In an old snapshot every locked table is examined |
 | A table was unknown while it existed | An old snapshot still saw a table that its transaction had dropped. That came back under a former name, and displaced the name's owner | Only relations that the latest catalog has are described |
 | `SET UNLOGGED` failed on `"a""b"` | Removing comments put a blank after each quoted piece | Quoted names are kept as they are |
-| A head lost the view of a parent without partitions | It skipped the catalogs in which the parent was closed for a changed type, and dropped the view with the old type | `Difference` counts such a parent as changed |
+| A head lost the view of a parent without partitions | It skipped the catalogs in which the parent was closed for a changed type, and dropped the view with the old type | `CatalogDiff` counts such a parent as changed |
 | A head could not give a view the name that a type had had | It renamed views before it retired types | Names are claimed last |
 | A head denied a renamed table a moment before the LSN of the rename | It changed its views in one transaction, and published in the next | One transaction does both, unless the head has a table in quarantine or drops more tables than one transaction can lock |
 | `verify` called a parent with an unlogged partition different | Only the replica counts that partition as a member | It is called closed |

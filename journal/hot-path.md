@@ -28,7 +28,7 @@ Publishing took the lowest reach from the progress rows, so every row had to be 
 - **Trust the workers while the publisher's connection lives.** A worker may have committed to the server's previous life.
 - **Let the workers state a fact, and the replica check the rest.** Chosen.
 
-A `Reach` says "no part after LSN a, up to b". That is true of the source's log for ever. A `Proposal` lists the channels whose *a* lies
+A `ResolvedLsn` says "no part after LSN a, up to b". That is true of the source's log for ever. A `PublishProposal` lists the channels whose *a* lies
 above the last consistent LSN, and `publish.sql` moves on only if it finds those applied and that LSN published. So publishing costs
 by the busy channels. The simulation refuses proposals after crashes, and breaks P2 when it is made to trust them.
 

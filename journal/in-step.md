@@ -20,7 +20,7 @@ The same holds in source time, with commit times made to only grow. The smallest
 
 ## What it costs
 The consistent LSN may now fall *inside* a commit record. The state there is exact, but a source that is restarted from such an LSN
-skips that transaction, since it goes by where a commit record starts. So the log is released only to marks (`Release`), never to
+skips that transaction, since it goes by where a commit record starts. So the log is released only to marks (`WalReleasePolicy`), never to
 the consistent LSN itself. The simulated source behaves like PostgreSQL here, to keep it so.
 
 ## After a crash of the replica

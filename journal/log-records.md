@@ -38,7 +38,7 @@ best case.**
 The last five were not built; the trial gives the most that three of them could gain.
 
 ## The choice
-`BulkUndo`; `Precedence`, which staggers the channels and puts the large part before all that was committed after it; and 24 connections
+`BulkUndo`; `LargePartPriority`, which staggers the channels and puts the large part before all that was committed after it; and 24 connections
 by default. `experiments/large-parts/watch.sh` runs `./tidemark scenario batch --variant commit` with the counting. On 32 cores, one run each:
 
 | | Connections | Worst lag, s | Million records | Lanes waiting for the log |

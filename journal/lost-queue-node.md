@@ -10,9 +10,9 @@ election, a client's read timeout, and a random rest of up to 1 s before it reco
 | It used to | Now |
 |---|---|
 | A writer took no frames while its next ledger was being added to the chain | It writes to both, and a frame is durable when both have it. Either may then be the chain's last (`QueueWriter`) |
-| A reader fetched the chain and opened the new ledger | The marks name the ledger (`QueueEnd`), and it asks the nodes directly, the next after 50 ms (`Fetch`) |
-| A node that returned fenced all its ledgers, so every writer failed | It takes entries for those that coordination lists as open: no fence is sent before that changes (`Repair`) |
-| Ledgers made while a node was away had two copies, and needed both | They name the absent node, which counts from the moment that it is back (`Register`) |
+| A reader fetched the chain and opened the new ledger | The marks name the ledger (`QueueEnd`), and it asks the nodes directly, the next after 50 ms (`LedgerRead`) |
+| A node that returned fenced all its ledgers, so every writer failed | It takes entries for those that coordination lists as open: no fence is sent before that changes (`LedgerRepair`) |
+| Ledgers made while a node was away had two copies, and needed both | They name the absent node, which counts from the moment that it is back (`LedgerPlacementPolicy`) |
 | A node opened its port seconds before it served, so a rolling restart had two down | It opens it last (`EmbeddedBookie`) |
 | BookKeeper's client rested a whole session's length, 4 s, before it repeated a request to ZooKeeper | 50 to 200 ms |
 
@@ -26,7 +26,7 @@ more than a ledger behind, and by a new capture attempt.
 ## A stalled queue's memory
 The frames of a channel that is cut off stayed on the heap, up to 160 MB for all channels, and the collector answers that much live data
 by taking the whole heap. Tracking native memory showed the rest: up to 148 MB of socket buffers, and 140 MB that had been freed
-but was kept by the C library. Now a channel that others overtake parks its frames in a nameless file (`Unsent`), capture stops at
+but was kept by the C library. Now a channel that others overtake parks its frames in a nameless file (`UnsentFrames`), capture stops at
 64 MB in memory, and the JVM trims the native heap. Such a channel also sends again, to a new ledger, within a second, where it waited
 out a timeout of 5 s. If all queues stall, nothing is parked or sent again: the disk may be the cause, or load.
 

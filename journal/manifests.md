@@ -13,7 +13,7 @@ channel and cut, whether or not it has anything to say, and one cut-off channel 
 
 ## The choice
 Manifests are ordinary frames in one more queue, so they reuse its chaining, fencing and trimming. A channel that is named *owes* a
-frame; its mark is the start of its first unpaid range. The same class, `Marks`, computes this live and replays it at recovery.
+frame; its mark is the start of its first unpaid range. The same class, `ChannelWatermarks`, computes this live and replays it at recovery.
 That is deliberate: the source has been released up to the old gate, so a recovery that proved less would find the slot ahead of it.
 
 Manifests are trimmed only below the gate, which makes the start of the oldest one a proven floor and keeps recovery short.

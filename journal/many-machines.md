@@ -56,7 +56,7 @@ In the one takeover since, on quieter machines, the worst lag was 2.4 s, and the
 
 ## Pauses of single copies
 A worker that has waited 3 ms for the feed reads the queue. That is so rare that it mostly has a new ledger to find, and may ask one node after another.
-Now the feed may still win while that read is under way (`Tray.race`). In two runs of 40 s on the same 60 machines, one after the other:
+Now the feed may still win while that read is under way (`FrameCache.race`). In two runs of 40 s on the same 60 machines, one after the other:
 
 | Waits for frames | Over 30 ms | Over 100 ms | Longest |
 |---|---|---|---|
@@ -77,7 +77,7 @@ node was lost in the same second, one capture stalled for 3 s; it was short of p
 node has since cost 0.31 and 0.45 s.
 
 ## Placement moved everything
-Copies were dealt to the apply nodes that were present, by index, so one loss would have moved most of them. `Roster` deals them to the nodes in the cluster file, and
+Copies were dealt to the apply nodes that were present, by index, so one loss would have moved most of them. `ApplyNodeRoster` deals them to the nodes in the cluster file, and
 moves only a copy whose whole crew is away. Likewise each queue node read every ledger's record every 2 s; all together now read about 500 a second. Both were
 found by reading, not by measuring.
 

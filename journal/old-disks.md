@@ -6,7 +6,7 @@ Of three nodes, let one miss some writes and a second forget them: those two are
 never happened. With three copies the source has released its log by then, so the changes are gone. `OldDiskTest` stages
 this for each of the two systems. Before this work both of its tests ended in "the source has released log that is in
 neither the queues nor the replica's reach", and a queue node with an empty disk never came back. The coordination test
-also fails that way with only `WaryPeer` switched off.
+also fails that way with only `RecoveringQuorumPeer` switched off.
 
 ## Options
 - **Notice the old disk**, by a cookie, a clean-shutdown mark or a boot counter kept in ZooKeeper too. A snapshot of a
@@ -19,12 +19,12 @@ also fails that way with only `WaryPeer` switched off.
   at most one disk is bad, either it is ours and the others have the write, or ours has it.
 
 ## How it works
-**Coordination** (`WaryPeer`, `Testimony`). Until it has synced with a leader once, a member leaves an election only
+**Coordination** (`RecoveringQuorumPeer`, `RecoveryVotes`). Until it has synced with a leader once, a member leaves an election only
 when a majority without itself is known to have nothing newer than the candidate.
 
-**Queues** (`Repair`, `LedgerCopy`). Before it answers, a node puts its open ledgers into BookKeeper's limbo, where it takes entries
+**Queues** (`LedgerRepair`, `LedgerCopy`). Before it answers, a node puts its open ledgers into BookKeeper's limbo, where it takes entries
 but never denies one, and fences those that coordination does not list as open. Writers change ledgers when a node comes or goes
-(`RollCall`). Once a ledger is closed, the node fetches all that the others have and leaves limbo; if no writer closes it, the node
+(`BookieHealthCheck`). Once a ledger is closed, the node fetches all that the others have and leaves limbo; if no writer closes it, the node
 fences it first. Afterwards it fills the holes in its other ledgers, and takes on those that are short of a copy. BookKeeper's
 auto-recovery only moves copies to a spare node, and three nodes have none.
 Replace the next disk only after the log says "queue: this node has caught up".
@@ -50,7 +50,7 @@ What a node's loss and return cost is in [a lost queue node](lost-queue-node.md)
   next capture attempt's check.
 
 ## What went wrong on the way
-- The client's version 2 protocol has no case for limbo's error code. `Storage` sends a failed read instead.
+- The client's version 2 protocol has no case for limbo's error code. `PatchedLedgerStorage` sends a failed read instead.
 - A node that came back from a long pause stayed unregistered for 20 s, BookKeeper's default wait before it retries.
   Pausing a second node in that time stalled the two-copy ledgers for as long as the pause lasted, 10 s.
 - Recovery that read 16 entries at a time waited out a paused node's 5 s timeout: the client asks no further node once

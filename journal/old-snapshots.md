@@ -24,7 +24,7 @@ The last was what remained after the others: apply took 6 cores after 100 s, nea
 | Keep a busy row's live version in undo | Every user of the current table would have to know. Not built |
 | A snapshot of our own: the reader names an LSN, and undo keeps only the versions at it | Avoids the problem altogether, but no ordinary client would use it. Not built; the best next step |
 | Fillfactor 85 throughout | Lag p50 282 ms and p99 4.3 s, growing |
-| **Lower the fillfactor while the pin lasts: 50, 25, then 10** | p50 65 ms and p99 1.5 s, not growing. Chosen (`Pin`) |
+| **Lower the fillfactor while the pin lasts: 50, 25, then 10** | p50 65 ms and p99 1.5 s, not growing. Chosen (`OldSnapshotWatch`) |
 
 Those two are one run each of `bench --phases lag --seconds 150 --readers 180,2,2 --hold 120`, on 13 cores of a busy machine. The fillfactor
 only says where a row goes that has to move anyway. It is lowered for tables that are mostly updated, and only as far as their dead versions

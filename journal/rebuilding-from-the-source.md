@@ -33,7 +33,7 @@ nothing left to refuse with: it says that the table does not exist until Tidemar
 A source whose schema can change needs the catalog at X, which only capture can tell, so capture has to read up to X after all. With
 more than the cap between them, each try let go of one cap, and took a new snapshot that was further off still. An outside check saw that go
 on for 100 s. In step and with shards it never ended, since the other shards waited for the lost one and kept the queues full. Now the frames
-are let go as they come until capture has reached the source's present (`rebuild.Foothold`), and only then are the cursors chosen. The other
+are let go as they come until capture has reached the source's present (`rebuild.RetentionPin`), and only then are the cursors chosen. The other
 shards count their skew from there. Moving the cursors *after* the snapshot would save a wait, but a frame's mark does not tell whether its
 chunks belong to a transaction that commits beyond X. A try still fails if more than the cap is written while the source makes the snapshot.
 

@@ -23,7 +23,7 @@ One wait remains. Capture drops the changes of a closed table until its token is
 snapshot must see these, so it waits for whoever held a write lock on that table when the token was committed. That is watched in `pg_locks`.
 
 ## One table's trouble
-Each table is a state machine (`TableRecopy`) that never blocks, and two threads read rows: one for tables up to 8 MB, one for the rest.
+Each table is a state machine (`TableResync`) that never blocks, and two threads read rows: one for tables up to 8 MB, one for the rest.
 A table gets its token only when its turn is near, since its changes pile up on the replica from then on. A lasting failure is written to
 the catalog, which is how `resync` learns the reason, and takes the token away again.
 

@@ -8,10 +8,10 @@ Each row was confirmed by taking the fix out and seeing a test in `lab/.../secur
 
 | Without the fix | Fix |
 |---|---|
-| A bookie with TLS on serves a client that never asks for TLS | `QueueDoor` admits a connection only after a handshake with a certificate |
-| Part of a frame sent before the handshake is completed by the bytes after it, and served | `QueueTls` replaces the frame decoder at the upgrade |
-| 45 idle connections to one election port, under TLS, kept the quorum from forming for the test's whole minute | `GuardedPeer` greets each on its own thread |
-| Without TLS, 600 connections that announce a megabyte end a coordination node, on its client port or its quorum port | A `Lobby` on each |
+| A bookie with TLS on serves a client that never asks for TLS | `BookieTlsCheck` admits a connection only after a handshake with a certificate |
+| Part of a frame sent before the handshake is completed by the bytes after it, and served | `BookKeeperTls` replaces the frame decoder at the upgrade |
+| 45 idle connections to one election port, under TLS, kept the quorum from forming for the test's whole minute | `GuardedQuorumPeer` greets each on its own thread |
+| Without TLS, 600 connections that announce a megabyte end a coordination node, on its client port or its quorum port | A `HandshakeLimiter` on each |
 | Giving up a TLS connection to a frozen database blocks behind the stuck write | `AbortableSockets` |
 
 BookKeeper's v2 wire protocol does work under TLS: the upgrade is spoken in v3, and both sides then fall back.

@@ -29,7 +29,7 @@ Both were found by reading, and stopped capture without a wrong row:
 - An answer can tell of a rollback that is further on in the log. The savepoint's DDL is then taken back while its rows still come. If it had
   changed the type of a key, they could not be routed, and the attempt failed. Such a row is now an obstacle like any other misfit: it
   matters only if it is committed. Dropping the savepoint's later rows would not do, since it may go on under ids that we have not seen.
-- `Landmarks` filed a streamed notice under the whole transaction. One whose only content was a large rolled-back savepoint with DDL then
+- `MonotonicCommitClock` filed a streamed notice under the whole transaction. One whose only content was a large rolled-back savepoint with DDL then
   counted as a commit with a change. Read again without streaming it is not sent, and the source was taken for a restored one. Our notices
   now count under the savepoint that they name, and other messages, which name none, not at all.
 

@@ -18,11 +18,11 @@ and PostgreSQL streams from wherever it is asked. The replica would keep what th
 All but the third and fourth, on every new connection. A server that was set back along with its memory has the start time that it had,
 so nothing short of its log can be trusted. Whatever streams was connected before the checks, and cannot outlive a later restore.
 
-**The proof is in the marks.** A mark carries the time of the last commit below it, and is durable with it. `Landmarks` makes that time
+**The proof is in the marks.** A mark carries the time of the last commit below it, and is durable with it. `MonotonicCommitClock` makes that time
 move with every commit, by a microsecond if the clock has not. Reading from the slot to the highest mark must then count out the very same
 time: less, and a commit is lost; more, and there is one that we never saw. The count needs a start, so the slot is confirmed only up to
 just before a commit that kept its own time. A quiet source would then keep its log for ever, so the last commit is also noted in
-ZooKeeper once a second (`Admission`), and what is noted may be released. That holds the slot back by about 100 ms more under load.
+ZooKeeper once a second (`VerifiedSourceRecord`), and what is noted may be released. That holds the slot back by about 100 ms more under load.
 
 The position that counts is the highest anywhere, not the gate: one queue may be ahead of the others, and copies are ahead of
 queues that were rebuilt. The copies are asked only then, or after a restart of the source, so that one that hangs delays no takeover.
@@ -32,8 +32,8 @@ A transaction with nothing for us is sent if it was streamed early and otherwise
 Others' logical messages are no change: they [name no savepoint](silent-rollbacks.md).
 
 **It is nearly free.** Starting a stream is what costs, since the source decodes from the slot's `restart_lsn`. So the check keeps its
-messages, and capture goes on with the same stream (`Rereading`). At first that was only up to 16 MB, in memory. Behind a transaction of
-5 million rows the source then decoded 800 MB twice, for 30 s each. Now the rest goes to a temporary file, up to 2 GB (`Spool`).
+messages, and capture goes on with the same stream (`WalRereader`). At first that was only up to 16 MB, in memory. Behind a transaction of
+5 million rows the source then decoded 800 MB twice, for 30 s each. Now the rest goes to a temporary file, up to 2 GB (`MessageSpool`).
 
 ## What cannot be closed
 - **A restore in the middle of a connection that survives it.** A server set back with its memory sends bytes that we have already

@@ -24,7 +24,7 @@ Much of the rest is the tests' own load and audits, which are what they are abou
 
 **Not done.**
 - Copying one `initdb` for all servers. They would share a system identifier, by which Tidemark tells one cluster from another.
-- Running `node`'s tests side by side. It could save 6 s, and `ChronicleTest` then met a logger that was still being set up.
+- Running `node`'s tests side by side. It could save 6 s, and `LagEpisodeLogTest` then met a logger that was still being set up.
 - Running the scenarios beside the other tests, which leave no core idle for them.
 
 **Wrong guess.** We took starting JVMs for the main cost. Backends that live for one query took a fifth of the cores.

@@ -32,7 +32,7 @@ above 2 MB into fragments, which travel and are staged like any change, and the 
 handover moves them between shards one by one. Apply's memory then does not depend on a value's size; capture holds the source's message,
 once. With one heap of 512 MB for all roles, eight values of 100 MB in one transaction arrived in 35 s, on an overloaded machine.
 
-The first copy gets whole rows from the driver, so each connection first asks the source how long its longest will be (`RowRoom`).
+The first copy gets whole rows from the driver, so each connection first asks the source how long its longest will be (`RowMemoryBudget`).
 
 ## What went wrong
 The handover first used `::text`, which drops the trailing blanks of a `char(n)`: a silent difference, found by comparing every type

@@ -23,7 +23,7 @@ the source's end  ≥  read by capture  ≥  the gate  ≥  the lowest reach  �
                 source               queue        apply                replica
 ```
 
-A stage is to blame if it has been handed something that it has not passed on. `diagnosis.Hindrance` looks from the right, and stops at
+A stage is to blame if it has been handed something that it has not passed on. `diagnosis.BottleneckFinder` looks from the right, and stops at
 the first gap that has stood for 0.8 s, since whatever is further left may only be backed up behind it. In the two stages that
 have channels, the lowest channel is the one. If everything moves but the lag is over 2 s, the stage that has held its oldest WAL the longest is named.
 
@@ -31,7 +31,7 @@ The *words* come from whoever was closest, and only once something is slow. A la
 `pg_blocking_pids` asked for it; a queue's writer says how long its oldest frame has gone unanswered. They travel in messages that
 are sent anyway. Nothing is counted for each transaction: throughput is how fast the LSNs move.
 
-**Lag** (`diagnosis.Lag`) is the smaller of two upper bounds: the age of the last published commit, which is right under load, and the time
+**Lag** (`diagnosis.LagEstimator`) is the smaller of two upper bounds: the age of the last published commit, which is right under load, and the time
 since the replica last had everything, which is right when the source is quiet.
 
 **In SQL** the status is one unlogged row that the gate posts each second. The view believes it only while it is fresh by the
@@ -65,12 +65,12 @@ The list of channels is posted to SQL at no more than 16 kB a second, which is w
 Seven nodes and 1,000 channels, under a light load. Healthy for 20 s, they wrote nothing. Then, for 8 to 25 s each: a table was
 locked, and the replica, two queue nodes, the apply nodes, capture, the gate and the source were killed and brought back. No node
 wrote more than four lines in any of these spells. What was missing was the opposite: nothing said that the replica had fallen behind, or that it
-had recovered. `diagnosis.Chronicle` now does.
+had recovered. `diagnosis.LagEpisodeLog` now does.
 
 ## Two more green lights
 An independent check found them. Both came of taking a guess for a figure.
 - The generator could not be asked where its log ends, so 300 ms without a commit counted as a quiet source. A capture that has come back
-  and is still connecting looks the same, and the lag began again from zero. Now every source is asked (`LogGauge`), and the guess is gone.
+  and is still connecting looks the same, and the lag began again from zero. Now every source is asked (`WalPositionProbe`), and the guess is gone.
   The price: a gate that cannot reach a quiet source reports a lag that is not there, and says why.
 - A new gate counted the lag from its own start until it knew better. During a pause that could last. It now gives no figure until it has one.
 

@@ -10,11 +10,11 @@ import tidemark.core.log.ByteReader;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
-import tidemark.core.revision.Notice;
-import tidemark.core.revision.Revision;
-import tidemark.core.routing.Plan;
+import tidemark.core.revision.SchemaChange;
+import tidemark.core.revision.SourceMessage;
+import tidemark.core.routing.RoutingPlan;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 
@@ -26,23 +26,23 @@ public final class Fixtures {
   public static final String NULL = "(null)";
 
   /** Knows a TRUNCATE, as the ids of its tables, and its transaction's end, as nothing. */
-  public static final Notice.Codec TRUNCATES =
-      new Notice.Codec() {
+  public static final SourceMessage.Codec TRUNCATES =
+      new SourceMessage.Codec() {
         @Override
-        public Notice read(String text) {
+        public SourceMessage read(String text) {
           if (text.isEmpty()) {
-            return new Revision.End(Moment.ZERO);
+            return new SchemaChange.End(TimedLsn.ZERO);
           }
           if (!text.matches("\\d{1,9}( \\d{1,9})*")) {
             throw new CorruptException("a notice", "It names no tables.");
           }
-          return new Revision.Truncate(
+          return new SchemaChange.Truncate(
               Arrays.stream(text.split(" ")).map(Integer::valueOf).toList());
         }
 
         @Override
-        public String write(Notice notice) {
-          return !(notice instanceof Revision.Truncate truncate)
+        public String write(SourceMessage message) {
+          return !(message instanceof SchemaChange.Truncate truncate)
               ? ""
               : truncate.tables().stream().map(String::valueOf).collect(Collectors.joining(" "));
         }
@@ -70,7 +70,7 @@ public final class Fixtures {
     List<Table> tables = slices.keySet().stream().sorted().map(Fixtures::table).toList();
     return new Capture.Subject(
         Catalog.of(tables),
-        new Plan(Lsn.ZERO, channels, 1, slices),
+        new RoutingPlan(Lsn.ZERO, channels, 1, slices),
         TRUNCATES,
         (commit, catalog, revisions) -> {});
   }
@@ -95,7 +95,7 @@ public final class Fixtures {
     return List.of(columns);
   }
 
-  public static Moment at(long lsn) {
-    return new Moment(new Lsn(lsn), 0);
+  public static TimedLsn at(long lsn) {
+    return new TimedLsn(new Lsn(lsn), 0);
   }
 }

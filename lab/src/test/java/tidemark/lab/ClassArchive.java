@@ -6,7 +6,7 @@ import java.util.List;
 import org.junit.platform.launcher.TestExecutionListener;
 import org.junit.platform.launcher.TestPlan;
 import tidemark.lab.product.fixture.Replication;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Jvm;
 import tidemark.lab.rig.Postgres;
@@ -50,7 +50,7 @@ public final class ClassArchive implements TestExecutionListener {
             "-XX:SharedArchiveFile=" + archive,
             "-cp",
             Jvm.jars());
-    Child dumper = Child.start(untilTheEnd, "dump", dump);
+    ChildProcess dumper = ChildProcess.start(untilTheEnd, "dump", dump);
     if (dumper.awaitExit(PATIENCE) == 0) {
       System.setProperty(Jvm.ARCHIVE, archive.toString());
     } else {

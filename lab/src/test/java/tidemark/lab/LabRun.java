@@ -10,13 +10,14 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Jvm;
 import tidemark.lab.rig.Scratch;
 import tidemark.node.Json;
 
 /** A {@code tidemark} command in a process of its own, with a temporary folder to itself. */
-public record LabRun(Scratch scratch, Path temporary, Child process) implements AutoCloseable {
+public record LabRun(Scratch scratch, Path temporary, ChildProcess process)
+    implements AutoCloseable {
   public static final Duration PATIENCE = Duration.ofMinutes(5);
 
   public static LabRun of(String commandLine) throws IOException {
@@ -25,7 +26,7 @@ public record LabRun(Scratch scratch, Path temporary, Child process) implements 
     Files.setPosixFilePermissions(temporary, PosixFilePermissions.fromString("rwxr-xr-x"));
     List<String> command = new ArrayList<>(List.of("env", "TIDEMARK_TMPDIR=" + temporary));
     command.addAll(Jvm.command(List.of(), Lab.class.getName(), List.of(commandLine.split(" "))));
-    return new LabRun(scratch, temporary, Child.start(scratch, "lab", command));
+    return new LabRun(scratch, temporary, ChildProcess.start(scratch, "lab", command));
   }
 
   /** Waits for a good end that leaves no file behind, and reads the last line. */

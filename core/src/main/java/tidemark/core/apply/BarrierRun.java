@@ -2,9 +2,9 @@ package tidemark.core.apply;
 
 import java.util.ArrayList;
 import java.util.List;
-import tidemark.core.gate.Clearance;
+import tidemark.core.gate.ApplyLimit;
 import tidemark.core.log.Change;
-import tidemark.core.log.Item;
+import tidemark.core.log.FrameItem;
 import tidemark.core.log.Lsn;
 
 /**
@@ -16,7 +16,7 @@ final class BarrierRun {
   /** Bounds the work of looking ahead, which every channel repeats at every meeting. */
   static final int LONGEST = 128;
 
-  private final List<Stage.Barrier> barriers = new ArrayList<>();
+  private final List<StagedChanges.Barrier> barriers = new ArrayList<>();
 
   /** Takes the barriers at the start of the list. Returns whether the run may go on after it. */
   boolean add(List<Change> changes, Lsn commit) {
@@ -25,20 +25,20 @@ final class BarrierRun {
         return false;
       }
       String revision = change.row().columns() > 0 ? change.row().text(0) : "";
-      barriers.add(new Stage.Barrier(change.barrier(), commit, revision));
+      barriers.add(new StagedChanges.Barrier(change.barrier(), commit, revision));
     }
     return true;
   }
 
   /** The same for the channel's next item. A streamed part begins with chunks that may be rows. */
-  boolean add(Item item, Clearance clearance) {
-    return item instanceof Item.Part part
-        && part.stream() == Item.NO_STREAM
-        && clearance.allows(part.commit())
+  boolean add(FrameItem item, ApplyLimit applyLimit) {
+    return item instanceof FrameItem.Part part
+        && part.stream() == FrameItem.NO_STREAM
+        && applyLimit.allows(part.commit())
         && add(part.changes(), part.commit().lsn());
   }
 
-  List<Stage.Barrier> barriers() {
+  List<StagedChanges.Barrier> barriers() {
     return List.copyOf(barriers);
   }
 }

@@ -10,10 +10,10 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Change;
 import tidemark.core.log.CorruptException;
-import tidemark.core.log.Fragment;
-import tidemark.core.log.Item;
+import tidemark.core.log.FrameItem;
 import tidemark.core.log.LargeValue;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.ValueFragment;
 import tidemark.core.quarantine.TableFailureException;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
@@ -25,7 +25,7 @@ public final class Batch {
    *
    * @param until it may go once this is published; {@link Lsn#MAX} if it waits to be {@link #spent}
    */
-  public record Ahead(Fragment fragment, Lsn until) {}
+  public record Ahead(ValueFragment fragment, Lsn until) {}
 
   /** A stored row must be found, and its old version kept. */
   private static final int REPLACE_EFFORT = 3;
@@ -42,7 +42,7 @@ public final class Batch {
   /** Sorted, so that all transactions take their table locks in one order. */
   private final Map<Integer, TableWork> tables = new TreeMap<>();
 
-  private final List<Stage.Step> steps = new ArrayList<>();
+  private final List<StagedChanges.Step> steps = new ArrayList<>();
   private final List<Ahead> fragments = new ArrayList<>();
   private final List<LargeValue> spent = new ArrayList<>();
   private Lsn newestCommit = Lsn.ZERO;
@@ -75,19 +75,19 @@ public final class Batch {
    * Takes a change to a closed table. Its copied rows go in at once. Other changes may be to rows
    * that are yet to come, so they are deferred; if no copy has begun, its snapshot will have them.
    */
-  void addToClosed(int channel, Change change, Item.Part part) {
+  void addToClosed(int channel, Change change, FrameItem.Part part) {
     boolean copied =
         change.kind() == Change.Kind.LOAD || change.kind() == Change.Kind.LOAD_FRAGMENT;
     if (catalog.isStale(change.table()) || (copied && skips(change.table(), part.commit().lsn()))) {
       return;
     }
     if (change.kind() == Change.Kind.LOAD_FRAGMENT) {
-      fragments.add(new Ahead(Fragment.of(change), Lsn.MAX));
+      fragments.add(new Ahead(ValueFragment.of(change), Lsn.MAX));
     } else if (change.kind() == Change.Kind.LOAD) {
       spent.addAll(change.row().largeValues());
       add(new Change(Change.Kind.INSERT, change.table(), 0, 0, change.row()), part.commit().lsn());
     } else {
-      new Item.Part(part.commit(), part.xid(), Item.NO_STREAM, List.of(change))
+      new FrameItem.Part(part.commit(), part.xid(), FrameItem.NO_STREAM, List.of(change))
           .writeTo(
               deferred.computeIfAbsent(
                   new Deferral(channel, change.table()), key -> new ByteWriter(1024)));
@@ -97,7 +97,7 @@ public final class Batch {
   /** Returns how many bytes the batch grew by beyond the change's own. */
   long add(Change change, Lsn commit) {
     if (change.kind() == Change.Kind.FRAGMENT) {
-      fragments.add(new Ahead(Fragment.of(change), commit));
+      fragments.add(new Ahead(ValueFragment.of(change), commit));
       return 0;
     }
     Table table = byId.get(change.table());
@@ -107,7 +107,7 @@ public final class Batch {
     newestCommit = newestCommit.max(commit);
     effort += change.kind() == Change.Kind.INSERT ? 1 : REPLACE_EFFORT;
     if (change.kind() == Change.Kind.HAND_OVER) {
-      add(new Stage.HandOver(table, change.row(), change.handover(), commit));
+      add(new StagedChanges.HandOver(table, change.row(), change.handover(), commit));
       return 0;
     }
     TableWork work =
@@ -122,7 +122,7 @@ public final class Batch {
     }
   }
 
-  void add(Stage.Step step) {
+  void add(StagedChanges.Step step) {
     steps.add(step);
   }
 
@@ -135,7 +135,7 @@ public final class Batch {
     return spent;
   }
 
-  public List<Writes> writes() {
+  public List<TableWrites> writes() {
     return tables.values().stream().map(work -> work.rows().writes()).toList();
   }
 
@@ -143,8 +143,8 @@ public final class Batch {
   public Map<Integer, Lsn> firstCommits() {
     Map<Integer, Lsn> first = new TreeMap<>();
     tables.forEach((id, work) -> first.put(id, work.firstCommit()));
-    for (Stage.Step step : steps) {
-      if (step instanceof Stage.HandOver hand) {
+    for (StagedChanges.Step step : steps) {
+      if (step instanceof StagedChanges.HandOver hand) {
         first.merge(hand.table().id(), hand.commit(), Lsn::min);
       }
     }
@@ -159,7 +159,7 @@ public final class Batch {
       alone.tables.put(table, tables.get(table));
     }
     steps.stream()
-        .filter(step -> step instanceof Stage.HandOver hand && hand.table().id() == table)
+        .filter(step -> step instanceof StagedChanges.HandOver hand && hand.table().id() == table)
         .forEach(alone.steps::add);
     return alone;
   }
@@ -174,13 +174,13 @@ public final class Batch {
                     tables.get(id).rows().keys(), other.tables.get(id).rows().keys()));
   }
 
-  public List<Stage.Step> steps() {
-    List<Stage.Step> all = new ArrayList<>(steps);
+  public List<StagedChanges.Step> steps() {
+    List<StagedChanges.Step> all = new ArrayList<>(steps);
     deferred.forEach(
         (key, parts) ->
             all.add(
-                new Stage.Defer(
-                    key.channel(), Stage.deferredStream(key.table()), parts.toArray())));
+                new StagedChanges.Defer(
+                    key.channel(), StagedChanges.deferredStream(key.table()), parts.toArray())));
     return all;
   }
 

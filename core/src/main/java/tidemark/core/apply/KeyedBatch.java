@@ -9,7 +9,7 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
-import tidemark.core.schema.Key;
+import tidemark.core.schema.RowKey;
 import tidemark.core.schema.Table;
 
 /** The batch of a table with a key: at most one row has it at a time. */
@@ -39,8 +39,8 @@ final class KeyedBatch implements TableBatch {
   }
 
   private final Table table;
-  private final Map<Key, History> histories = new LinkedHashMap<>();
-  private final List<Writes.Version> passing = new ArrayList<>();
+  private final Map<RowKey, History> histories = new LinkedHashMap<>();
+  private final List<TableWrites.Version> passing = new ArrayList<>();
 
   KeyedBatch(Table table) {
     this.table = table;
@@ -48,7 +48,7 @@ final class KeyedBatch implements TableBatch {
 
   @Override
   public int add(Change change, Lsn commit) {
-    Key key = new Key(table, change.row());
+    RowKey key = new RowKey(table, change.row());
     History history = histories.putIfAbsent(key, new History(change, commit));
     if (history == null) {
       return 0;
@@ -62,13 +62,13 @@ final class KeyedBatch implements TableBatch {
     }
     // A version that its own transaction replaced was never visible to anyone.
     if (history.exists && !history.last.equals(commit)) {
-      passing.add(new Writes.Version(history.row, history.last, commit));
+      passing.add(new TableWrites.Version(history.row, history.last, commit));
     } else if (history.stored && !history.last.equals(commit)) {
       // An earlier transaction of this batch deleted the row, and this one inserts it again. The
       // two
       // become one update. A promotion may have to take back the insert alone, and finds the key by
       // this version in undo, which is current at no LSN.
-      passing.add(new Writes.Version(change.row(), commit, commit));
+      passing.add(new TableWrites.Version(change.row(), commit, commit));
     }
     history.exists = change.kind() != Change.Kind.DELETE;
     history.row = change.row().filledFrom(history.row);
@@ -77,20 +77,20 @@ final class KeyedBatch implements TableBatch {
   }
 
   @Override
-  public Set<Key> keys() {
+  public Set<RowKey> keys() {
     return histories.keySet();
   }
 
   @Override
-  public Writes writes() {
-    Writes writes =
-        new Writes(table, passing, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+  public TableWrites writes() {
+    TableWrites writes =
+        new TableWrites(table, passing, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (History history : histories.values()) {
       if (history.stored) {
         (history.exists ? writes.updated() : writes.deleted())
-            .add(new Writes.Version(history.row, history.last, history.first));
+            .add(new TableWrites.Version(history.row, history.last, history.first));
       } else if (history.exists) {
-        writes.inserted().add(new Writes.Version(history.row, history.last, Lsn.MAX));
+        writes.inserted().add(new TableWrites.Version(history.row, history.last, Lsn.MAX));
       }
     }
     return writes;

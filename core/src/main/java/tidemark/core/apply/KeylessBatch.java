@@ -8,7 +8,7 @@ import java.util.Set;
 import tidemark.core.Invariant;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
-import tidemark.core.schema.Key;
+import tidemark.core.schema.RowKey;
 import tidemark.core.schema.Table;
 
 /**
@@ -21,10 +21,10 @@ final class KeylessBatch implements TableBatch {
   private final Table table;
 
   /** For each row that the batch names, those of its like that it inserted and has not deleted. */
-  private final Map<Key, List<Writes.Version>> inserted = new LinkedHashMap<>();
+  private final Map<RowKey, List<TableWrites.Version>> inserted = new LinkedHashMap<>();
 
-  private final List<Writes.Version> passing = new ArrayList<>();
-  private final List<Writes.Version> deleted = new ArrayList<>();
+  private final List<TableWrites.Version> passing = new ArrayList<>();
+  private final List<TableWrites.Version> deleted = new ArrayList<>();
 
   KeylessBatch(Table table) {
     this.table = table;
@@ -32,33 +32,33 @@ final class KeylessBatch implements TableBatch {
 
   @Override
   public int add(Change change, Lsn commit) {
-    List<Writes.Version> alike =
-        inserted.computeIfAbsent(new Key(table, change.row()), first -> new ArrayList<>(1));
+    List<TableWrites.Version> alike =
+        inserted.computeIfAbsent(new RowKey(table, change.row()), first -> new ArrayList<>(1));
     if (change.kind() == Change.Kind.INSERT) {
-      alike.add(new Writes.Version(change.row(), commit, Lsn.MAX));
+      alike.add(new TableWrites.Version(change.row(), commit, Lsn.MAX));
       return 0;
     }
     Invariant.check(change.kind() == Change.Kind.DELETE, "a keyless row is never updated");
     if (alike.isEmpty()) {
-      deleted.add(new Writes.Version(change.row(), commit, commit));
+      deleted.add(new TableWrites.Version(change.row(), commit, commit));
       return 0;
     }
     Lsn from = alike.remove(alike.size() - 1).from();
     // A row that its own transaction deleted was never visible to anyone.
     if (!from.equals(commit)) {
-      passing.add(new Writes.Version(change.row(), from, commit));
+      passing.add(new TableWrites.Version(change.row(), from, commit));
     }
     return 0;
   }
 
   @Override
-  public Set<Key> keys() {
+  public Set<RowKey> keys() {
     return inserted.keySet();
   }
 
   @Override
-  public Writes writes() {
-    List<Writes.Version> rows = inserted.values().stream().flatMap(List::stream).toList();
-    return new Writes(table, passing, deleted, List.of(), rows);
+  public TableWrites writes() {
+    List<TableWrites.Version> rows = inserted.values().stream().flatMap(List::stream).toList();
+    return new TableWrites(table, passing, deleted, List.of(), rows);
   }
 }

@@ -3,7 +3,7 @@ package tidemark.core.apply;
 import java.util.Set;
 import tidemark.core.log.Change;
 import tidemark.core.log.Lsn;
-import tidemark.core.schema.Key;
+import tidemark.core.schema.RowKey;
 import tidemark.core.schema.Table;
 
 /** Folds a table's changes, in order, into writes that set-based SQL can make all at once. */
@@ -15,8 +15,8 @@ sealed interface TableBatch permits KeyedBatch, KeylessBatch {
   /** Returns how many bytes were copied into the change's kept columns. */
   int add(Change change, Lsn commit);
 
-  Writes writes();
+  TableWrites writes();
 
   /** Every row that its writes read or change. */
-  Set<Key> keys();
+  Set<RowKey> keys();
 }

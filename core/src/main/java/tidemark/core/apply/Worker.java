@@ -7,20 +7,20 @@ import java.util.Optional;
 import java.util.function.Function;
 import tidemark.core.Invariant;
 import tidemark.core.Problem;
-import tidemark.core.gate.Clearance;
+import tidemark.core.gate.ApplyLimit;
 import tidemark.core.log.Change;
 import tidemark.core.log.CorruptException;
+import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
-import tidemark.core.log.Item;
+import tidemark.core.log.FrameItem;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
-import tidemark.core.log.Offset;
-import tidemark.core.log.Tail;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.log.XidSnapshot;
-import tidemark.core.publish.Reach;
+import tidemark.core.publish.ResolvedLsn;
 import tidemark.core.quarantine.TableFailureException;
-import tidemark.core.schema.Closure;
+import tidemark.core.schema.ClosureReason;
 
 /** Applies one channel: in order, once, and only what the gate has cleared. */
 public final class Worker {
@@ -36,12 +36,12 @@ public final class Worker {
   }
 
   private final int channel;
-  private final Inbox inbox;
+  private final PendingFrames pendingFrames;
 
   // Its progress so far. Progress and its Cursor say what each field means.
-  private Moment applied;
+  private TimedLsn applied;
   private long ordinal;
-  private Moment reach;
+  private TimedLsn reach;
   private long passed;
   private long attempt;
 
@@ -62,14 +62,14 @@ public final class Worker {
   private long room;
 
   /** What the current batch may take. */
-  private Clearance cleared = Clearance.NONE;
+  private ApplyLimit cleared = ApplyLimit.NONE;
 
   /** The barrier at which this worker has said that it waits, and the rest of that run. */
-  private List<Stage.Barrier> arrivedAt = List.of();
+  private List<StagedChanges.Barrier> arrivedAt = List.of();
 
-  public Worker(int channel, Progress recovered) {
+  public Worker(int channel, ChannelProgress recovered) {
     this.channel = channel;
-    inbox = new Inbox(channel, recovered.cursor());
+    pendingFrames = new PendingFrames(channel, recovered.cursor());
     applied = recovered.applied();
     ordinal = recovered.ordinal();
     reach = recovered.reach();
@@ -78,13 +78,13 @@ public final class Worker {
   }
 
   /** Where the next frame to {@link #receive} starts. */
-  public Offset received() {
-    return inbox.received();
+  public QueueOffset received() {
+    return pendingFrames.received();
   }
 
   /** Whether it can do nothing with the frames that it has. */
   public boolean needsFrames() {
-    return inbox.isEmpty();
+    return pendingFrames.isEmpty();
   }
 
   public boolean isAtBarrier() {
@@ -92,40 +92,42 @@ public final class Worker {
   }
 
   public void receive(Frame frame) {
-    inbox.receive(frame);
+    pendingFrames.receive(frame);
   }
 
   /** Whether reading frames or {@link #fill} could get any further under this clearance. */
-  public boolean hasWork(Clearance clearance) {
+  public boolean hasWork(ApplyLimit applyLimit) {
 
-    if (inbox.isEmpty()) {
-      return received().frames() < clearance.tail().frames();
+    if (pendingFrames.isEmpty()) {
+      return received().frames() < applyLimit.tail().frames();
     }
-    return nextPart().map(part -> mayPass(part, clearance)).orElse(true);
+    return nextPart().map(part -> mayPass(part, applyLimit)).orElse(true);
   }
 
   /** Goes as far as it can without writing anything. All its batches must have committed. */
-  public Reach coast(Clearance clearance) {
-    reach = reach.max(reachUnder(clearance));
-    return new Reach(reach, applied.lsn());
+  public ResolvedLsn coast(ApplyLimit applyLimit) {
+    reach = reach.max(reachUnder(applyLimit));
+    return new ResolvedLsn(reach, applied.lsn());
   }
 
   /**
    * Adds up to about {@code maxBytes} of work to the batch, and returns the progress to commit with
    * it. No further call may be made until that has committed, unless {@link #mayFillAhead}.
    */
-  public Progress fill(Batch batch, Clearance clearance, Stage stage, long maxBytes) {
+  public ChannelProgress fill(
+      Batch batch, ApplyLimit applyLimit, StagedChanges staged, long maxBytes) {
     stageChanged = false;
     mayFillAhead = false;
     passedBarrier = false;
     room = maxBytes;
-    cleared = clearance;
-    while (!inbox.isEmpty() && room > 0 && step(batch, stage)) {
+    cleared = applyLimit;
+    while (!pendingFrames.isEmpty() && room > 0 && step(batch, staged)) {
       // Each step finishes one item or one frame.
     }
-    reach = reach.max(reachUnder(clearance));
-    Progress.Cursor cursor = new Progress.Cursor(inbox.frame(), inbox.item(), passed, attempt);
-    return new Progress(applied, ordinal, reach, cursor);
+    reach = reach.max(reachUnder(applyLimit));
+    ChannelProgress.Cursor cursor =
+        new ChannelProgress.Cursor(pendingFrames.frame(), pendingFrames.item(), passed, attempt);
+    return new ChannelProgress(applied, ordinal, reach, cursor);
   }
 
   /**
@@ -138,66 +140,72 @@ public final class Worker {
   }
 
   /** How far this channel is known to have nothing left to apply, within the gate. */
-  private Moment reachUnder(Clearance clearance) {
+  private TimedLsn reachUnder(ApplyLimit applyLimit) {
     // Exactly the tail: a worker that is beyond it may be hearing of queues that were rolled back.
-    Tail tail = clearance.tail();
-    if (inbox.isEmpty()
-        && received().frames() == tail.frames()
-        && received().bytes() == tail.bytes()) {
-      return clearance.gate();
+    DurableWatermark watermark = applyLimit.tail();
+    if (pendingFrames.isEmpty()
+        && received().frames() == watermark.frames()
+        && received().bytes() == watermark.bytes()) {
+      return applyLimit.gate();
     }
-    Moment known = nextPart().map(part -> part.commit().justBefore()).orElse(inbox.frame().mark());
-    return known.max(applied).min(clearance.gate());
+    TimedLsn known =
+        nextPart().map(part -> part.commit().justBefore()).orElse(pendingFrames.frame().mark());
+    return known.max(applied).min(applyLimit.gate());
   }
 
-  private Optional<Item.Part> nextPart() {
-    return inbox.isEmpty()
+  private Optional<FrameItem.Part> nextPart() {
+    return pendingFrames.isEmpty()
         ? Optional.empty()
-        : inbox.peek().filter(Item.Part.class::isInstance).map(Item.Part.class::cast);
+        : pendingFrames
+            .peek()
+            .filter(FrameItem.Part.class::isInstance)
+            .map(FrameItem.Part.class::cast);
   }
 
-  private boolean mayPass(Item.Part part, Clearance clearance) {
-    return applied.covers(part.commit()) || clearance.allows(part.commit());
+  private boolean mayPass(FrameItem.Part part, ApplyLimit applyLimit) {
+    return applied.covers(part.commit()) || applyLimit.allows(part.commit());
   }
 
-  private boolean step(Batch batch, Stage stage) {
-    if (inbox.attempt().orElseThrow() != attempt) {
-      attempt = inbox.attempt().orElseThrow();
-      changeStage(batch, new Stage.Clear(channel));
+  private boolean step(Batch batch, StagedChanges staged) {
+    if (pendingFrames.attempt().orElseThrow() != attempt) {
+      attempt = pendingFrames.attempt().orElseThrow();
+      changeStage(batch, new StagedChanges.Clear(channel));
     }
-    Optional<Item> next = inbox.peek();
+    Optional<FrameItem> next = pendingFrames.peek();
     if (next.isEmpty()) {
-      inbox.finishFrame();
+      pendingFrames.finishFrame();
       return true;
     }
-    if (next.get() instanceof Item.Part part) {
-      if (!mayPass(part, cleared) || !applyPart(part, batch, stage)) {
+    if (next.get() instanceof FrameItem.Part part) {
+      if (!mayPass(part, cleared) || !applyPart(part, batch, staged)) {
         return false;
       }
-    } else if (next.get() instanceof Item.Chunk chunk) {
-      changeStage(batch, new Stage.Put(channel, inbox.itemNumber(), chunk));
-    } else if (next.get() instanceof Item.Rollback rollback) {
-      changeStage(batch, new Stage.RollBack(channel, rollback.stream(), rollback.savepoint()));
+    } else if (next.get() instanceof FrameItem.Chunk chunk) {
+      changeStage(batch, new StagedChanges.Put(channel, pendingFrames.itemNumber(), chunk));
+    } else if (next.get() instanceof FrameItem.Rollback rollback) {
+      changeStage(
+          batch, new StagedChanges.RollBack(channel, rollback.stream(), rollback.savepoint()));
     } else {
       throw new CorruptException("a frame of channel " + channel, "It holds a manifest.");
     }
-    room -= inbox.finishItem();
+    room -= pendingFrames.finishItem();
     return true;
   }
 
   /** Returns whether the part is finished. */
-  private boolean applyPart(Item.Part part, Batch batch, Stage stage) {
-    boolean streamed = part.stream() != Item.NO_STREAM;
+  private boolean applyPart(FrameItem.Part part, Batch batch, StagedChanges staged) {
+    boolean streamed = part.stream() != FrameItem.NO_STREAM;
     if (applied.covers(part.commit())) {
       // Queues that were rebuilt from the source start a little before the replica's position.
       if (streamed) {
-        changeStage(batch, new Stage.RollBack(channel, part.stream(), 0));
+        changeStage(batch, new StagedChanges.RollBack(channel, part.stream(), 0));
       }
       return true;
     }
-    if ((streamed && !applyChunks(part.stream(), Stage.Staged::changes, part, batch, stage))
-        || !replay(part, batch, stage)
-        || !applyChanges(part.changes(), part, Origin.PART, batch, stage)) {
+    if ((streamed
+            && !applyChunks(part.stream(), StagedChanges.Staged::changes, part, batch, staged))
+        || !replay(part, batch, staged)
+        || !applyChanges(part.changes(), part, Origin.PART, batch, staged)) {
       return false;
     }
     applied = part.commit();
@@ -211,7 +219,7 @@ public final class Worker {
    * The part that opens a table again brings all its deferred changes with it, as if they were one
    * large transaction. No one could read the table meanwhile, so no one misses their own LSNs.
    */
-  private boolean replay(Item.Part part, Batch batch, Stage stage) {
+  private boolean replay(FrameItem.Part part, Batch batch, StagedChanges staged) {
     if (part.changes().isEmpty() || part.changes().get(0).kind() != Change.Kind.REPLAY) {
       return true;
     }
@@ -222,35 +230,35 @@ public final class Worker {
     XidSnapshot snapshot = XidSnapshot.of(replay);
     return !batch.catalog().isCopying(replay.table(), replay.token())
         || applyChunks(
-            Stage.deferredStream(replay.table()),
+            StagedChanges.deferredStream(replay.table()),
             chunk -> chunk.unseenBy(snapshot),
             part,
             batch,
-            stage);
+            staged);
   }
 
   /** Returns whether no chunk of the stream is left. */
   private boolean applyChunks(
       long stream,
-      Function<Stage.Staged, List<Change>> decoder,
-      Item.Part part,
+      Function<StagedChanges.Staged, List<Change>> decoder,
+      FrameItem.Part part,
       Batch batch,
-      Stage stage) {
+      StagedChanges staged) {
     while (room > 0 && !stageChanged) {
-      Optional<Stage.Staged> chunk =
-          stage.nextChunk(channel, stream, taken.getOrDefault(stream, -1L));
+      Optional<StagedChanges.Staged> chunk =
+          staged.nextChunk(channel, stream, taken.getOrDefault(stream, -1L));
       if (chunk.isEmpty()) {
         return true;
       }
       List<Change> changes = decoder.apply(chunk.get());
       Origin origin = stream == part.stream() ? Origin.STREAMED_CHUNK : Origin.DEFERRED_CHUNK;
-      if (!applyChanges(changes, part, origin, batch, stage)) {
+      if (!applyChanges(changes, part, origin, batch, staged)) {
         return false;
       }
       taken.put(stream, chunk.get().number());
       passed += changes.size();
       room -= chunk.get().encoded().length;
-      batch.add(new Stage.Remove(channel, stream, chunk.get().number()));
+      batch.add(new StagedChanges.Remove(channel, stream, chunk.get().number()));
     }
     mayFillAhead = !stageChanged && batch.fragments().isEmpty() && -room < HUGE_BYTES;
     return false;
@@ -258,15 +266,15 @@ public final class Worker {
 
   /** Applies those of the changes that lie beyond the ordinal. Returns whether all are done. */
   private boolean applyChanges(
-      List<Change> changes, Item.Part part, Origin origin, Batch batch, Stage stage) {
+      List<Change> changes, FrameItem.Part part, Origin origin, Batch batch, StagedChanges staged) {
     Lsn commit = part.commit().lsn();
     Invariant.check(ordinal >= passed, "only applied changes are passed");
-    Map<Integer, Closure> closed = batch.catalog().closed();
+    Map<Integer, ClosureReason> closed = batch.catalog().closed();
     while (ordinal - passed < changes.size()) {
       Change change = changes.get((int) (ordinal - passed));
       if (change.kind() == Change.Kind.BARRIER) {
         List<Change> rest = changes.subList((int) (ordinal - passed), changes.size());
-        if (!meet(rest, origin, commit, batch, stage)) {
+        if (!meet(rest, origin, commit, batch, staged)) {
           return false;
         }
       } else if (passedBarrier) {
@@ -279,7 +287,7 @@ public final class Worker {
         batch.addToClosed(channel, change, part);
         stageChanged = true;
         ordinal++;
-      } else if (!applyChange(change, commit, batch, stage)) {
+      } else if (!applyChange(change, commit, batch, staged)) {
         return false;
       }
     }
@@ -287,18 +295,18 @@ public final class Worker {
   }
 
   /** Returns whether the batch can take further changes. */
-  private boolean applyChange(Change change, Lsn commit, Batch batch, Stage stage) {
+  private boolean applyChange(Change change, Lsn commit, Batch batch, StagedChanges staged) {
     Invariant.check(change.kind() != Change.Kind.LOAD, "rows are loaded only into a closed table");
     if (batch.skips(change.table(), commit)) {
       if (change.kind() == Change.Kind.HAND_OVER) {
-        batch.add(new Stage.LoseHandover(change.handover(), commit));
+        batch.add(new StagedChanges.LoseHandover(change.handover(), commit));
       }
       ordinal++;
       return true;
     }
     Change whole = change;
     if (change.kind() == Change.Kind.TAKE_OVER) {
-      Optional<Tuple> old = room > 0 ? stage.handedOver(change.handover()) : Optional.empty();
+      Optional<Tuple> old = room > 0 ? staged.handedOver(change.handover()) : Optional.empty();
       if (old.isEmpty()) {
         return false; // The old key's channel is under the same gate, so it will get there.
       }
@@ -322,27 +330,28 @@ public final class Worker {
    *
    * @param rest the barrier, and the changes after it in the same list
    */
-  private boolean meet(List<Change> rest, Origin origin, Lsn commit, Batch batch, Stage stage) {
+  private boolean meet(
+      List<Change> rest, Origin origin, Lsn commit, Batch batch, StagedChanges staged) {
     Change barrier = rest.get(0);
-    Stage.Meeting meeting = stage.meeting(barrier.barrier());
-    if (meeting == Stage.Meeting.OVER) {
+    StagedChanges.Meeting meeting = staged.meeting(barrier.barrier());
+    if (meeting == StagedChanges.Meeting.OVER) {
       ordinal++;
       arrivedAt = List.of();
       passedBarrier = true;
     } else if (arrivedAt.isEmpty()) {
       BarrierRun run = new BarrierRun();
       if (run.add(rest, commit) && origin == Origin.PART) {
-        inbox.lookAhead(item -> run.add(item, cleared));
+        pendingFrames.lookAhead(item -> run.add(item, cleared));
       }
       arrivedAt = run.barriers();
-      batch.add(new Stage.Arrive(channel, barrier.barrier(), arrivedAt.size()));
-    } else if (meeting == Stage.Meeting.COMPLETE && barrier.row().columns() > 0) {
-      batch.add(new Stage.Revise(arrivedAt));
+      batch.add(new StagedChanges.Arrive(channel, barrier.barrier(), arrivedAt.size()));
+    } else if (meeting == StagedChanges.Meeting.COMPLETE && barrier.row().columns() > 0) {
+      batch.add(new StagedChanges.Revise(arrivedAt));
     }
-    return meeting == Stage.Meeting.OVER;
+    return meeting == StagedChanges.Meeting.OVER;
   }
 
-  private void changeStage(Batch batch, Stage.Step step) {
+  private void changeStage(Batch batch, StagedChanges.Step step) {
     batch.add(step);
     stageChanged = true;
   }

@@ -5,17 +5,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import tidemark.core.Problem;
+import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
-import tidemark.core.log.Offset;
-import tidemark.core.log.Tail;
-import tidemark.core.revision.Notice;
-import tidemark.core.revision.Revision;
-import tidemark.core.routing.Plan;
-import tidemark.core.routing.Share;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.revision.SchemaChange;
+import tidemark.core.revision.SourceMessage;
+import tidemark.core.routing.CapturePartition;
+import tidemark.core.routing.RoutingPlan;
 import tidemark.core.schema.Catalog;
-import tidemark.core.source.Event;
+import tidemark.core.source.WalEvent;
 
 /** One attempt at reading the source's log into the queues: events in, frames out. */
 public final class Capture {
@@ -41,12 +41,13 @@ public final class Capture {
    * @param catalog as it was where this attempt begins to read
    * @param archive makes each new catalog durable, by its commit LSN, for the attempts to come
    */
-  public record Subject(Catalog catalog, Plan plan, Notice.Codec notices, CatalogArchive archive) {}
+  public record Subject(
+      Catalog catalog, RoutingPlan plan, SourceMessage.Codec notices, CatalogArchive archive) {}
 
   /** Takes each new catalog, with the revisions that lead to it from the one before. */
   @FunctionalInterface
   public interface CatalogArchive {
-    void add(Lsn commit, Catalog catalog, List<Revision> revisions);
+    void add(Lsn commit, Catalog catalog, List<SchemaChange> revisions);
   }
 
   /**
@@ -54,7 +55,7 @@ public final class Capture {
    *
    * @param ends the end of each of the share's queues, in its order
    */
-  public record Recovered(long attempt, List<Offset> ends, Marks marks) {}
+  public record Recovered(long attempt, List<QueueOffset> ends, ChannelWatermarks marks) {}
 
   /** Why reading has to pause (P5). */
   public enum Throttle {
@@ -66,19 +67,19 @@ public final class Capture {
   private static final int HEARTBEATS = 40;
 
   private final Settings settings;
-  private final Share share;
+  private final CapturePartition partition;
   private final Consumer<Frame> queues;
-  private final Marks marks;
-  private final Senders senders;
-  private final Schema schema;
-  private final NoticeReader notices;
+  private final ChannelWatermarks watermarks;
+  private final FrameSenders senders;
+  private final CapturedSchema schema;
+  private final SchemaMessageHandler notices;
   private final OpenTransactions open;
 
   /** The log has been read, and split, up to here. Always a place where reading can resume. */
-  private Moment read;
+  private TimedLsn read;
 
   /** The highest mark that an earlier attempt left in a channel's queue. */
-  private Moment readBefore = Moment.ZERO;
+  private TimedLsn readBefore = TimedLsn.ZERO;
 
   private int nextHeartbeat;
   private long unacknowledgedBytes;
@@ -97,15 +98,15 @@ public final class Capture {
           framesSent++;
           queues.accept(frame);
         };
-    marks = recovered.marks();
-    share = marks.share();
-    read = marks.lowest();
-    senders = new Senders(share, recovered.attempt(), recovered.ends(), read);
-    schema = new Schema(subject);
-    notices = new NoticeReader(subject, schema);
-    open = new OpenTransactions(new Splitter(schema, notices), senders, settings.heldBytes());
-    for (int channel : share.channels()) {
-      Sender sender = senders.of(channel);
+    watermarks = recovered.marks();
+    partition = watermarks.share();
+    read = watermarks.lowest();
+    senders = new FrameSenders(partition, recovered.attempt(), recovered.ends(), read);
+    schema = new CapturedSchema(subject);
+    notices = new SchemaMessageHandler(subject, schema);
+    open = new OpenTransactions(new ChangeSplitter(schema, notices), senders, settings.heldBytes());
+    for (int channel : partition.channels()) {
+      FrameSender sender = senders.of(channel);
       queuedBytes += sender.durable().bytes();
       readBefore = readBefore.max(sender.durable().mark());
       if (sender.durable().frames() > 0) {
@@ -115,25 +116,25 @@ public final class Capture {
     }
   }
 
-  public void accept(Event event) {
+  public void accept(WalEvent event) {
     if (obstacle.isPresent()) {
       return;
     }
-    if (event instanceof Event.Content content) {
+    if (event instanceof WalEvent.Content content) {
       open.add(content);
-    } else if (event instanceof Event.Commit commit) {
+    } else if (event instanceof WalEvent.Commit commit) {
       commit(commit);
-    } else if (event instanceof Event.Abort abort) {
+    } else if (event instanceof WalEvent.Abort abort) {
       open.abort(abort.context());
-    } else if (event instanceof Event.Keepalive keepalive) {
-      read = read.max(new Moment(keepalive.lsn(), read.micros()));
+    } else if (event instanceof WalEvent.Keepalive keepalive) {
+      read = read.max(new TimedLsn(keepalive.lsn(), read.micros()));
     }
     if (senders.openBytes() >= settings.cutBytes()) {
       cut(false);
     }
   }
 
-  private void commit(Event.Commit event) {
+  private void commit(WalEvent.Commit event) {
     Optional<Transaction> transaction = open.remove(event.xid());
     if (read.covers(event.commit())) {
       // A source that resumes too early repeats what every queue has.
@@ -145,7 +146,7 @@ public final class Capture {
       transaction.ifPresent(committed -> notices.complete(committed, event.commit()));
       transaction.ifPresent(committed -> schema.commit(committed, event.commit().lsn()));
       // Commit times can step back; a skew in time needs them in the log's order.
-      read = new Moment(event.commit().lsn(), Math.max(read.micros(), event.commit().micros()));
+      read = new TimedLsn(event.commit().lsn(), Math.max(read.micros(), event.commit().micros()));
       transaction.ifPresent(committed -> committed.commit(read, event.xid()));
     }
   }
@@ -158,32 +159,32 @@ public final class Capture {
    *     channels take turns, so that a thousand quiet ones cost no more than a few.
    */
   public void cut(boolean heartbeats) {
-    boolean vouching = settings.manifests() && !senders.of(share.manifests()).isCongested();
+    boolean vouching = settings.manifests() && !senders.of(partition.manifests()).isCongested();
     senders.cut(
         read,
         channel ->
             (heartbeats && isNextToBeat(channel))
                 || !vouching
-                || marks.owesBeyond(channel, senders.of(channel).sent().mark()),
+                || watermarks.owesBeyond(channel, senders.of(channel).sent().mark()),
         queues);
     if (vouching) {
       senders.cutManifest(read, queues);
     }
     if (heartbeats) {
-      nextHeartbeat = (nextHeartbeat + HEARTBEATS) % share.size();
+      nextHeartbeat = (nextHeartbeat + HEARTBEATS) % partition.size();
     }
   }
 
   private boolean isNextToBeat(int channel) {
-    return Math.floorMod(share.indexOf(channel) - nextHeartbeat, share.size()) < HEARTBEATS;
+    return Math.floorMod(partition.indexOf(channel) - nextHeartbeat, partition.size()) < HEARTBEATS;
   }
 
   /** The frame is durable. Each queue's frames must be acknowledged in order. */
   public void acknowledged(Frame frame) {
     senders.of(frame.queue()).acknowledged(frame);
-    marks.durable(frame);
+    watermarks.durable(frame);
     unacknowledgedBytes -= frame.sizeBytes();
-    if (frame.queue() != share.manifests()) {
+    if (frame.queue() != partition.manifests()) {
       queuedBytes += frame.sizeBytes();
     }
   }
@@ -235,7 +236,7 @@ public final class Capture {
   }
 
   /** The rows that are to travel with each piece's notice. They are taken out when it is read. */
-  public Map<Notice.Piece, Load> offered() {
+  public Map<SourceMessage.Piece, ResyncPiece> offered() {
     return schema.offered();
   }
 
@@ -245,25 +246,25 @@ public final class Capture {
   }
 
   /** Where the source's stream starts for a new attempt, and how far it has come later. */
-  public Moment read() {
+  public TimedLsn read() {
     return read;
   }
 
-  public Moment lowestMark() {
-    return marks.lowest();
+  public TimedLsn lowestMark() {
+    return watermarks.lowest();
   }
 
-  public Share share() {
-    return share;
+  public CapturePartition share() {
+    return partition;
   }
 
-  /** See {@link Marks#vouched}. */
-  public Moment vouched() {
-    return marks.vouched();
+  /** See {@link ChannelWatermarks#vouched}. */
+  public TimedLsn vouched() {
+    return watermarks.vouched();
   }
 
-  public Tail tail(int channel) {
-    Offset end = senders.of(channel).durable();
-    return new Tail(end.frames(), end.bytes(), marks.of(channel));
+  public DurableWatermark tail(int channel) {
+    QueueOffset end = senders.of(channel).durable();
+    return new DurableWatermark(end.frames(), end.bytes(), watermarks.of(channel));
   }
 }

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import tidemark.core.revision.Revision;
+import tidemark.core.revision.SchemaChange;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure;
+import tidemark.core.schema.ClosureReason;
 
 /**
  * The tables of which one transaction has had a row that could not be passed on. Its later rows of
@@ -16,11 +16,11 @@ import tidemark.core.schema.Closure;
  * the source streams the transaction early or not.
  */
 final class DroppedRows {
-  private record FirstDrop(int savepoint, Closure.Cause cause) {}
+  private record FirstDrop(int savepoint, ClosureReason.Cause cause) {}
 
   private final Map<Integer, FirstDrop> byTable = new TreeMap<>();
 
-  void add(int table, int savepoint, Closure.Cause cause) {
+  void add(int table, int savepoint, ClosureReason.Cause cause) {
     byTable.merge(
         table, new FirstDrop(savepoint, cause), (a, b) -> b.savepoint() < a.savepoint() ? b : a);
   }
@@ -38,8 +38,8 @@ final class DroppedRows {
   }
 
   /** Closes those of the tables that this catalog does not yet want copied, cause by cause. */
-  List<Revision.Close> closing(Catalog catalog) {
-    Map<Closure.Cause, List<Integer>> tables = new TreeMap<>();
+  List<SchemaChange.Close> closing(Catalog catalog) {
+    Map<ClosureReason.Cause, List<Integer>> tables = new TreeMap<>();
     byTable.forEach(
         (table, drop) -> {
           if (catalog.table(table).isPresent() && !catalog.isStale(table)) {
@@ -47,7 +47,7 @@ final class DroppedRows {
           }
         });
     return tables.entrySet().stream()
-        .map(each -> new Revision.Close(each.getValue(), each.getKey(), ""))
+        .map(each -> new SchemaChange.Close(each.getValue(), each.getKey(), ""))
         .toList();
   }
 }

@@ -5,25 +5,25 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import tidemark.core.log.Item;
-import tidemark.core.source.Event;
+import tidemark.core.log.FrameItem;
+import tidemark.core.source.WalEvent;
 
 /** The transactions that have begun and not ended, within one bound on their memory (rule 8). */
 final class OpenTransactions {
   private final Map<Integer, Transaction> byXid = new LinkedHashMap<>();
-  private final Splitter splitter;
-  private final Senders senders;
+  private final ChangeSplitter splitter;
+  private final FrameSenders senders;
   private final long maxHeldBytes;
   private long heldBytes;
-  private long lastStream = Item.NO_STREAM;
+  private long lastStream = FrameItem.NO_STREAM;
 
-  OpenTransactions(Splitter splitter, Senders senders, long maxHeldBytes) {
+  OpenTransactions(ChangeSplitter splitter, FrameSenders senders, long maxHeldBytes) {
     this.splitter = splitter;
     this.senders = senders;
     this.maxHeldBytes = maxHeldBytes;
   }
 
-  void add(Event.Content event) {
+  void add(WalEvent.Content event) {
     Transaction transaction =
         byXid.computeIfAbsent(event.context().xid(), xid -> new Transaction(++lastStream, senders));
     long before = transaction.heldBytes();
@@ -38,7 +38,7 @@ final class OpenTransactions {
   }
 
   /** PostgreSQL may abort a transaction of which it has sent nothing. */
-  void abort(Event.Context context) {
+  void abort(WalEvent.Context context) {
     Optional<Transaction> transaction =
         context.savepoint() == 0
             ? remove(context.xid())

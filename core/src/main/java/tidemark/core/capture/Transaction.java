@@ -10,8 +10,8 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import tidemark.core.Problem;
 import tidemark.core.log.Change;
-import tidemark.core.log.Item;
-import tidemark.core.log.Moment;
+import tidemark.core.log.FrameItem;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.ObjectKind;
 
 /** An open transaction: its latest changes in memory, and any earlier ones sent ahead as chunks. */
@@ -24,17 +24,17 @@ final class Transaction {
   private record Obstacle(int savepoint, Problem problem) {}
 
   private final long stream;
-  private final Senders senders;
+  private final FrameSenders senders;
   private final BitSet streamedOn = new BitSet(0);
   private List<Routed> held = new ArrayList<>();
-  private final Draft draft = new Draft();
+  private final UncommittedSchemaChanges schemaChanges = new UncommittedSchemaChanges();
   private final DroppedRows dropped = new DroppedRows();
   private long heldBytes;
   private final Set<ObjectKind> changedNames = EnumSet.noneOf(ObjectKind.class);
   private Runnable lastStep = () -> {};
   private Optional<Obstacle> obstacle = Optional.empty();
 
-  Transaction(long stream, Senders senders) {
+  Transaction(long stream, FrameSenders senders) {
     this.stream = stream;
     this.senders = senders;
   }
@@ -59,8 +59,8 @@ final class Transaction {
     return dropped;
   }
 
-  Draft draft() {
-    return draft;
+  UncommittedSchemaChanges draft() {
+    return schemaChanges;
   }
 
   /** For a transaction of Tidemark's own, whose changes are added only once it has committed. */
@@ -92,13 +92,13 @@ final class Transaction {
 
   void rollBack(int savepoint) {
     held.removeIf(routed -> routed.change().savepoint() >= savepoint);
-    draft.rollBack(savepoint);
+    schemaChanges.rollBack(savepoint);
     dropped.rollBack(savepoint);
     obstacle = obstacle.filter(found -> found.savepoint() < savepoint);
-    streamedOn.stream().forEach(c -> senders.add(c, new Item.Rollback(stream, savepoint)));
+    streamedOn.stream().forEach(c -> senders.add(c, new FrameItem.Rollback(stream, savepoint)));
   }
 
-  void commit(Moment commit, int xid) {
+  void commit(TimedLsn commit, int xid) {
     takeByChannel((channel, changes) -> sendPart(channel, commit, xid, changes));
     for (int channel = streamedOn.nextSetBit(0); channel >= 0; channel = streamedOn.nextSetBit(0)) {
       sendPart(channel, commit, xid, List.of());
@@ -107,20 +107,21 @@ final class Transaction {
 
   private void sendChunks(int channel, List<Change> changes) {
     for (int from = 0, to = 0; from < changes.size(); from = to) {
-      for (long bytes = 0; to < changes.size() && bytes < Item.Chunk.FULL_BYTES; to++) {
+      for (long bytes = 0; to < changes.size() && bytes < FrameItem.Chunk.FULL_BYTES; to++) {
         bytes += changes.get(to).row().sizeBytes();
       }
-      senders.add(channel, Item.Chunk.of(stream, changes.subList(from, to)));
+      senders.add(channel, FrameItem.Chunk.of(stream, changes.subList(from, to)));
     }
   }
 
-  private void sendPart(int channel, Moment commit, int xid, List<Change> changes) {
+  private void sendPart(int channel, TimedLsn commit, int xid, List<Change> changes) {
     boolean streamed = streamedOn.get(channel);
     streamedOn.clear(channel);
-    Item.Part part = new Item.Part(commit, xid, streamed ? stream : Item.NO_STREAM, changes);
+    FrameItem.Part part =
+        new FrameItem.Part(commit, xid, streamed ? stream : FrameItem.NO_STREAM, changes);
     if (!senders.commit(channel, part) && streamed) {
       // The chunks went out before the commit LSN showed that the channel has this part already.
-      senders.add(channel, new Item.Rollback(stream, 0));
+      senders.add(channel, new FrameItem.Rollback(stream, 0));
     }
   }
 

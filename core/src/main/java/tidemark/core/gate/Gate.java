@@ -1,40 +1,40 @@
 package tidemark.core.gate;
 
 import java.util.Arrays;
-import tidemark.core.log.Moment;
-import tidemark.core.log.Tail;
+import tidemark.core.log.DurableWatermark;
+import tidemark.core.log.TimedLsn;
 
 /** The lowest mark of all channels. A late or repeated report changes nothing. */
 public final class Gate {
-  private final Tail[] tails;
+  private final DurableWatermark[] tails;
 
   /** Asked for far more often than it changes; -1 when it has to be looked for again. */
   private int laggard = -1;
 
   public Gate(int channels) {
-    tails = new Tail[channels];
-    Arrays.fill(tails, Tail.UNKNOWN);
+    tails = new DurableWatermark[channels];
+    Arrays.fill(tails, DurableWatermark.UNKNOWN);
   }
 
-  public void report(int channel, Tail tail) {
-    tails[channel] = tails[channel].merge(tail);
+  public void report(int channel, DurableWatermark watermark) {
+    tails[channel] = tails[channel].merge(watermark);
     laggard = -1;
   }
 
   /** The frames that have been reported for the channel are all that it has up to this mark. */
-  public void vouch(int channel, Moment mark) {
-    Tail known = tails[channel];
+  public void vouch(int channel, TimedLsn mark) {
+    DurableWatermark known = tails[channel];
     if (!known.mark().covers(mark)) {
-      tails[channel] = new Tail(known.frames(), known.bytes(), mark);
+      tails[channel] = new DurableWatermark(known.frames(), known.bytes(), mark);
       laggard = -1;
     }
   }
 
-  public Tail tail(int channel) {
+  public DurableWatermark tail(int channel) {
     return tails[channel];
   }
 
-  public Moment position() {
+  public TimedLsn position() {
     return tails[laggard()].mark();
   }
 

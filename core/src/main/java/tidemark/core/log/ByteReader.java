@@ -124,7 +124,7 @@ public final class ByteReader {
   }
 
   /** Reads the first of some sealed bytes. Only intact ones are said to be another release's. */
-  public int version(Format format) {
+  public int version(VersionedFormat format) {
     int version = int8();
     if (!format.reads(version)) {
       skip(remaining() - Integer.BYTES);

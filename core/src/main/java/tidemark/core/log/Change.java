@@ -20,7 +20,7 @@ public record Change(Kind kind, int table, int savepoint, long operand, Tuple ro
     HAND_OVER,
     /** An insert whose kept columns are among the values that were handed over. */
     TAKE_OVER,
-    /** Not a row, but a {@link Fragment} of a value in one that follows. */
+    /** Not a row, but a {@link ValueFragment} of a value in one that follows. */
     FRAGMENT,
     /**
      * Not a row: all channels of a copy meet here, and the revision that one of them holds is made.

@@ -12,7 +12,7 @@ import tidemark.core.ProblemException;
  * @param continues the body goes on in the next frame, as it must for a value larger than a frame
  */
 public record Frame(
-    int queue, long attempt, Offset start, Moment mark, boolean continues, byte[] body) {
+    int queue, long attempt, QueueOffset start, TimedLsn mark, boolean continues, byte[] body) {
   public static final int MAX_BODY_BYTES = 1 << 20;
   private static final int OVERHEAD_BYTES = 70;
 
@@ -20,12 +20,12 @@ public record Frame(
     return OVERHEAD_BYTES + body.length;
   }
 
-  public Offset end() {
-    return new Offset(start.frames() + 1, start.bytes() + sizeBytes(), mark);
+  public QueueOffset end() {
+    return new QueueOffset(start.frames() + 1, start.bytes() + sizeBytes(), mark);
   }
 
   /** Rule 2: a frame is taken only if it starts exactly where the one before it ended. */
-  public void checkFollows(int expectedQueue, Offset expected) {
+  public void checkFollows(int expectedQueue, QueueOffset expected) {
     if (queue != expectedQueue || !start.equals(expected)) {
       throw new ProblemException(
           "the frames of channel %d do not form a chain".formatted(expectedQueue),
@@ -37,21 +37,22 @@ public record Frame(
 
   public byte[] encode() {
     ByteWriter out = new ByteWriter(sizeBytes());
-    start.writeTo(out.int8(Format.FRAME.written()).flag(continues).int32(queue).int64(attempt));
+    start.writeTo(
+        out.int8(VersionedFormat.FRAME.written()).flag(continues).int32(queue).int64(attempt));
     mark.writeTo(out);
     return out.int32(body.length).bytes(body, 0, body.length).sealed();
   }
 
   public static Frame decode(byte[] bytes) {
     ByteReader in = new ByteReader("a frame", bytes);
-    in.version(Format.FRAME);
+    in.version(VersionedFormat.FRAME);
     boolean continues = in.flag();
     Frame frame =
         new Frame(
             in.int32(),
             in.int64(),
-            Offset.read(in),
-            Moment.read(in),
+            QueueOffset.read(in),
+            TimedLsn.read(in),
             continues,
             in.bytes(in.int32()));
     in.expectSeal();

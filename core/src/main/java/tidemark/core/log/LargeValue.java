@@ -9,7 +9,7 @@ import java.util.HexFormat;
 
 /**
  * What a row holds in place of a value that is too large to be copied about. The value goes ahead
- * in {@link Fragment}s, and only the replica puts them together.
+ * in {@link ValueFragment}s, and only the replica puts them together.
  *
  * @param name in the log's changes it depends on the value alone, so rows that were alike stay
  *     alike, in every attempt

@@ -2,7 +2,10 @@ package tidemark.core.log;
 
 import tidemark.core.Problem;
 
-/** Bytes that are intact, but in a {@link Format}'s version that this release does not read. */
+/**
+ * Bytes that are intact, but in a {@link VersionedFormat}'s version that this release does not
+ * read.
+ */
 public final class VersionException extends CorruptException {
   VersionException(Problem problem) {
     super(problem);

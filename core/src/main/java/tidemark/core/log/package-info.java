@@ -1,7 +1,7 @@
 /**
  * The values that travel: a {@link tidemark.core.log.Change} to a row, the {@link
- * tidemark.core.log.Item}s that group changes, and the {@link tidemark.core.log.Frame}s that carry
- * items through a channel's queue.
+ * tidemark.core.log.FrameItem}s that group changes, and the {@link tidemark.core.log.Frame}s that
+ * carry items through a channel's queue.
  *
  * <p>Every reader here checks its bounds. Damaged input raises {@link
  * tidemark.core.log.CorruptException}; it is never skipped.

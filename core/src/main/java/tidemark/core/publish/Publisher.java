@@ -6,36 +6,36 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import tidemark.core.Invariant;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 
 /**
  * What is known about one replica server, from the time of connecting to it. For a head, read
  * "shard" for "channel".
  */
 public final class Publisher {
-  private final Reach[] hints;
-  private Moment consistent = Moment.ZERO;
-  private Optional<Moment> proof = Optional.empty();
+  private final ResolvedLsn[] hints;
+  private TimedLsn consistent = TimedLsn.ZERO;
+  private Optional<TimedLsn> proof = Optional.empty();
 
   public Publisher(int channels) {
-    hints = new Reach[channels];
-    Arrays.fill(hints, Reach.NONE);
+    hints = new ResolvedLsn[channels];
+    Arrays.fill(hints, ResolvedLsn.NONE);
   }
 
   /**
    * A worker's latest report counts even if it is lower, as it is after the replica has lost
    * commits.
    */
-  public void hint(int channel, Reach reach) {
-    hints[channel] = reach;
+  public void hint(int channel, ResolvedLsn resolved) {
+    hints[channel] = resolved;
   }
 
   /** A shard has published this. */
-  public void hint(int shard, Moment consistent) {
-    hints[shard] = new Reach(consistent, consistent.lsn());
+  public void hint(int shard, TimedLsn consistent) {
+    hints[shard] = new ResolvedLsn(consistent, consistent.lsn());
   }
 
-  public Moment hint(int channel) {
+  public TimedLsn hint(int channel) {
     return hints[channel].moment();
   }
 
@@ -44,23 +44,24 @@ public final class Publisher {
     return wouldAdvance(lowestHint());
   }
 
-  public boolean wouldAdvance(Moment next) {
+  public boolean wouldAdvance(TimedLsn next) {
     return !consistent.covers(next) || next.micros() > consistent.micros();
   }
 
-  public Moment lowestHint() {
-    return Arrays.stream(hints).map(Reach::moment).reduce(Moment.MAX, Moment::floor);
+  public TimedLsn lowestHint() {
+    return Arrays.stream(hints).map(ResolvedLsn::moment).reduce(TimedLsn.MAX, TimedLsn::floor);
   }
 
   /** The lowest reach. {@code numbers} gives the number under which the server knows a channel. */
-  public Proposal propose(IntUnaryOperator numbers) {
-    List<Proposal.Demand> demands = new ArrayList<>();
+  public PublishProposal propose(IntUnaryOperator numbers) {
+    List<PublishProposal.Demand> demands = new ArrayList<>();
     for (int channel = 0; channel < hints.length; channel++) {
       if (!consistent.lsn().covers(hints[channel].applied())) {
-        demands.add(new Proposal.Demand(numbers.applyAsInt(channel), hints[channel].applied()));
+        demands.add(
+            new PublishProposal.Demand(numbers.applyAsInt(channel), hints[channel].applied()));
       }
     }
-    return new Proposal(consistent.lsn(), lowestHint(), demands);
+    return new PublishProposal(consistent.lsn(), lowestHint(), demands);
   }
 
   /** The channel that has reached least; the lowest-numbered one in a tie. */
@@ -75,12 +76,12 @@ public final class Publisher {
   }
 
   /** A synchronous commit has returned this consistent LSN. */
-  public void published(Moment now) {
+  public void published(TimedLsn now) {
     Invariant.check(now.covers(consistent), "the consistent LSN never moves backward");
     consistent = now;
   }
 
-  public Moment consistent() {
+  public TimedLsn consistent() {
     return consistent;
   }
 
@@ -89,7 +90,7 @@ public final class Publisher {
    * at or below it, so reaching it proves that the server has lost nothing (rule 7). Of several,
    * the lowest is enough.
    */
-  public void mustReach(Moment gate) {
+  public void mustReach(TimedLsn gate) {
     proof = Optional.of(proof.orElse(gate).min(gate));
   }
 

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Type;
+import tidemark.core.schema.UserType;
 
 /**
  * Finds the types and relations that keep a server from following a catalog. It reads no error and
@@ -44,11 +44,11 @@ public final class FailureSearch<E extends Exception> {
    */
   public Optional<ReducedCatalog> run(Catalog before, Set<Integer> suspects) throws E {
     Set<Integer> broken = before.typesBrokenIn(result.source());
-    Set<Type> known = Set.copyOf(before.types());
+    Set<UserType> known = Set.copyOf(before.types());
     List<Integer> types =
         result.source().types().stream()
             .filter(type -> !known.contains(type) || broken.contains(type.id()))
-            .map(Type::id)
+            .map(UserType::id)
             .toList();
     List<Integer> relations =
         ReducedCatalog.relations(result.source()).stream().filter(suspects::contains).toList();

@@ -5,9 +5,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure;
+import tidemark.core.schema.ClosureReason;
 
 /**
  * A table or parent that one server could not follow.
@@ -17,7 +17,8 @@ import tidemark.core.schema.Closure;
  * @param until the commit that gave it new storage; {@link Lsn#MAX} while it has none
  * @param error what the server said
  */
-public record QuarantinedRelation(int id, Moment since, Lsn until, StorageForm form, String error) {
+public record QuarantinedRelation(
+    int id, TimedLsn since, Lsn until, StorageForm form, String error) {
   /** Looks up the source's catalog at an LSN. */
   @FunctionalInterface
   public interface CatalogHistory<E extends Exception> {
@@ -37,20 +38,20 @@ public record QuarantinedRelation(int id, Moment since, Lsn until, StorageForm f
    * quarantine; zero if there was none. A quarantine ends in a new copy, which may end in another
    * quarantine, so this follows the chain back.
    */
-  public static <E extends Exception> Moment lastWhole(
-      Moment reached, Collection<QuarantinedRelation> quarantined, CatalogHistory<E> catalogs)
+  public static <E extends Exception> TimedLsn lastWhole(
+      TimedLsn reached, Collection<QuarantinedRelation> quarantined, CatalogHistory<E> catalogs)
       throws E {
-    Moment whole = catalogs.at(reached.lsn()).lastWhole(reached);
+    TimedLsn whole = catalogs.at(reached.lsn()).lastWhole(reached);
     while (!whole.lsn().equals(Lsn.ZERO)) {
       Lsn lsn = whole.lsn();
-      Optional<Moment> since =
+      Optional<TimedLsn> since =
           quarantined.stream().filter(each -> each.closes(lsn)).map(each -> each.since).findAny();
       if (since.isEmpty()) {
         break;
       } else if (since.get().lsn().equals(Lsn.ZERO)) {
-        return Moment.ZERO;
+        return TimedLsn.ZERO;
       }
-      Moment before = since.get().justBefore();
+      TimedLsn before = since.get().justBefore();
       whole = catalogs.at(before.lsn()).lastWhole(before).floor(before);
     }
     return whole;
@@ -59,10 +60,11 @@ public record QuarantinedRelation(int id, Moment since, Lsn until, StorageForm f
   /** The catalog of that LSN as the server's readers find it: with these relations closed too. */
   public static Catalog closeIn(
       Catalog catalog, Lsn lsn, Collection<QuarantinedRelation> quarantined) {
-    Map<Integer, Closure> closures = new TreeMap<>();
+    Map<Integer, ClosureReason> closures = new TreeMap<>();
     for (QuarantinedRelation each : quarantined.stream().filter(q -> q.closes(lsn)).toList()) {
       closures.putIfAbsent(
-          each.id, Closure.of(Closure.Cause.REPLICA_FAILED, each.error).withSince(each.since));
+          each.id,
+          ClosureReason.of(ClosureReason.Cause.REPLICA_FAILED, each.error).withSince(each.since));
     }
     return catalog.closing(closures);
   }

@@ -11,11 +11,11 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure;
-import tidemark.core.schema.Parent;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
-import tidemark.core.schema.Type;
 import tidemark.core.schema.TypeOid;
+import tidemark.core.schema.UserType;
 
 /** The source's catalog, less what one server cannot create. Immutable. */
 public final class ReducedCatalog {
@@ -48,7 +48,7 @@ public final class ReducedCatalog {
     quarantined.stream()
         .filter(each -> each.form() != StorageForm.FULL)
         .forEach(each -> reductions.put(each.id(), new Reduction(each.form(), each.error())));
-    Set<Integer> present = held.types().stream().map(Type::id).collect(Collectors.toSet());
+    Set<Integer> present = held.types().stream().map(UserType::id).collect(Collectors.toSet());
     Map<Integer, String> omitted = new TreeMap<>();
     source.types().stream()
         .filter(type -> !present.contains(type.id()))
@@ -64,7 +64,7 @@ public final class ReducedCatalog {
   }
 
   /** Stands for the error with which an earlier change failed to create the type. */
-  public static String lackOf(Type type) {
+  public static String lackOf(UserType type) {
     return "the replica could not create type " + type.name();
   }
 
@@ -141,7 +141,7 @@ public final class ReducedCatalog {
 
   private Map<Integer, String> allOmittedTypes() {
     Map<Integer, String> omitted = new TreeMap<>(omittedTypes);
-    for (Type type : source.types()) {
+    for (UserType type : source.types()) {
       type.parts().stream()
           .filter(omitted::containsKey)
           .findFirst()
@@ -150,7 +150,7 @@ public final class ReducedCatalog {
     return omitted;
   }
 
-  public boolean omits(Type type) {
+  public boolean omits(UserType type) {
     return !omittedTypes.isEmpty() && allOmittedTypes().containsKey(type.id());
   }
 
@@ -170,22 +170,22 @@ public final class ReducedCatalog {
         tables.add(table.bare(reduce(table.allColumns(), form, omitted)));
       }
     }
-    List<Parent> parents = new ArrayList<>();
-    for (Parent parent : source.parents()) {
+    List<ParentTable> parents = new ArrayList<>();
+    for (ParentTable parent : source.parents()) {
       StorageForm form = formOf(parent.id(), reductions);
       if (form != StorageForm.ABSENT) {
         parents.add(
-            Parent.of(
+            ParentTable.of(
                 parent.asTable().bare(reduce(parent.columns(), form, omitted)), parent.members()));
       }
     }
-    List<Type> types = source.types().stream().filter(t -> !omitted.contains(t.id())).toList();
+    List<UserType> types = source.types().stream().filter(t -> !omitted.contains(t.id())).toList();
     return close(source.with(tables, parents, types), reductions.keySet());
   }
 
   /** The catalog with these relations closed by a failure on the replica. */
   public static Catalog close(Catalog catalog, Set<Integer> relations) {
-    Closure closure = Closure.of(Closure.Cause.REPLICA_FAILED, "");
+    ClosureReason closure = ClosureReason.of(ClosureReason.Cause.REPLICA_FAILED, "");
     return catalog.closing(relations.stream().collect(Collectors.toMap(id -> id, id -> closure)));
   }
 
@@ -196,15 +196,16 @@ public final class ReducedCatalog {
 
   /** The ids of all tables, and then those of the parents. */
   public static List<Integer> relations(Catalog catalog) {
-    Set<Integer> parents = new HashSet<>(catalog.parents().stream().map(Parent::id).toList());
+    Set<Integer> parents = new HashSet<>(catalog.parents().stream().map(ParentTable::id).toList());
     return Stream.concat(
             catalog.tables().stream().map(Table::id).filter(id -> !parents.contains(id)),
-            catalog.parents().stream().map(Parent::id))
+            catalog.parents().stream().map(ParentTable::id))
         .toList();
   }
 
   private static List<Table> relationsAsTables(Catalog catalog) {
-    return Stream.concat(catalog.tables().stream(), catalog.parents().stream().map(Parent::asTable))
+    return Stream.concat(
+            catalog.tables().stream(), catalog.parents().stream().map(ParentTable::asTable))
         .toList();
   }
 

@@ -14,18 +14,18 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure;
-import tidemark.core.schema.Closure.Cause;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.ClosureReason.Cause;
 import tidemark.core.schema.NestedTypes;
 import tidemark.core.schema.ObjectKind;
-import tidemark.core.schema.Parent;
+import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.SourceSchemaState;
 import tidemark.core.schema.SourceSchemaState.NameDigest;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
-import tidemark.core.schema.Type;
+import tidemark.core.schema.UserType;
 
 /**
  * A catalog while one revision is applied to it. Each relation knows only its direct parents, and
@@ -38,19 +38,19 @@ final class CatalogDraft {
 
   final Set<Integer> partitioned = new HashSet<>();
   final Map<Integer, TrackedRelation> tracked;
-  final Map<Integer, Type> types = new LinkedHashMap<>();
+  final Map<Integer, UserType> types = new LinkedHashMap<>();
   final Map<Integer, String> schemas;
-  final Map<Integer, Closure> closed;
+  final Map<Integer, ClosureReason> closed;
   final List<Long> typeChangers;
   final List<Long> droppers;
   final Map<ObjectKind, NameDigest> names;
 
   private final Set<Integer> emptied = new TreeSet<>();
-  private final Moment incompleteSince;
+  private final TimedLsn incompleteSince;
 
   CatalogDraft(Catalog before) {
     before.tables().forEach(table -> relations.put(table.id(), table));
-    for (Parent parent : before.parents()) {
+    for (ParentTable parent : before.parents()) {
       if (relations.putIfAbsent(parent.id(), parent.asTable()) == null) {
         partitioned.add(parent.id());
       }
@@ -68,7 +68,7 @@ final class CatalogDraft {
   /** Makes the relation refuse readers, and gives up any copy of it that is under way. */
   void close(int relation, Cause cause, String detail) {
     if (relations.containsKey(relation)) {
-      Closure closure = Closure.of(cause, detail);
+      ClosureReason closure = ClosureReason.of(cause, detail);
       closed.merge(relation, closure, (earlier, next) -> next.withSince(earlier.since()));
       emptied.add(relation);
     }
@@ -130,10 +130,10 @@ final class CatalogDraft {
         && Objects.equals(closed.get(relation), other.closed.get(relation));
   }
 
-  Revision.Outcome finish() {
+  SchemaChange.Outcome finish() {
     Map<Integer, Set<Integer>> members = members();
     List<Table> tables = new ArrayList<>();
-    List<Parent> parents = new ArrayList<>();
+    List<ParentTable> parents = new ArrayList<>();
     for (Table relation : relations.values()) {
       boolean holdsRows = !partitioned.contains(relation.id());
       if (holdsRows) {
@@ -144,14 +144,14 @@ final class CatalogDraft {
         if (holdsRows) {
           below.add(relation.id());
         }
-        parents.add(Parent.of(relation, List.copyOf(below)));
+        parents.add(ParentTable.of(relation, List.copyOf(below)));
       }
     }
     parents.sort((a, b) -> Integer.compareUnsigned(a.id(), b.id()));
     emptied.removeIf(id -> !relations.containsKey(id) || partitioned.contains(id));
     SourceSchemaState source =
         new SourceSchemaState(schemas, tracked, typeChangers, droppers, names);
-    return new Revision.Outcome(
+    return new SchemaChange.Outcome(
         new Catalog(tables, parents, List.copyOf(types.values()), closed, incompleteSince, source),
         emptied);
   }

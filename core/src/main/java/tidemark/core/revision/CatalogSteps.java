@@ -11,8 +11,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure;
-import tidemark.core.schema.Parent;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
 
 /**
@@ -77,7 +77,7 @@ public final class CatalogSteps {
   public Catalog advancing(Collection<Integer> ids) {
     Map<Integer, Table> tables = new LinkedHashMap<>();
     before.tables().forEach(table -> tables.put(table.id(), table));
-    Map<Integer, Closure> closed = new TreeMap<>(before.closed());
+    Map<Integer, ClosureReason> closed = new TreeMap<>(before.closed());
     for (int id : ids) {
       tables.compute(id, (same, old) -> afterTables.get(id));
       closed.compute(id, (same, old) -> after.closed().get(id));
@@ -107,8 +107,8 @@ public final class CatalogSteps {
     Set<Integer> remaining = new HashSet<>(holders.values());
     Set<Integer> broken = before.typesBrokenIn(after);
     List<Table> tables = new ArrayList<>(after.tables());
-    List<Parent> parents = new ArrayList<>(after.parents());
-    Map<Integer, Closure> closed = new TreeMap<>(after.closed());
+    List<ParentTable> parents = new ArrayList<>(after.parents());
+    Map<Integer, ClosureReason> closed = new TreeMap<>(after.closed());
     for (Table table : before.tables()) {
       if (!remaining.contains(table.id())
           && !holders.containsKey(List.of(table.schema(), table.name()))
@@ -117,7 +117,7 @@ public final class CatalogSteps {
         closed.compute(table.id(), (same, old) -> before.closed().get(table.id()));
       }
     }
-    for (Parent parent : before.parents()) {
+    for (ParentTable parent : before.parents()) {
       if (!remaining.contains(parent.id())
           && !holders.containsKey(List.of(parent.schema(), parent.name()))
           && parent.columns().stream().noneMatch(column -> column.uses(broken))) {
@@ -130,8 +130,8 @@ public final class CatalogSteps {
         : after.with(tables, parents, after.types()).withClosed(closed);
   }
 
-  private static Closure inTransit() {
-    return Closure.of(Closure.Cause.CHANGING, "");
+  private static ClosureReason inTransit() {
+    return ClosureReason.of(ClosureReason.Cause.CHANGING, "");
   }
 
   private static Map<List<String>, Integer> names(Catalog catalog) {

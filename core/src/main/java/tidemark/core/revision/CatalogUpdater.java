@@ -13,15 +13,15 @@ import tidemark.core.revision.RelationState.Flag;
 import tidemark.core.revision.RelationState.Kind;
 import tidemark.core.revision.RelationState.Unsupported;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure;
-import tidemark.core.schema.Closure.Cause;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.ClosureReason.Cause;
 import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
 
 /**
- * Brings a catalog up to date with what a {@link Revision.Ddl} describes, and closes each relation
- * that is not proven unchanged (rule 12).
+ * Brings a catalog up to date with what a {@link SchemaChange.Ddl} describes, and closes each
+ * relation that is not proven unchanged (rule 12).
  *
  * <p>Descriptions arrive in commit order, but each was read earlier, in some snapshot. So one
  * counts only if that snapshot saw the last change to the same relation. Otherwise a user's
@@ -33,19 +33,19 @@ final class CatalogUpdater {
   private static final int TRANSACTIONS_KEPT = 16;
 
   private final CatalogDraft draft;
-  private final Revision.Ddl ddl;
+  private final SchemaChange.Ddl ddl;
   private final TypeUpdater types;
 
   /** The relations whose description has been taken over. */
   private final Set<Integer> accepted = new HashSet<>();
 
-  CatalogUpdater(Catalog before, Revision.Ddl ddl) {
+  CatalogUpdater(Catalog before, SchemaChange.Ddl ddl) {
     this.ddl = ddl;
     draft = new CatalogDraft(before);
     types = new TypeUpdater(draft, before, ddl);
   }
 
-  Revision.Outcome apply() {
+  SchemaChange.Outcome apply() {
     if (ddl.isFromTrigger() || !types.areOutdated()) {
       draft.invalidateNames(renamedKinds());
       if (types.update()) {
@@ -62,7 +62,7 @@ final class CatalogUpdater {
 
   /**
    * Only the catalog has the former names of tables and schemas. For other objects the trigger
-   * sends {@link Revision.NamesChanged}.
+   * sends {@link SchemaChange.NamesChanged}.
    */
   private Set<ObjectKind> renamedKinds() {
     if (ddl.schemas().entrySet().stream()
@@ -117,7 +117,7 @@ final class CatalogUpdater {
     boolean isNew =
         state.has(Flag.EMPTY) && state.has(Flag.CURRENT) && !state.has(Flag.HAS_CHILDREN);
     accept(state, List.of(ddl.snapshot().transaction()), Optional.empty());
-    if (!isNew && ddl.origin() != Revision.Origin.FIRST_SNAPSHOT) {
+    if (!isNew && ddl.origin() != SchemaChange.Origin.FIRST_SNAPSHOT) {
       draft.requireCopy(state.id(), Cause.NOT_COPIED);
     }
     checkUsable(state);
@@ -241,7 +241,7 @@ final class CatalogUpdater {
   private void checkUsable(RelationState state) {
     int id = state.id();
     Optional<Unsupported> unsupported = types.unsupported(state);
-    Optional<Closure> closure = Optional.ofNullable(draft.closed.get(id));
+    Optional<ClosureReason> closure = Optional.ofNullable(draft.closed.get(id));
     boolean wasUnsupported = closure.filter(it -> it.cause() == Cause.UNSUPPORTED).isPresent();
     if (unsupported.isPresent()) {
       draft.close(id, Cause.UNSUPPORTED, unsupported.get().toString());
@@ -258,7 +258,7 @@ final class CatalogUpdater {
     if (!accepted.contains(relation) || !types.areKnownFor(relation)) {
       return;
     }
-    Closure closure = draft.closed.get(relation);
+    ClosureReason closure = draft.closed.get(relation);
     if (closure != null && closure.cause() == Cause.UNSUPPORTED) {
       return;
     } else if (draft.partitioned.contains(relation)) {

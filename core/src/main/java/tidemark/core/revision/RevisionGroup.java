@@ -25,7 +25,7 @@ import tidemark.core.schema.Table;
  */
 public final class RevisionGroup {
   /** One revision of the group, with the catalog that it leads to. */
-  public record Member(Revision revision, Lsn commit, Revision.Outcome outcome) {}
+  public record Member(SchemaChange revision, Lsn commit, SchemaChange.Outcome outcome) {}
 
   private final List<Member> members = new ArrayList<>();
   private Catalog catalog;
@@ -38,11 +38,11 @@ public final class RevisionGroup {
   }
 
   /** Adds the next revision if it can join. Once one cannot, no later one may be offered. */
-  public boolean offer(Revision revision, Lsn commit) {
-    if (revision instanceof Revision.Open) {
+  public boolean offer(SchemaChange schemaChange, Lsn commit) {
+    if (schemaChange instanceof SchemaChange.Open) {
       return false;
     }
-    Revision.Outcome outcome = revision.applyTo(catalog);
+    SchemaChange.Outcome outcome = schemaChange.applyTo(catalog);
     Catalog after = outcome.catalog();
     List<Table> replaced = replaced(catalog.tables(), after.tables());
     int added = after.tables().size() - catalog.tables().size();
@@ -55,7 +55,7 @@ public final class RevisionGroup {
         || !Collections.disjoint(outcome.emptied(), after.closed().keySet())) {
       return false;
     }
-    members.add(new Member(revision, commit, outcome));
+    members.add(new Member(schemaChange, commit, outcome));
     catalog = after;
     return true;
   }

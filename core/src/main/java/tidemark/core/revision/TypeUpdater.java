@@ -9,10 +9,10 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import tidemark.core.revision.RelationState.Unsupported;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure.Cause;
+import tidemark.core.schema.ClosureReason.Cause;
 import tidemark.core.schema.Table;
-import tidemark.core.schema.Type;
 import tidemark.core.schema.TypeOid;
+import tidemark.core.schema.UserType;
 
 /**
  * The part of a {@link CatalogUpdater} that follows types and the names of schemas. PostgreSQL
@@ -31,13 +31,13 @@ final class TypeUpdater {
 
   private final CatalogDraft draft;
   private final Catalog before;
-  private final Revision.Ddl ddl;
+  private final SchemaChange.Ddl ddl;
   private final boolean outdated;
-  private final Map<Integer, Type> described = new HashMap<>();
+  private final Map<Integer, UserType> described = new HashMap<>();
   private final Set<Integer> broken = new HashSet<>();
   private final Set<Integer> stripped = new HashSet<>();
 
-  TypeUpdater(CatalogDraft draft, Catalog before, Revision.Ddl ddl) {
+  TypeUpdater(CatalogDraft draft, Catalog before, SchemaChange.Ddl ddl) {
     this.draft = draft;
     this.before = before;
     this.ddl = ddl;
@@ -64,7 +64,7 @@ final class TypeUpdater {
     if (!outdated) {
       // A known type whose name another has taken was dropped or renamed unseen.
       Map<String, Integer> names = new HashMap<>();
-      ddl.types().stream().filter(Type::own).forEach(type -> names.put(type.name(), type.id()));
+      ddl.types().stream().filter(UserType::own).forEach(type -> names.put(type.name(), type.id()));
       draft
           .types
           .values()
@@ -82,8 +82,8 @@ final class TypeUpdater {
 
   /** Returns whether the type has changed in more than new enum labels, or is not known. */
   private boolean alter(int id) {
-    Type known = draft.types.get(id);
-    Type now = described.get(id);
+    UserType known = draft.types.get(id);
+    UserType now = described.get(id);
     if (known == null) {
       return ddl.isFromTrigger();
     } else if (now != null && !outdated && now.isExtensionOf(known)) {
@@ -101,18 +101,18 @@ final class TypeUpdater {
    * uses that. So the transaction that adds the first such column may miss a change, and its
    * description does not count. Its table is closed, and the type is described again for the copy.
    */
-  private static boolean isRowTypeOfRelation(Type type) {
+  private static boolean isRowTypeOfRelation(UserType type) {
     return !type.own() && !type.definition().isEmpty();
   }
 
   /** A type that was dropped after the snapshot is printed as its number. */
-  private boolean isUsable(Type type) {
+  private boolean isUsable(UserType type) {
     return !type.name().matches("\\d+(\\[])?")
         && !isInReservedSchema(type)
         && draft.types.keySet().containsAll(type.parts());
   }
 
-  private boolean isInReservedSchema(Type type) {
+  private boolean isInReservedSchema(UserType type) {
     return RESERVED_SCHEMA.matcher(type.name().replaceFirst("(?s)\\..*", "")).matches()
         || type.parts().stream()
             .map(described::get)

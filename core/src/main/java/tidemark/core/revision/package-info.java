@@ -1,10 +1,10 @@
 /**
  * Follows the source's schema through its WAL.
  *
- * <p>An event trigger on the source writes a {@link tidemark.core.revision.Notice} into the
+ * <p>An event trigger on the source writes a {@link tidemark.core.revision.SourceMessage} into the
  * transaction of each DDL command, with the <em>state</em> of the relations that it may have
  * changed. Capture compares the catalogs at intervals too, and announces what differs in the same
- * form. Most notices are {@link tidemark.core.revision.Revision}s, and a revision is a function
+ * form. Most notices are {@link tidemark.core.revision.SchemaChange}s, and a revision is a function
  * from one catalog to the next: see {@code CatalogUpdater}. Capture applies it to know how to split
  * the rows that follow, and sends it down every channel as a <em>barrier</em>. The workers of a
  * copy meet there, one of them applies the same function to the replica's catalog and tables, and

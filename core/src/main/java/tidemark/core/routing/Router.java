@@ -20,13 +20,13 @@ public final class Router {
   private final Map<Integer, Route> routes = new HashMap<>();
 
   private final Catalog catalog;
-  private final Plan plan;
+  private final RoutingPlan plan;
 
-  public Router(Catalog catalog, Plan plan) {
+  public Router(Catalog catalog, RoutingPlan plan) {
     this(catalog, plan, Map.of());
   }
 
-  private Router(Catalog catalog, Plan plan, Map<Integer, Route> earlier) {
+  private Router(Catalog catalog, RoutingPlan plan, Map<Integer, Route> earlier) {
     this.catalog = catalog;
     this.plan = plan;
     for (Table table : catalog.tables()) {
@@ -52,7 +52,7 @@ public final class Router {
     return catalog;
   }
 
-  public Plan plan() {
+  public RoutingPlan plan() {
     return plan;
   }
 }

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 
 /**
  * What is replicated, as it stood at some place in the source's log.
@@ -16,21 +16,22 @@ import tidemark.core.log.Moment;
  * @param types each after those that it is built from
  * @param closed the relations that refuse readers until they have been copied again
  * @param incompleteSince the commit since which some relation has been closed without a break;
- *     {@link Moment#ZERO} if none is closed
+ *     {@link TimedLsn#ZERO} if none is closed
  */
 public record Catalog(
     List<Table> tables,
-    List<Parent> parents,
-    List<Type> types,
-    Map<Integer, Closure> closed,
-    Moment incompleteSince,
+    List<ParentTable> parents,
+    List<UserType> types,
+    Map<Integer, ClosureReason> closed,
+    TimedLsn incompleteSince,
     SourceSchemaState source) {
   public static final long STALE = 0;
 
   public static final Catalog EMPTY = of(List.of());
 
   public static Catalog of(List<Table> tables) {
-    return new Catalog(tables, List.of(), List.of(), Map.of(), Moment.ZERO, SourceSchemaState.NONE);
+    return new Catalog(
+        tables, List.of(), List.of(), Map.of(), TimedLsn.ZERO, SourceSchemaState.NONE);
   }
 
   public Optional<Table> table(int id) {
@@ -61,7 +62,7 @@ public record Catalog(
   }
 
   /** The same, with exactly these relations closed. */
-  public Catalog withClosed(Map<Integer, Closure> closures) {
+  public Catalog withClosed(Map<Integer, ClosureReason> closures) {
     return new Catalog(tables, parents, types, closures, incompleteSince, source);
   }
 
@@ -70,45 +71,45 @@ public record Catalog(
   }
 
   /** Dates the closures of the transaction that has just committed. */
-  public Catalog committedAt(Moment commit) {
-    Map<Integer, Closure> dated = new TreeMap<>(closed);
+  public Catalog committedAt(TimedLsn commit) {
+    Map<Integer, ClosureReason> dated = new TreeMap<>(closed);
     dated.replaceAll(
-        (id, each) -> each.since().equals(Moment.ZERO) ? each.withSince(commit) : each);
-    Moment since = incompleteSince.equals(Moment.ZERO) ? commit : incompleteSince;
+        (id, each) -> each.since().equals(TimedLsn.ZERO) ? each.withSince(commit) : each);
+    TimedLsn since = incompleteSince.equals(TimedLsn.ZERO) ? commit : incompleteSince;
     return new Catalog(
-        tables, parents, types, dated, closed.isEmpty() ? Moment.ZERO : since, source);
+        tables, parents, types, dated, closed.isEmpty() ? TimedLsn.ZERO : since, source);
   }
 
   /** For the catalog in force at {@code now}: the last moment at which no relation was closed. */
-  public Moment lastWhole(Moment now) {
+  public TimedLsn lastWhole(TimedLsn now) {
     if (closed.isEmpty()) {
       return now;
     }
-    return incompleteSince.equals(Moment.ZERO) ? Moment.ZERO : incompleteSince.justBefore();
+    return incompleteSince.equals(TimedLsn.ZERO) ? TimedLsn.ZERO : incompleteSince.justBefore();
   }
 
   /** The closed relations, in the order of their names. */
-  public Map<String, Closure> closuresByName() {
-    Map<String, Closure> byName = new TreeMap<>();
+  public Map<String, ClosureReason> closuresByName() {
+    Map<String, ClosureReason> byName = new TreeMap<>();
     closed.forEach((relation, closure) -> byName.put(nameOf(relation), closure));
     return byName;
   }
 
-  public Catalog with(List<Table> tables, List<Parent> parents, List<Type> types) {
+  public Catalog with(List<Table> tables, List<ParentTable> parents, List<UserType> types) {
     return new Catalog(tables, parents, types, closed, incompleteSince, source);
   }
 
   /** The same, with these closures in place of any that those relations have. */
-  public Catalog closing(Map<Integer, Closure> closures) {
+  public Catalog closing(Map<Integer, ClosureReason> closures) {
     if (closures.isEmpty()) {
       return this;
     }
-    Map<Integer, Closure> all = new TreeMap<>(closed);
+    Map<Integer, ClosureReason> all = new TreeMap<>(closed);
     all.putAll(closures);
-    Moment since = incompleteSince;
-    for (Closure each : closures.values()) {
-      if (since.equals(Moment.ZERO)
-          || (!each.since().equals(Moment.ZERO) && since.covers(each.since()))) {
+    TimedLsn since = incompleteSince;
+    for (ClosureReason each : closures.values()) {
+      if (since.equals(TimedLsn.ZERO)
+          || (!each.since().equals(TimedLsn.ZERO) && since.covers(each.since()))) {
         since = each.since();
       }
     }
@@ -138,13 +139,14 @@ public record Catalog(
 
   /** The types that a later catalog has dropped or given another meaning, and all built on them. */
   public Set<Integer> typesBrokenIn(Catalog later) {
-    return typesBrokenIn(later.types.stream().collect(Collectors.toMap(Type::id, type -> type)));
+    return typesBrokenIn(
+        later.types.stream().collect(Collectors.toMap(UserType::id, type -> type)));
   }
 
   /** The same for the later catalog's types, by id. */
-  public Set<Integer> typesBrokenIn(Map<Integer, Type> successors) {
+  public Set<Integer> typesBrokenIn(Map<Integer, UserType> successors) {
     Set<Integer> broken = new HashSet<>();
-    for (Type type : types) {
+    for (UserType type : types) {
       if (!successors.containsKey(type.id())
           || !successors.get(type.id()).isExtensionOf(type)
           || type.parts().stream().anyMatch(broken::contains)) {

@@ -11,8 +11,8 @@ public final class NestedTypes {
   private final Map<Integer, Set<Integer>> builtIns = new HashMap<>();
 
   /** Each of the types must come after those that it is built from, as in a {@link Catalog}. */
-  public NestedTypes(Collection<Type> types) {
-    for (Type type : types) {
+  public NestedTypes(Collection<UserType> types) {
+    for (UserType type : types) {
       Set<Integer> inside = new HashSet<>(type.builtInParts());
       type.parts().forEach(part -> inside.addAll(builtInsOf(part)));
       builtIns.put(type.id(), inside);

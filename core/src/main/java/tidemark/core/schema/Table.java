@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 import tidemark.core.log.Tuple;
 
 /**
- * A replicated table that holds rows. A partition is one; a partitioned table is a {@link Parent}.
+ * A replicated table that holds rows. A partition is one; a partitioned table is a {@link
+ * ParentTable}.
  *
  * @param id the source's OID for it, which is also its name in the log and in frames
  * @param columns those whose values the log carries, in its order
@@ -45,7 +46,7 @@ public record Table(
       this(number, name, typeOid, typeModifier, type, 0);
     }
 
-    /** Whether its type or its collation is among these ids of {@link Type}s. */
+    /** Whether its type or its collation is among these ids of {@link UserType}s. */
     public boolean uses(Set<Integer> types) {
       return types.contains(typeOid) || types.contains(collationOid);
     }

@@ -26,7 +26,7 @@ public final class TextColumns {
    */
   public static List<Problem> warnings(Catalog catalog, Map<String, String> standIns) {
     Map<Integer, String> causes = new HashMap<>();
-    for (Type type : catalog.types()) {
+    for (UserType type : catalog.types()) {
       String reason = standIns.getOrDefault(type.name(), type.keptAsText());
       Optional<String> cause =
           reason.isEmpty()

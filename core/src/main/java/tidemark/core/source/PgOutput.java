@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Optional;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
-import tidemark.core.schema.Closure;
+import tidemark.core.schema.ClosureReason;
 
 /** Decodes one connection's replication messages: {@code pgoutput}, version 2, text values. */
 public final class PgOutput {
@@ -47,10 +47,10 @@ public final class PgOutput {
   }
 
   /** Returns the message's event; none for a message that only frames others. */
-  public Optional<Event> decode(byte[] message) {
+  public Optional<WalEvent> decode(byte[] message) {
     ByteReader in = new ByteReader("a message from the source", message);
     int type = in.int8();
-    Optional<Event> event =
+    Optional<WalEvent> event =
         switch (type) {
           case 'w' -> data(in);
           case 'k' -> keepalive(in);
@@ -64,24 +64,24 @@ public final class PgOutput {
    * In place of {@link #decode}, for one who follows only the streamed transactions. It reads no
    * row, and nothing at all of a transaction that is sent at its commit.
    */
-  public Optional<Glance> glance(byte[] message) {
+  public Optional<StreamedMessageInfo> glance(byte[] message) {
     int tag = tagOf(message);
     if (state != State.IN_STREAM && tag != 'S' && tag != 'c' && tag != 'A') {
       return Optional.empty();
     } else if ("IUDTR".indexOf(tag) >= 0 || tag == OVERSIZED) {
       ByteReader in = new ByteReader("a message from the source", message);
       in.skip(HEADER_BYTES + 1);
-      return Optional.of(new Glance.Change(context(in)));
+      return Optional.of(new StreamedMessageInfo.Change(context(in)));
     }
-    Event event = decode(message).orElse(null);
-    if (event instanceof Event.Commit commit) {
-      return Optional.of(new Glance.Commit(commit.xid()));
-    } else if (event instanceof Event.Abort abort) {
-      return Optional.of(new Glance.Abort(abort.context()));
-    } else if (event instanceof Event.Notice notice) {
-      return Optional.of(new Glance.Message(notice));
+    WalEvent event = decode(message).orElse(null);
+    if (event instanceof WalEvent.Commit commit) {
+      return Optional.of(new StreamedMessageInfo.Commit(commit.xid()));
+    } else if (event instanceof WalEvent.Abort abort) {
+      return Optional.of(new StreamedMessageInfo.Abort(abort.context()));
+    } else if (event instanceof WalEvent.Notice notice) {
+      return Optional.of(new StreamedMessageInfo.Message(notice));
     }
-    return tag == 'S' ? Optional.of(new Glance.Block(xid)) : Optional.empty();
+    return tag == 'S' ? Optional.of(new StreamedMessageInfo.Block(xid)) : Optional.empty();
   }
 
   /** The output plugin's tag, such as 'I' for an insert; zero for a keepalive. */
@@ -101,7 +101,7 @@ public final class PgOutput {
   }
 
   /** The message by which a walsender would tell of this rollback. */
-  public static byte[] abort(Event.Context context) {
+  public static byte[] abort(WalEvent.Context context) {
     ByteBuffer data = ByteBuffer.allocate(9).put((byte) 'A').putInt(context.xid());
     return asSent(0, data.putInt(context.xid() + context.savepoint()).flip());
   }
@@ -132,14 +132,16 @@ public final class PgOutput {
     return ByteBuffer.allocate(18).put((byte) 'k').putLong(lsn.bits()).array();
   }
 
-  private Optional<Event> keepalive(ByteReader in) {
+  private Optional<WalEvent> keepalive(ByteReader in) {
     Lsn lsn = lsn(in);
     in.skip(9); // The source's clock, and whether it wants a reply.
     // In the middle of a committed transaction, nothing promises that the LSN lies below it.
-    return state == State.IN_COMMITTED ? Optional.empty() : Optional.of(new Event.Keepalive(lsn));
+    return state == State.IN_COMMITTED
+        ? Optional.empty()
+        : Optional.of(new WalEvent.Keepalive(lsn));
   }
 
-  private Optional<Event> data(ByteReader in) {
+  private Optional<WalEvent> data(ByteReader in) {
     Lsn at = lsn(in);
     in.skip(16); // The log's end and the source's clock.
     int tag = in.int8();
@@ -165,108 +167,110 @@ public final class PgOutput {
       }
       case 'A' -> {
         move(State.BETWEEN, State.BETWEEN, in);
-        return Optional.of(new Event.Abort(context(in.int32(), in.int32(), in)));
+        return Optional.of(new WalEvent.Abort(context(in.int32(), in.int32(), in)));
       }
       case 'O', 'Y' -> in.skip(in.remaining()); // Origins and type names: the catalog has those.
       case 'M' -> {
         return notice(in);
       }
       default -> {
-        Event change = change(tag, at, in);
-        return Optional.of(change instanceof Event.Row row ? transcoder.convert(row, at) : change);
+        WalEvent change = change(tag, at, in);
+        return Optional.of(
+            change instanceof WalEvent.Row row ? transcoder.convert(row, at) : change);
       }
     }
     return Optional.empty();
   }
 
-  private Event change(int tag, Lsn at, ByteReader in) {
-    Event.Context context = context(in);
+  private WalEvent change(int tag, Lsn at, ByteReader in) {
+    WalEvent.Context context = context(in);
     return switch (tag) {
       case 'I' -> insert(context, in);
       case 'U' -> update(context, at, in);
-      case 'D' -> new Event.Delete(context, in.int32(), tuple(in.int8(), "KO", in));
+      case 'D' -> new WalEvent.Delete(context, in.int32(), tuple(in.int8(), "KO", in));
       case 'T' -> truncate(context, at, in);
-      case OVERSIZED -> new Event.Undecodable(context, in.int32(), Closure.Cause.ROW_TOO_LARGE);
+      case OVERSIZED ->
+          new WalEvent.Undecodable(context, in.int32(), ClosureReason.Cause.ROW_TOO_LARGE);
       case 'R' -> relation(context, in);
       default -> throw in.corrupt("its tag is unknown: " + tag);
     };
   }
 
-  private static Event commit(int xid, ByteReader in) {
+  private static WalEvent commit(int xid, ByteReader in) {
     in.skip(9); // Flags and the commit record's start. Its end is what a restart must name.
-    return new Event.Commit(xid, new Moment(lsn(in), in.int64() + EPOCH_MICROS));
+    return new WalEvent.Commit(xid, new TimedLsn(lsn(in), in.int64() + EPOCH_MICROS));
   }
 
-  private static Event insert(Event.Context context, ByteReader in) {
-    Event.Insert insert = new Event.Insert(context, in.int32(), tuple(in.int8(), "N", in));
+  private static WalEvent insert(WalEvent.Context context, ByteReader in) {
+    WalEvent.Insert insert = new WalEvent.Insert(context, in.int32(), tuple(in.int8(), "N", in));
     if (insert.row().hasKept()) {
       throw in.corrupt("a new row has an unchanged column");
     }
     return insert;
   }
 
-  private static Event update(Event.Context context, Lsn at, ByteReader in) {
+  private static WalEvent update(WalEvent.Context context, Lsn at, ByteReader in) {
     int table = in.int32();
     int first = in.int8();
     if (first == 'N') {
-      return new Event.Update(context, table, at, Optional.empty(), Tuple.read(in));
+      return new WalEvent.Update(context, table, at, Optional.empty(), Tuple.read(in));
     }
     Tuple before = tuple(first, "KO", in);
-    return new Event.Update(context, table, at, Optional.of(before), tuple(in.int8(), "N", in));
+    return new WalEvent.Update(context, table, at, Optional.of(before), tuple(in.int8(), "N", in));
   }
 
-  private static Event truncate(Event.Context context, Lsn at, ByteReader in) {
+  private static WalEvent truncate(WalEvent.Context context, Lsn at, ByteReader in) {
     int count = in.int32();
     in.skip(1);
     List<Integer> tables = new ArrayList<>();
     while (tables.size() < count) {
       tables.add(in.int32());
     }
-    return new Event.Truncate(context, at, tables);
+    return new WalEvent.Truncate(context, at, tables);
   }
 
-  private Event relation(Event.Context context, ByteReader in) {
+  private WalEvent relation(WalEvent.Context context, ByteReader in) {
     int table = in.int32();
     String name = name(in) + "." + name(in);
     in.skip(1);
     int count = in.int16();
-    List<Event.Attribute> attributes = new ArrayList<>();
+    List<WalEvent.Attribute> attributes = new ArrayList<>();
     while (attributes.size() < count) {
       in.skip(1);
-      attributes.add(new Event.Attribute(name(in), in.int32(), in.int32()));
+      attributes.add(new WalEvent.Attribute(name(in), in.int32(), in.int32()));
     }
-    return new Event.Relation(context, table, name, attributes);
+    return new WalEvent.Relation(context, table, name, attributes);
   }
 
   private String name(ByteReader in) {
     return transcoder.name(in.cStringBytes());
   }
 
-  private Optional<Event> notice(ByteReader in) {
+  private Optional<WalEvent> notice(ByteReader in) {
     int subXid = state == State.IN_STREAM ? in.int32() : xid;
     boolean transactional = in.flag();
     Lsn at = lsn(in);
     String prefix = in.cString();
     String content = new String(in.bytes(in.int32()), UTF_8);
     return transactional && state != State.BETWEEN
-        ? Optional.of(new Event.Notice(context(xid, subXid, in), at, prefix, content))
+        ? Optional.of(new WalEvent.Notice(context(xid, subXid, in), at, prefix, content))
         : Optional.empty();
   }
 
-  private Event.Context context(ByteReader in) {
+  private WalEvent.Context context(ByteReader in) {
     return switch (state) {
       case BETWEEN -> throw in.corrupt("a change lies outside any transaction");
-      case IN_COMMITTED -> new Event.Context(xid, 0);
+      case IN_COMMITTED -> new WalEvent.Context(xid, 0);
       case IN_STREAM -> context(xid, in.int32(), in);
     };
   }
 
   /** Subtransactions get their ids after their parent, so the difference orders them. */
-  private static Event.Context context(int xid, int subXid, ByteReader in) {
+  private static WalEvent.Context context(int xid, int subXid, ByteReader in) {
     if (subXid - xid < 0) {
       throw in.corrupt("a subtransaction is older than its transaction");
     }
-    return new Event.Context(xid, subXid - xid);
+    return new WalEvent.Context(xid, subXid - xid);
   }
 
   private static Tuple tuple(int tag, String allowed, ByteReader in) {

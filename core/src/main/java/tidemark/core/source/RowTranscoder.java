@@ -7,7 +7,7 @@ import java.util.HexFormat;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
-import tidemark.core.schema.Closure;
+import tidemark.core.schema.ClosureReason;
 
 /**
  * Converts the names and values in the source's messages to UTF-8.
@@ -22,15 +22,15 @@ public record RowTranscoder(SourceEncoding encoding, long largestChangeBytes) {
   private static final String UNCONVERTED = "Unconverted ";
 
   /** For an event that has been admitted, since a notice is signed as it was written. */
-  public Event convertNotice(Event event) {
+  public WalEvent convertNotice(WalEvent event) {
     if (encoding instanceof SourceEncoding.Utf8
-        || !(event instanceof Event.Notice notice)
+        || !(event instanceof WalEvent.Notice notice)
         || !notice.body().startsWith(UNCONVERTED)) {
       return event;
     }
     byte[] body = HexFormat.of().parseHex(notice.body().substring(UNCONVERTED.length()));
     String content = notice.savepoint() + " " + encoding.decodeJson(body);
-    return new Event.Notice(notice.context(), notice.at(), notice.prefix(), content);
+    return new WalEvent.Notice(notice.context(), notice.at(), notice.prefix(), content);
   }
 
   /** No change comes out longer than this many times its message. */
@@ -49,38 +49,38 @@ public record RowTranscoder(SourceEncoding encoding, long largestChangeBytes) {
     return new String(out.array(), UTF_8);
   }
 
-  /** The change in UTF-8, or else an {@link Event.Undecodable} in its place. */
-  Event convert(Event.Row change, Lsn at) {
+  /** The change in UTF-8, or else an {@link WalEvent.Undecodable} in its place. */
+  WalEvent convert(WalEvent.Row change, Lsn at) {
     if (encoding instanceof SourceEncoding.Utf8) {
       return change;
     }
     Tuple row = change.row();
     Optional<Tuple> before =
-        change instanceof Event.Update update ? update.before() : Optional.empty();
+        change instanceof WalEvent.Update update ? update.before() : Optional.empty();
     long growth = growth(row);
     long growthBefore = before.map(this::growth).orElse(0L);
     if (growth == Long.MIN_VALUE || growthBefore == Long.MIN_VALUE) {
-      return refuse(change, Closure.Cause.UNDECODABLE_VALUE);
+      return refuse(change, ClosureReason.Cause.UNDECODABLE_VALUE);
     } else if (encoding instanceof SourceEncoding.SqlAscii
         || (isAscii(row) && before.map(RowTranscoder::isAscii).orElse(true))) {
       return change;
     }
     long size = (long) row.sizeBytes() + before.map(Tuple::sizeBytes).orElse(0);
     if (2 * size + growth + growthBefore > Math.min(largestChangeBytes, Integer.MAX_VALUE)) {
-      return refuse(change, Closure.Cause.ROW_TOO_LARGE);
+      return refuse(change, ClosureReason.Cause.ROW_TOO_LARGE);
     }
     Tuple converted = row.rewritten((int) growth, encoding::writeUtf8);
-    if (change instanceof Event.Update) {
+    if (change instanceof WalEvent.Update) {
       Optional<Tuple> old = before.map(it -> it.rewritten((int) growthBefore, encoding::writeUtf8));
-      return new Event.Update(change.context(), change.table(), at, old, converted);
+      return new WalEvent.Update(change.context(), change.table(), at, old, converted);
     }
-    return change instanceof Event.Insert
-        ? new Event.Insert(change.context(), change.table(), converted)
-        : new Event.Delete(change.context(), change.table(), converted);
+    return change instanceof WalEvent.Insert
+        ? new WalEvent.Insert(change.context(), change.table(), converted)
+        : new WalEvent.Delete(change.context(), change.table(), converted);
   }
 
-  private static Event refuse(Event.Row change, Closure.Cause cause) {
-    return new Event.Undecodable(change.context(), change.table(), cause);
+  private static WalEvent refuse(WalEvent.Row change, ClosureReason.Cause cause) {
+    return new WalEvent.Undecodable(change.context(), change.table(), cause);
   }
 
   /**

@@ -57,9 +57,9 @@ class KeylessBatchTest {
   }
 
   /** Like the replica, it takes any of the current rows that are alike. */
-  private static void write(Writes writes, List<Version> replica, Random random) {
+  private static void write(TableWrites writes, List<Version> replica, Random random) {
     writes.passing().forEach(version -> replica.add(stored(version)));
-    for (Writes.Version deleted : writes.deleted()) {
+    for (TableWrites.Version deleted : writes.deleted()) {
       List<Version> alike =
           replica.stream()
               .filter(v -> v.to() == Lsn.MAX.bits() && v.value().equals(stored(deleted).value()))
@@ -70,7 +70,7 @@ class KeylessBatchTest {
     writes.inserted().forEach(version -> replica.add(stored(version)));
   }
 
-  private static Version stored(Writes.Version version) {
+  private static Version stored(TableWrites.Version version) {
     return new Version(
         Fixtures.columns(version.row()).get(1), version.from().bits(), version.to().bits());
   }

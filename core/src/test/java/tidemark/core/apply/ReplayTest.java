@@ -10,18 +10,18 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fixtures;
-import tidemark.core.gate.Clearance;
+import tidemark.core.gate.ApplyLimit;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Change;
+import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
-import tidemark.core.log.Item;
-import tidemark.core.log.Moment;
-import tidemark.core.log.Offset;
-import tidemark.core.log.Tail;
+import tidemark.core.log.FrameItem;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure;
+import tidemark.core.schema.ClosureReason;
 
 /** A table that is copied again gets each transaction once: from the snapshot, or by the replay. */
 class ReplayTest {
@@ -29,9 +29,11 @@ class ReplayTest {
   private static final long TOKEN = 99;
   private static final Catalog COPYING =
       Catalog.of(List.of(Fixtures.table(TABLE)))
-          .withClosed(Map.of(TABLE, Closure.of(Closure.Cause.REQUESTED, "").withToken(TOKEN)));
+          .withClosed(
+              Map.of(TABLE, ClosureReason.of(ClosureReason.Cause.REQUESTED, "").withToken(TOKEN)));
 
-  private final Worker worker = new Worker(0, Progress.start(at(0), Offset.start(at(0))));
+  private final Worker worker =
+      new Worker(0, ChannelProgress.start(at(0), QueueOffset.start(at(0))));
   private final DeferredChunks stage = new DeferredChunks();
   private long lastCommit;
 
@@ -74,23 +76,26 @@ class ReplayTest {
   }
 
   private Batch apply(int xid, Change change) {
-    Moment commit = at(++lastCommit);
+    TimedLsn commit = at(++lastCommit);
     ByteWriter body = new ByteWriter(0);
-    new Item.Part(commit, xid, Item.NO_STREAM, List.of(change)).writeTo(body);
+    new FrameItem.Part(commit, xid, FrameItem.NO_STREAM, List.of(change)).writeTo(body);
     worker.receive(new Frame(0, 0, worker.received(), commit, false, body.toArray()));
-    Offset end = worker.received();
-    Clearance all = new Clearance(commit, Moment.MAX, new Tail(end.frames(), end.bytes(), commit));
+    QueueOffset end = worker.received();
+    ApplyLimit all =
+        new ApplyLimit(
+            commit, TimedLsn.MAX, new DurableWatermark(end.frames(), end.bytes(), commit));
     Batch batch = new Batch(COPYING, COPYING.tablesById());
     assertThat(worker.fill(batch, all, stage, 1 << 20).applied()).isEqualTo(commit);
-    for (Stage.Step step : batch.steps()) {
-      if (step instanceof Stage.Defer defer) {
-        stage.chunks.add(new Stage.Staged(stage.chunks.size(), Integer.MAX_VALUE, defer.encoded()));
+    for (StagedChanges.Step step : batch.steps()) {
+      if (step instanceof StagedChanges.Defer defer) {
+        stage.chunks.add(
+            new StagedChanges.Staged(stage.chunks.size(), Integer.MAX_VALUE, defer.encoded()));
       }
     }
     return batch;
   }
 
-  private static final class DeferredChunks implements Stage {
+  private static final class DeferredChunks implements StagedChanges {
     final List<Staged> chunks = new ArrayList<>();
 
     @Override

@@ -17,23 +17,23 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Fixtures;
 import tidemark.core.ProblemException;
-import tidemark.core.gate.Clearance;
+import tidemark.core.gate.ApplyLimit;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Change;
+import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
-import tidemark.core.log.Item;
+import tidemark.core.log.FrameItem;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
-import tidemark.core.log.Offset;
-import tidemark.core.log.Tail;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.schema.Catalog;
 
 class WorkerTest {
   private static final int TABLE = 7;
   private static final int BATCH_BYTES = 100_000;
-  private static final Stage NOTHING_STAGED =
-      new Stage() {
+  private static final StagedChanges NOTHING_STAGED =
+      new StagedChanges() {
         @Override
         public Optional<Staged> nextChunk(int channel, long stream, long after) {
           return Optional.empty();
@@ -50,7 +50,8 @@ class WorkerTest {
         }
       };
 
-  private final Worker worker = new Worker(0, Progress.start(at(0), Offset.start(at(0))));
+  private final Worker worker =
+      new Worker(0, ChannelProgress.start(at(0), QueueOffset.start(at(0))));
   private final Batch batch =
       new Batch(Catalog.of(List.of(Fixtures.table(TABLE))), Map.of(TABLE, Fixtures.table(TABLE)));
 
@@ -59,7 +60,7 @@ class WorkerTest {
     receive(10, change(INSERT, "1", "a", "x"));
     receive(30, change(INSERT, "2", "b", "y"));
 
-    Progress progress = fill(20);
+    ChannelProgress progress = fill(20);
 
     assertThat(writes()).containsExactly("inserted [1, a, x] from 10");
     assertThat(progress.applied()).isEqualTo(at(10));
@@ -140,7 +141,7 @@ class WorkerTest {
 
   @Test
   void aGapInTheChainStopsTheChannel() {
-    Frame afterAGap = new Frame(0, 1, new Offset(1, 70, at(10)), at(20), false, new byte[0]);
+    Frame afterAGap = new Frame(0, 1, new QueueOffset(1, 70, at(10)), at(20), false, new byte[0]);
 
     assertThatThrownBy(() -> worker.receive(afterAGap))
         .isInstanceOf(ProblemException.class)
@@ -153,7 +154,8 @@ class WorkerTest {
     receive(20, change(INSERT, "2", "b", "y"));
     fill(20);
 
-    Clearance regrown = new Clearance(at(90), Moment.MAX, new Tail(1, 5000, at(90)));
+    ApplyLimit regrown =
+        new ApplyLimit(at(90), TimedLsn.MAX, new DurableWatermark(1, 5000, at(90)));
 
     assertThat(worker.fill(batch, regrown, NOTHING_STAGED, BATCH_BYTES).reach()).isEqualTo(at(20));
   }
@@ -165,7 +167,7 @@ class WorkerTest {
 
     fill(20);
 
-    assertThat(batch.steps()).contains(new Stage.Arrive(0, 1, 3));
+    assertThat(batch.steps()).contains(new StagedChanges.Arrive(0, 1, 3));
   }
 
   @Test
@@ -175,7 +177,7 @@ class WorkerTest {
 
     fill(15);
 
-    assertThat(batch.steps()).contains(new Stage.Arrive(0, 1, 2));
+    assertThat(batch.steps()).contains(new StagedChanges.Arrive(0, 1, 2));
   }
 
   private static Change barrier(long name) {
@@ -188,20 +190,21 @@ class WorkerTest {
 
   private void receive(long commit, Change... changes) {
     ByteWriter body = new ByteWriter(0);
-    new Item.Part(at(commit), (int) commit, Item.NO_STREAM, List.of(changes)).writeTo(body);
+    new FrameItem.Part(at(commit), (int) commit, FrameItem.NO_STREAM, List.of(changes))
+        .writeTo(body);
     worker.receive(new Frame(0, 1, worker.received(), at(commit), false, body.toArray()));
   }
 
-  private Progress fill(long gate) {
-    Offset end = worker.received();
-    Tail tail = new Tail(end.frames(), end.bytes(), end.mark());
+  private ChannelProgress fill(long gate) {
+    QueueOffset end = worker.received();
+    DurableWatermark watermark = new DurableWatermark(end.frames(), end.bytes(), end.mark());
     return worker.fill(
-        batch, new Clearance(at(gate), Moment.MAX, tail), NOTHING_STAGED, BATCH_BYTES);
+        batch, new ApplyLimit(at(gate), TimedLsn.MAX, watermark), NOTHING_STAGED, BATCH_BYTES);
   }
 
   private List<String> writes() {
     List<String> lines = new ArrayList<>();
-    for (Writes writes : batch.writes()) {
+    for (TableWrites writes : batch.writes()) {
       writes.passing().forEach(version -> lines.add(describe("passing", version)));
       writes.deleted().forEach(version -> lines.add(describe("deleted", version)));
       writes.updated().forEach(version -> lines.add(describe("updated", version)));
@@ -210,7 +213,7 @@ class WorkerTest {
     return lines;
   }
 
-  private static String describe(String how, Writes.Version version) {
+  private static String describe(String how, TableWrites.Version version) {
     String to = version.to().equals(Lsn.MAX) ? "" : " to " + version.to().bits();
     return "%s %s from %d%s"
         .formatted(how, Fixtures.columns(version.row()), version.from().bits(), to);

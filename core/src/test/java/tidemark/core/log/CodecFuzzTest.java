@@ -20,14 +20,14 @@ class CodecFuzzTest {
       List.of(
           new Change(Change.Kind.INSERT, -2, 0, 0, row("1", "one", NULL)),
           new Change(Change.Kind.TAKE_OVER, 7, 300, 1L << 40, row("2", "", KEPT)));
-  private static final List<Item> ITEMS =
+  private static final List<FrameItem> ITEMS =
       List.of(
-          new Item.Part(at(200), 700, 3, CHANGES),
-          Item.Chunk.of(4, CHANGES),
-          new Item.Rollback(4, 300),
-          new Item.Manifest(BitSet.valueOf(new long[] {5, 1})));
+          new FrameItem.Part(at(200), 700, 3, CHANGES),
+          FrameItem.Chunk.of(4, CHANGES),
+          new FrameItem.Rollback(4, 300),
+          new FrameItem.Manifest(BitSet.valueOf(new long[] {5, 1})));
   private static final Frame FRAME =
-      new Frame(3, 9, new Offset(5, 700, at(100)), at(200), true, encode(ITEMS));
+      new Frame(3, 9, new QueueOffset(5, 700, at(100)), at(200), true, encode(ITEMS));
 
   @Test
   void aFrameAndItsItemsComeBackAsTheyWere() {
@@ -52,11 +52,11 @@ class CodecFuzzTest {
 
   @Test
   void anItemThatIsCutShortIsRefused() {
-    for (Item item : ITEMS) {
+    for (FrameItem item : ITEMS) {
       byte[] whole = encode(List.of(item));
       for (int length = 0; length < whole.length; length++) {
         ByteReader in = new ByteReader("an item", Arrays.copyOf(whole, length));
-        assertThatThrownBy(() -> Item.read(in)).isInstanceOf(CorruptException.class);
+        assertThatThrownBy(() -> FrameItem.read(in)).isInstanceOf(CorruptException.class);
       }
     }
   }
@@ -68,7 +68,7 @@ class CodecFuzzTest {
     for (int seed = 0; seed < Fuzzer.ROUNDS; seed++) {
       byte[] damaged = new Fuzzer(seed).damage(FRAME.body());
 
-      Optional<List<Item>> items = Fuzzer.decoded(damaged, () -> decode(damaged));
+      Optional<List<FrameItem>> items = Fuzzer.decoded(damaged, () -> decode(damaged));
 
       if (items.isPresent()) {
         accepted++;
@@ -79,17 +79,17 @@ class CodecFuzzTest {
     assertThat(accepted).isStrictlyBetween(Fuzzer.ROUNDS / 20, Fuzzer.ROUNDS / 2);
   }
 
-  private static byte[] encode(List<Item> items) {
+  private static byte[] encode(List<FrameItem> items) {
     ByteWriter out = new ByteWriter(0);
     items.forEach(item -> item.writeTo(out));
     return out.toArray();
   }
 
-  private static List<Item> decode(byte[] body) {
-    List<Item> items = new ArrayList<>();
+  private static List<FrameItem> decode(byte[] body) {
+    List<FrameItem> items = new ArrayList<>();
     for (ByteReader in = new ByteReader("a body", body); in.remaining() > 0; ) {
-      items.add(Item.read(in));
-      if (items.get(items.size() - 1) instanceof Item.Chunk chunk) {
+      items.add(FrameItem.read(in));
+      if (items.get(items.size() - 1) instanceof FrameItem.Chunk chunk) {
         Change.readAll(new ByteReader("a chunk", chunk.encoded()));
       }
     }

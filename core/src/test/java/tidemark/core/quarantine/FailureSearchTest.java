@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import tidemark.core.Fixtures;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
-import tidemark.core.schema.Type;
+import tidemark.core.schema.UserType;
 
 class FailureSearchTest {
   private static final int MOOD = 20_000;
@@ -43,10 +43,10 @@ class FailureSearchTest {
   @Test
   void aTypeThatFailsTakesItsArrayAndItsUsersWithIt() {
     Table user = Fixtures.table(2).bare(List.of(new Table.Column(1, "m", MOODS, -1, "mood[]")));
-    List<Type> types =
+    List<UserType> types =
         List.of(
-            new Type(MOOD, "mood", "CREATE", true, List.of("calm"), List.of()),
-            new Type(MOODS, "mood[]", "", false, List.of(), List.of(MOOD)));
+            new UserType(MOOD, "mood", "CREATE", true, List.of("calm"), List.of()),
+            new UserType(MOODS, "mood[]", "", false, List.of(), List.of(MOOD)));
     Catalog source = Catalog.EMPTY.with(List.of(Fixtures.table(1), user), List.of(), types);
 
     Catalog held = search(source, each -> each.types().contains(types.get(0))).orElseThrow().held();

@@ -7,11 +7,12 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Parent;
+import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
 
 class CatalogStepsTest {
-  private static final Parent PARENT = new Parent(9, "s", "whole", List.of(), List.of(1, 2));
+  private static final ParentTable PARENT =
+      new ParentTable(9, "s", "whole", List.of(), List.of(1, 2));
 
   private static Table named(int id, String name) {
     return table(id).named("s", name);

@@ -11,13 +11,13 @@ import tidemark.core.revision.RelationState.ColumnState;
 import tidemark.core.revision.RelationState.Flag;
 import tidemark.core.revision.RelationState.KeyColumnState;
 import tidemark.core.revision.RelationState.Kind;
-import tidemark.core.revision.Revision.Origin;
+import tidemark.core.revision.SchemaChange.Origin;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure.Cause;
-import tidemark.core.schema.Parent;
+import tidemark.core.schema.ClosureReason.Cause;
+import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.SourceSchemaState.Storage;
-import tidemark.core.schema.Type;
 import tidemark.core.schema.TypeOid;
+import tidemark.core.schema.UserType;
 
 class CatalogUpdaterTest {
   private static final int PUBLIC = 2200;
@@ -55,7 +55,8 @@ class CatalogUpdaterTest {
   @Test
   void aNewFileWithUntouchedColumnsKeepsItsRows() {
     start(new Relation(LEAF));
-    Revision.Outcome outcome = apply(Origin.COMPARISON, now(), new Relation(LEAF).storage(2, 1));
+    SchemaChange.Outcome outcome =
+        apply(Origin.COMPARISON, now(), new Relation(LEAF).storage(2, 1));
     assertThat(outcome.emptied()).isEmpty();
     assertThat(catalog.closed()).isEmpty();
 
@@ -90,7 +91,7 @@ class CatalogUpdaterTest {
     apply(
         Origin.TRIGGER, old, new Relation(LEAF).under(MIDDLE).flag(Flag.EMPTY).flag(Flag.CURRENT));
     assertThat(catalog.parents())
-        .extracting(Parent::members)
+        .extracting(ParentTable::members)
         .containsExactly(List.of(LEAF), List.of(LEAF));
     assertThat(catalog.closed()).isEmpty();
   }
@@ -115,7 +116,7 @@ class CatalogUpdaterTest {
     start(new Relation(LEAF));
     TransactionSnapshot old = now();
     catalog =
-        new Revision.Ddl(
+        new SchemaChange.Ddl(
                 Origin.TRIGGER, "", now(), null, null, null, null, List.of(LEAF), null, null, null)
             .applyTo(catalog)
             .catalog();
@@ -128,7 +129,7 @@ class CatalogUpdaterTest {
     start(new Relation(LEAF).value(MOOD));
     TransactionSnapshot old = now();
     catalog =
-        new Revision.Ddl(
+        new SchemaChange.Ddl(
                 Origin.TRIGGER, "", now(), null, null, List.of(MOOD), null, null, null, null, null)
             .applyTo(catalog)
             .catalog();
@@ -178,18 +179,18 @@ class CatalogUpdaterTest {
     return new TransactionSnapshot(nextTransaction, nextTransaction++, List.of());
   }
 
-  private Revision.Outcome apply(
+  private SchemaChange.Outcome apply(
       Origin origin, TransactionSnapshot snapshot, Relation... relations) {
-    Revision.Outcome outcome = ddl(origin, snapshot, relations).applyTo(catalog);
+    SchemaChange.Outcome outcome = ddl(origin, snapshot, relations).applyTo(catalog);
     catalog = outcome.catalog();
     return outcome;
   }
 
-  private static Revision.Ddl ddl(
+  private static SchemaChange.Ddl ddl(
       Origin origin, TransactionSnapshot snapshot, Relation... relations) {
-    Type mood = new Type(MOOD, "public.mood", "CREATE TYPE", true, List.of("a"), List.of());
+    UserType mood = new UserType(MOOD, "public.mood", "CREATE TYPE", true, List.of("a"), List.of());
     List<RelationState> states = List.of(relations).stream().map(Relation::state).toList();
-    return new Revision.Ddl(
+    return new SchemaChange.Ddl(
         origin,
         "",
         snapshot,

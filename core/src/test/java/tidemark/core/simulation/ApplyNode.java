@@ -8,11 +8,11 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import tidemark.core.ProblemException;
 import tidemark.core.apply.Batch;
-import tidemark.core.apply.Progress;
+import tidemark.core.apply.ChannelProgress;
 import tidemark.core.apply.Worker;
-import tidemark.core.gate.Clearance;
+import tidemark.core.gate.ApplyLimit;
 import tidemark.core.log.Frame;
-import tidemark.core.publish.Reach;
+import tidemark.core.publish.ResolvedLsn;
 import tidemark.core.schema.Table;
 
 /** Runs the workers of some channels. After any failure it claims their channels again. */
@@ -37,13 +37,13 @@ final class ApplyNode extends Node {
    * @param found the rows as it found them, if it was written while earlier ones were uncommitted
    */
   private record Leg(
-      Batch batch, List<Progress> next, Optional<List<Optional<Rows.Version>>> found) {}
+      Batch batch, List<ChannelProgress> next, Optional<List<Optional<Rows.Version>>> found) {}
 
   private final int index;
   private final Replica replica;
   private final Map<Integer, Table> tables;
   private final Map<Integer, Channel> channels = new TreeMap<>();
-  private List<Clearance> clearances = List.of();
+  private List<ApplyLimit> clearances = List.of();
 
   ApplyNode(Cluster cluster, int index) {
     super(cluster, Network.apply(index));
@@ -61,7 +61,7 @@ final class ApplyNode extends Node {
     every(8 * TICK_MILLIS, () -> channels.values().removeIf(this::isLostWhileIdle));
   }
 
-  void clear(List<Clearance> latest) {
+  void clear(List<ApplyLimit> latest) {
     clearances = latest;
   }
 
@@ -93,17 +93,17 @@ final class ApplyNode extends Node {
     if (!sharing.isEmpty()) {
       apply(sharing);
     }
-    Map<Integer, Reach> reaches = new TreeMap<>();
+    Map<Integer, ResolvedLsn> reaches = new TreeMap<>();
     channels.forEach((channel, own) -> reaches.put(channel, reach(own)));
     GateNode gate = cluster.gate();
     tell(gate, () -> gate.hint(reaches));
   }
 
-  private Reach reach(Channel own) {
-    Progress stored = own.claim.row().progress();
+  private ResolvedLsn reach(Channel own) {
+    ChannelProgress stored = own.claim.row().progress();
     return own.answerDue.isEmpty() && !cluster.isStalled(own.claim.channel())
         ? own.worker.coast(clearance(own))
-        : new Reach(stored.reach(), stored.applied().lsn());
+        : new ResolvedLsn(stored.reach(), stored.applied().lsn());
   }
 
   private boolean isReady(Channel own) {
@@ -112,8 +112,8 @@ final class ApplyNode extends Node {
         && own.worker.hasWork(clearance(own));
   }
 
-  private Clearance clearance(Channel own) {
-    return clearances.isEmpty() ? Clearance.NONE : clearances.get(own.claim.channel());
+  private ApplyLimit clearance(Channel own) {
+    return clearances.isEmpty() ? ApplyLimit.NONE : clearances.get(own.claim.channel());
   }
 
   private void apply(List<Channel> sharing) {
@@ -136,7 +136,7 @@ final class ApplyNode extends Node {
 
   private Leg fill(List<Channel> sharing, List<Leg> uncommitted) {
     Batch batch = new Batch(cluster.scenario().subject().catalog(), tables);
-    List<Progress> next = new ArrayList<>();
+    List<ChannelProgress> next = new ArrayList<>();
     for (Channel own : sharing) {
       read(own);
       int maxBytes = cluster.scenario().batchBytes();

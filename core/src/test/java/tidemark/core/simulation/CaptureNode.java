@@ -7,25 +7,25 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import tidemark.core.capture.Capture;
-import tidemark.core.capture.Marks;
-import tidemark.core.capture.Release;
+import tidemark.core.capture.ChannelWatermarks;
+import tidemark.core.capture.WalReleasePolicy;
+import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
-import tidemark.core.log.Offset;
-import tidemark.core.log.Tail;
-import tidemark.core.routing.Share;
-import tidemark.core.source.Event;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.routing.CapturePartition;
 import tidemark.core.source.PgOutput;
+import tidemark.core.source.WalEvent;
 
 /** One capture attempt: fences the queues one by one, recovers the marks, and reads the source. */
 final class CaptureNode extends Node {
   private final long attempt;
   private final Capture.Settings settings;
   private final int channels;
-  private final Release release;
+  private final WalReleasePolicy walRelease;
   private final PgOutput decoder = new PgOutput();
-  private final List<Offset> ends = new ArrayList<>();
+  private final List<QueueOffset> ends = new ArrayList<>();
   private final List<Deque<Frame>> unacknowledged = new ArrayList<>();
   private final Throttles.Meter meter;
   private Capture capture;
@@ -37,7 +37,7 @@ final class CaptureNode extends Node {
     this.attempt = attempt;
     this.settings = settings;
     channels = cluster.scenario().channels();
-    release = new Release(cluster.scenario().redundantQueues());
+    walRelease = new WalReleasePolicy(cluster.scenario().redundantQueues());
     meter = new Throttles.Meter(cluster, ends);
     queues.all().forEach(queue -> unacknowledged.add(new ArrayDeque<>()));
   }
@@ -67,24 +67,27 @@ final class CaptureNode extends Node {
   }
 
   private void recover() {
-    List<Moment> own = ends.subList(0, channels).stream().map(Offset::mark).toList();
-    Marks marks = new Marks(Share.whole(channels), own, queues.manifests().begin().mark());
-    queues.manifests().untrimmed().forEach(marks::durable);
+    List<TimedLsn> own = ends.subList(0, channels).stream().map(QueueOffset::mark).toList();
+    ChannelWatermarks watermarks =
+        new ChannelWatermarks(
+            CapturePartition.whole(channels), own, queues.manifests().begin().mark());
+    queues.manifests().untrimmed().forEach(watermarks::durable);
     world.reachIf(queues.manifests().begin().frames() > 0, Rare.MANIFESTS_TRIMMED_BEFORE_RECOVERY);
     world.reachIf(
-        !own.stream().allMatch(marks.lowest()::covers), Rare.QUEUE_AHEAD_OF_GATE_AT_RECOVERY);
+        !own.stream().allMatch(watermarks.lowest()::covers), Rare.QUEUE_AHEAD_OF_GATE_AT_RECOVERY);
     boolean latest = cluster.capture().equals(this);
     if (latest) {
-      cluster.recoveredGate().recovered(marks.lowest());
+      cluster.recoveredGate().recovered(watermarks.lowest());
     }
-    Optional<Walsender> connection = cluster.source().connect(marks.lowest().lsn());
+    Optional<Walsender> connection = cluster.source().connect(watermarks.lowest().lsn());
     if (connection.isEmpty()) {
-      DurableOnce.require(!latest, marks.lowest(), "is needed, but the source has released it");
+      DurableOnce.require(
+          !latest, watermarks.lowest(), "is needed, but the source has released it");
       kill();
       return;
     }
     walsender = connection.get();
-    Capture.Recovered recovered = new Capture.Recovered(attempt, ends, marks);
+    Capture.Recovered recovered = new Capture.Recovered(attempt, ends, watermarks);
     capture = new Capture(settings, cluster.scenario().subject(), recovered, this::append);
     every(TICK_MILLIS, this::tick);
     every(4 * TICK_MILLIS, this::resend);
@@ -101,19 +104,19 @@ final class CaptureNode extends Node {
       decoder.decode(message.get()).ifPresent(this::accept);
     }
     meter.step(() -> capture.cut(false));
-    List<Tail> tails = IntStream.range(0, channels).mapToObj(capture::tail).toList();
+    List<DurableWatermark> tails = IntStream.range(0, channels).mapToObj(capture::tail).toList();
     GateNode gate = cluster.gate();
     tell(gate, () -> gate.report(tails));
     cluster.recoveredGate().announced(capture.lowestMark());
-    cluster.source().release(release.advance(capture.lowestMark().lsn(), consistent));
+    cluster.source().release(walRelease.advance(capture.lowestMark().lsn(), consistent));
     if (world.percent(20)) {
       queues.manifests().trimThrough(capture.lowestMark());
     }
   }
 
-  private void accept(Event event) {
+  private void accept(WalEvent event) {
     world.reachIf(
-        event instanceof Event.Commit commit && capture.read().covers(commit.commit()),
+        event instanceof WalEvent.Commit commit && capture.read().covers(commit.commit()),
         Rare.SOURCE_REPEATED_A_COMMIT);
     meter.step(() -> capture.accept(event));
   }

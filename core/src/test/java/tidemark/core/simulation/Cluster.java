@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import tidemark.core.capture.Capture;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 
 /** Everything that takes part in one run. A replaced node lives on until someone kills it. */
 final class Cluster {
@@ -51,11 +51,11 @@ final class Cluster {
   void loseQueues() {
     world.reach(Rare.QUEUES_LOST);
     completeBeforeLoss = completeThrough();
-    createQueues(queues.generation() + 1, new Moment(source.released(), 0));
+    createQueues(queues.generation() + 1, new TimedLsn(source.released(), 0));
     restart();
   }
 
-  private void createQueues(int generation, Moment start) {
+  private void createQueues(int generation, TimedLsn start) {
     IntStream all = IntStream.rangeClosed(0, scenario.channels());
     queues = new Queues(generation, all.mapToObj(q -> new Queue(world, sabotage, start)).toList());
     recoveredGate = new RecoveredGate();
@@ -96,7 +96,7 @@ final class Cluster {
   long completeThrough() {
     long complete = Long.MAX_VALUE;
     for (int channel = 0; channel < scenario.channels(); channel++) {
-      Moment mark = queues.of(channel).durableEnd().mark();
+      TimedLsn mark = queues.of(channel).durableEnd().mark();
       complete = Math.min(complete, history.completeThrough(channel, mark.lsn()));
     }
     return Math.max(complete, completeBeforeLoss);

@@ -1,14 +1,14 @@
 package tidemark.core.simulation;
 
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 
 /** P3: the consistent LSN never moves backward. */
 final class Forward implements Promise {
-  private Moment before = Moment.ZERO;
+  private TimedLsn before = TimedLsn.ZERO;
 
   @Override
   public void check(Cluster cluster) {
-    Moment now = cluster.replica().consistent();
+    TimedLsn now = cluster.replica().consistent();
     Violation.unless(
         now.covers(before) && now.micros() >= before.micros(),
         Forward.class,

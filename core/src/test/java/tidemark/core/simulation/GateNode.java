@@ -3,13 +3,13 @@ package tidemark.core.simulation;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import tidemark.core.gate.Clearance;
+import tidemark.core.gate.ApplyLimit;
 import tidemark.core.gate.Gate;
-import tidemark.core.log.Moment;
-import tidemark.core.log.Tail;
-import tidemark.core.publish.Proposal;
+import tidemark.core.log.DurableWatermark;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.publish.PublishProposal;
 import tidemark.core.publish.Publisher;
-import tidemark.core.publish.Reach;
+import tidemark.core.publish.ResolvedLsn;
 
 /** Turns marks into clearances, and the workers' hints into a consistent LSN. */
 final class GateNode extends Node {
@@ -37,13 +37,13 @@ final class GateNode extends Node {
     }
   }
 
-  void report(List<Tail> tails) {
+  void report(List<DurableWatermark> tails) {
     for (int channel = 0; channel < channels; channel++) {
       gate.report(channel, tails.get(channel));
     }
   }
 
-  void hint(Map<Integer, Reach> reaches) {
+  void hint(Map<Integer, ResolvedLsn> reaches) {
     reaches.forEach(publisher::hint);
     if (publisher.isDue()) {
       publish();
@@ -51,21 +51,21 @@ final class GateNode extends Node {
   }
 
   private void clear() {
-    List<Clearance> clearances = IntStream.range(0, channels).mapToObj(this::clearance).toList();
+    List<ApplyLimit> clearances = IntStream.range(0, channels).mapToObj(this::clearance).toList();
     for (ApplyNode node : cluster.applyNodes()) {
       tell(node, () -> node.clear(clearances));
     }
   }
 
-  private Clearance clearance(int channel) {
-    Tail tail = gate.tail(channel);
-    Moment position = cluster.sabotage() == Sabotage.NO_GATE ? tail.mark() : gate.position();
-    Moment limit = cluster.scenario().skew().limit(publisher.consistent());
+  private ApplyLimit clearance(int channel) {
+    DurableWatermark watermark = gate.tail(channel);
+    TimedLsn position = cluster.sabotage() == Sabotage.NO_GATE ? watermark.mark() : gate.position();
+    TimedLsn limit = cluster.scenario().skew().limit(publisher.consistent());
     world.reachIf(
-        !limit.covers(position) && !publisher.consistent().equals(Moment.ZERO),
+        !limit.covers(position) && !publisher.consistent().equals(TimedLsn.ZERO),
         Rare.SKEW_HELD_BACK_THE_GATE);
-    return new Clearance(
-        position, cluster.sabotage() == Sabotage.NO_SKEW_LIMIT ? Moment.MAX : limit, tail);
+    return new ApplyLimit(
+        position, cluster.sabotage() == Sabotage.NO_SKEW_LIMIT ? TimedLsn.MAX : limit, watermark);
   }
 
   private void publish() {
@@ -74,7 +74,7 @@ final class GateNode extends Node {
     }
     waitingUntil = world.now() + ANSWER_TIMEOUT_MILLIS;
     long request = ++lastRequest;
-    Proposal proposal = publisher.propose(channel -> channel);
+    PublishProposal proposal = publisher.propose(channel -> channel);
     Network network = cluster.network();
     network.send(
         host,

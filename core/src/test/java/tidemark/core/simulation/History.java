@@ -9,12 +9,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.Router;
 
 /** The source's log, and the truth: every row's values after every commit. */
 final class History {
-  private final Moment start;
+  private final TimedLsn start;
   private final Router router;
   private final List<LogRecord> log = new ArrayList<>();
   private final NavigableMap<Long, Map<RowId, Values>> states = new TreeMap<>();
@@ -22,7 +22,7 @@ final class History {
   private final List<NavigableSet<Long>> parts = new ArrayList<>();
   private int largestRowBytes;
 
-  History(Scenario scenario, Moment start, Map<RowId, Values> copied) {
+  History(Scenario scenario, TimedLsn start, Map<RowId, Values> copied) {
     this.start = start;
     router = new Router(scenario.subject().catalog(), scenario.subject().plan());
     copied.forEach((row, values) -> noteSize(row.with(values).sizeBytes()));
@@ -52,7 +52,7 @@ final class History {
     }
   }
 
-  Moment start() {
+  TimedLsn start() {
     return start;
   }
 

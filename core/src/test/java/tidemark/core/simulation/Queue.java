@@ -5,14 +5,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 import tidemark.core.log.Frame;
-import tidemark.core.log.Moment;
-import tidemark.core.log.Offset;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
 
 /** One queue on a disk that is slow to sync, and may forget whatever it has not synced. */
 final class Queue {
   private final World world;
   private final Sabotage sabotage;
-  private final Offset start;
+  private final QueueOffset start;
   private final List<Frame> frames = new ArrayList<>();
   private final int syncMillis;
   private int synced;
@@ -20,10 +20,10 @@ final class Queue {
   private long fence;
   private int crashes;
 
-  Queue(World world, Sabotage sabotage, Moment start) {
+  Queue(World world, Sabotage sabotage, TimedLsn start) {
     this.world = world;
     this.sabotage = sabotage;
-    this.start = Offset.start(start);
+    this.start = QueueOffset.start(start);
     syncMillis = world.oneOf(1, 4, 20);
   }
 
@@ -77,16 +77,16 @@ final class Queue {
     crashes++;
   }
 
-  Offset durableEnd() {
+  QueueOffset durableEnd() {
     return synced == 0 ? start : frames.get(synced - 1).end();
   }
 
   /** Where the frames that have not been trimmed begin. */
-  Offset begin() {
+  QueueOffset begin() {
     return trimmed == 0 ? start : frames.get(trimmed - 1).end();
   }
 
-  Offset start() {
+  QueueOffset start() {
     return start;
   }
 
@@ -104,7 +104,7 @@ final class Queue {
     trimmed = Math.max(trimmed, (int) Math.min(index, synced));
   }
 
-  void trimThrough(Moment mark) {
+  void trimThrough(TimedLsn mark) {
     while (trimmed < synced && mark.covers(frames.get(trimmed).mark())) {
       trimmed++;
     }

@@ -1,16 +1,16 @@
 package tidemark.core.simulation;
 
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 
 /** The gate recovered from the queues is never below an earlier gate. Rules 3 and 7 rely on it. */
 final class RecoveredGate implements Promise {
-  private Moment highest = Moment.ZERO;
+  private TimedLsn highest = TimedLsn.ZERO;
 
-  void announced(Moment gate) {
+  void announced(TimedLsn gate) {
     highest = highest.max(gate);
   }
 
-  void recovered(Moment gate) {
+  void recovered(TimedLsn gate) {
     Violation.unless(
         gate.covers(highest),
         RecoveredGate.class,

@@ -5,31 +5,31 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import tidemark.core.apply.Batch;
-import tidemark.core.apply.Progress;
+import tidemark.core.apply.ChannelProgress;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
-import tidemark.core.log.Offset;
-import tidemark.core.publish.Proposal;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.publish.PublishProposal;
 
 /** The replica's server: atomic commits, of which only a synchronous one is sure to last. */
 final class Replica {
   /** A channel's progress row, whose cursor points into that generation of the queues. */
-  record ProgressRow(long epoch, long commits, int generation, Progress progress) {}
+  record ProgressRow(long epoch, long commits, int generation, ChannelProgress progress) {}
 
   /** A progress row as a worker last saw it, over a connection that a crash would break. */
   record Claim(int channel, int crashes, ProgressRow row) {
-    Claim after(Progress next) {
+    Claim after(ChannelProgress next) {
       return new Claim(
           channel, crashes, new ProgressRow(row.epoch, row.commits + 1, row.generation, next));
     }
   }
 
-  record Step(Claim claim, Progress next) {}
+  record Step(Claim claim, ChannelProgress next) {}
 
   /** What a synchronous commit returned, with the durable cursor of each channel. */
-  record Published(Moment consistent, List<Offset> cursors) {
+  record Published(TimedLsn consistent, List<QueueOffset> cursors) {
     long appliedBytes() {
-      return cursors.stream().mapToLong(Offset::bytes).sum();
+      return cursors.stream().mapToLong(QueueOffset::bytes).sum();
     }
   }
 
@@ -41,8 +41,8 @@ final class Replica {
   private final Rows rows;
   private final StageTables stage;
   private final Map<Integer, ProgressRow> progress = new HashMap<>();
-  private final Map<String, Moment> state = new HashMap<>();
-  private Published published = new Published(Moment.ZERO, List.of());
+  private final Map<String, TimedLsn> state = new HashMap<>();
+  private Published published = new Published(TimedLsn.ZERO, List.of());
   private Lsn newestApplied = Lsn.ZERO;
   private int crashes;
   private long revision;
@@ -53,7 +53,8 @@ final class Replica {
     rows = new Rows(world, disk, history.stateAt(history.start().lsn()));
     stage = new StageTables(world, disk, rows, sabotage == Sabotage.NO_MEETING ? 1 : channels);
     state.put(CONSISTENT, history.start());
-    Progress start = Progress.start(history.start(), Offset.start(history.start()));
+    ChannelProgress start =
+        ChannelProgress.start(history.start(), QueueOffset.start(history.start()));
     for (int channel = 0; channel < channels; channel++) {
       progress.put(channel, new ProgressRow(0, 0, 0, start));
     }
@@ -61,13 +62,13 @@ final class Replica {
 
   Claim claim(int channel, Queues queues) {
     ProgressRow row = progress.get(channel);
-    Progress old = row.progress();
-    Progress resumed = old;
+    ChannelProgress old = row.progress();
+    ChannelProgress resumed = old;
     world.reachIf(old.ordinal() > 0, Rare.PART_RESUMED_MIDWAY);
     if (row.generation() != queues.generation()) {
       world.reachIf(old.ordinal() > 0, Rare.PART_RESUMED_MIDWAY_FROM_NEW_QUEUE);
-      Progress.Cursor start = Progress.Cursor.start(queues.of(channel).start());
-      resumed = new Progress(old.applied(), old.ordinal(), old.reach(), start);
+      ChannelProgress.Cursor start = ChannelProgress.Cursor.start(queues.of(channel).start());
+      resumed = new ChannelProgress(old.applied(), old.ordinal(), old.reach(), start);
     }
     disk.begin();
     disk.put(progress, channel, new ProgressRow(row.epoch() + 1, 0, queues.generation(), resumed));
@@ -101,19 +102,19 @@ final class Replica {
     return true;
   }
 
-  Published publish(Queues queues, Proposal proposal) {
+  Published publish(Queues queues, PublishProposal proposal) {
     Lsn highest = Lsn.ZERO;
-    List<Offset> cursors = new ArrayList<>();
+    List<QueueOffset> cursors = new ArrayList<>();
     for (int channel = 0; channel < progress.size(); channel++) {
       ProgressRow row = progress.get(channel);
       highest = highest.max(row.progress().reach().lsn());
       boolean current = row.generation() == queues.generation();
       cursors.add(current ? row.progress().cursor().frame() : queues.of(channel).start());
     }
-    Moment old = consistent();
-    Moment to = isMet(proposal) || sabotage == Sabotage.PUBLISH_ON_TRUST ? proposal.to() : old;
+    TimedLsn old = consistent();
+    TimedLsn to = isMet(proposal) || sabotage == Sabotage.PUBLISH_ON_TRUST ? proposal.to() : old;
     Lsn reached = sabotage == Sabotage.PUBLISH_HIGHEST ? highest : to.lsn();
-    Moment next = new Moment(old.lsn().max(reached), Math.max(old.micros(), to.micros()));
+    TimedLsn next = new TimedLsn(old.lsn().max(reached), Math.max(old.micros(), to.micros()));
     disk.begin();
     disk.put(state, CONSISTENT, next);
     if (sabotage != Sabotage.PUBLISH_BEFORE_SYNC) {
@@ -129,7 +130,7 @@ final class Replica {
     return published;
   }
 
-  private boolean isMet(Proposal proposal) {
+  private boolean isMet(PublishProposal proposal) {
     boolean met =
         consistent().lsn().covers(proposal.from())
             && proposal.demands().stream()
@@ -147,11 +148,11 @@ final class Replica {
     revision++;
   }
 
-  Moment consistent() {
+  TimedLsn consistent() {
     return state.get(CONSISTENT);
   }
 
-  Progress progress(int channel) {
+  ChannelProgress progress(int channel) {
     return progress.get(channel).progress();
   }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import tidemark.core.apply.Writes;
+import tidemark.core.apply.TableWrites;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
 
@@ -26,19 +26,19 @@ final class Rows {
     copied.forEach((row, values) -> current.put(row, new Version(row, values, Lsn.ZERO, Lsn.MAX)));
   }
 
-  void write(Writes writes) {
+  void write(TableWrites writes) {
     int table = writes.table().id();
-    for (Writes.Version version : writes.passing()) {
+    for (TableWrites.Version version : writes.passing()) {
       world.reach(Rare.VERSION_PASSED_WITHIN_BATCH);
       disk.put(undo, undone++, filled(table, version, version.to()));
     }
     writes.deleted().forEach(version -> retire(RowId.of(table, version.row()), version.to()));
-    for (Writes.Version version : writes.updated()) {
+    for (TableWrites.Version version : writes.updated()) {
       Version next = filled(table, version, Lsn.MAX);
       retire(next.row(), version.to());
       disk.put(current, next.row(), next);
     }
-    for (Writes.Version version : writes.inserted()) {
+    for (TableWrites.Version version : writes.inserted()) {
       Version next = filled(table, version, Lsn.MAX);
       DurableOnce.require(!current.containsKey(next.row()), next.row(), "is inserted twice");
       disk.put(current, next.row(), next);
@@ -52,9 +52,9 @@ final class Rows {
   }
 
   /** What the writes would find under their keys, if they were made now. */
-  List<Optional<Version>> foundBy(List<Writes> all) {
+  List<Optional<Version>> foundBy(List<TableWrites> all) {
     List<Optional<Version>> found = new ArrayList<>();
-    for (Writes writes : all) {
+    for (TableWrites writes : all) {
       Stream.of(writes.passing(), writes.deleted(), writes.updated(), writes.inserted())
           .flatMap(List::stream)
           .map(version -> RowId.of(writes.table().id(), version.row()))
@@ -91,7 +91,7 @@ final class Rows {
     disk.remove(current, row);
   }
 
-  private Version filled(int table, Writes.Version version, Lsn to) {
+  private Version filled(int table, TableWrites.Version version, Lsn to) {
     Tuple tuple = version.row();
     RowId row = RowId.of(table, tuple);
     world.reachIf(tuple.isKept(2), Rare.KEPT_COLUMN_FILLED);

@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tidemark.core.Fixtures;
 import tidemark.core.capture.Capture;
-import tidemark.core.gate.Skew;
+import tidemark.core.gate.MaxSkew;
 
 /**
  * The settings of one run. They lean towards the extremes, where the bugs are.
@@ -20,7 +20,7 @@ record Scenario(
     Capture.Settings capture,
     boolean switchesManifests,
     boolean redundantQueues,
-    Skew skew,
+    MaxSkew skew,
     int batchBytes,
     int lossPercent,
     int records,
@@ -43,14 +43,14 @@ record Scenario(
             world.oneOf(1, 2000, PLENTY, PLENTY),
             world.oneOf(1, 1000, 5000, PLENTY, PLENTY),
             world.percent(65));
-    List<Skew> skews =
+    List<MaxSkew> skews =
         List.of(
-            Skew.UNLIMITED,
-            Skew.UNLIMITED,
-            Skew.ofBytes(1),
-            Skew.ofMicros(0),
-            Skew.ofBytes(world.oneOf(500, 1 << 24)),
-            Skew.ofMicros(world.oneOf(5_000, 1_000_000)));
+            MaxSkew.UNLIMITED,
+            MaxSkew.UNLIMITED,
+            MaxSkew.ofBytes(1),
+            MaxSkew.ofMicros(0),
+            MaxSkew.ofBytes(world.oneOf(500, 1 << 24)),
+            MaxSkew.ofMicros(world.oneOf(5_000, 1_000_000)));
     return new Scenario(
         Fixtures.subject(channels, slices),
         capture,

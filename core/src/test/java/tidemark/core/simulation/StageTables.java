@@ -7,13 +7,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import tidemark.core.Fixtures;
-import tidemark.core.apply.Stage;
+import tidemark.core.apply.StagedChanges;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
-import tidemark.core.revision.Revision;
+import tidemark.core.revision.SchemaChange;
 
 /** The replica's staged chunks and handed-over rows. */
-final class StageTables implements Stage {
+final class StageTables implements StagedChanges {
   private static final int EVERYONE = -1;
 
   private record ChunkId(int channel, long stream, long number) {}
@@ -103,7 +103,7 @@ final class StageTables implements Stage {
     world.reachIf(
         !run.get(0).commit().equals(run.get(common - 1).commit()), Rare.MEETING_SPANNED_COMMITS);
     for (Barrier barrier : run) {
-      if (Fixtures.TRUNCATES.read(barrier.revision()) instanceof Revision.Truncate truncate) {
+      if (Fixtures.TRUNCATES.read(barrier.revision()) instanceof SchemaChange.Truncate truncate) {
         world.reach(Rare.TABLE_TRUNCATED);
         truncate.tables().forEach(table -> rows.truncate(table, barrier.commit()));
       }

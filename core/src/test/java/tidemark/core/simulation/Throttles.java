@@ -3,12 +3,12 @@ package tidemark.core.simulation;
 import java.util.List;
 import java.util.stream.Stream;
 import tidemark.core.apply.Batch;
-import tidemark.core.apply.Stage;
-import tidemark.core.apply.Writes;
+import tidemark.core.apply.StagedChanges;
+import tidemark.core.apply.TableWrites;
 import tidemark.core.capture.Capture;
 import tidemark.core.log.Frame;
-import tidemark.core.log.Moment;
-import tidemark.core.log.Offset;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
 
 /**
  * P5: capture reads only while its buffers and the queues have room, no buffer outgrows its bound
@@ -21,8 +21,8 @@ final class Throttles implements Promise {
   @Override
   public void check(Cluster cluster) {
     for (int channel = 0; channel < cluster.scenario().channels(); channel++) {
-      Offset begin = cluster.queues().of(channel).begin();
-      Offset cursor = cluster.replica().progress(channel).cursor().frame();
+      QueueOffset begin = cluster.queues().of(channel).begin();
+      QueueOffset cursor = cluster.replica().progress(channel).cursor().frame();
       require(begin.frames(), cursor.frames(), "frames are trimmed");
     }
   }
@@ -33,15 +33,15 @@ final class Throttles implements Promise {
    */
   static void checkBatch(Cluster cluster, Batch batch, int workers) {
     long bytes = 0;
-    for (Writes writes : batch.writes()) {
+    for (TableWrites writes : batch.writes()) {
       bytes +=
           Stream.of(writes.passing(), writes.updated(), writes.inserted())
               .flatMap(List::stream)
               .mapToLong(version -> version.row().sizeBytes())
               .sum();
     }
-    for (Stage.Step step : batch.steps()) {
-      bytes += step instanceof Stage.Put put ? put.chunk().encoded().length : 0;
+    for (StagedChanges.Step step : batch.steps()) {
+      bytes += step instanceof StagedChanges.Put put ? put.chunk().encoded().length : 0;
     }
     long each = 2L * cluster.scenario().batchBytes() + 2 * largestItem(cluster);
     require(bytes, workers * each, "bytes are in one batch");
@@ -64,12 +64,12 @@ final class Throttles implements Promise {
   static final class Meter {
     private final Cluster cluster;
     private final Capture.Settings settings;
-    private final List<Offset> recovered;
+    private final List<QueueOffset> recovered;
     private long unacknowledged;
     private long queued;
     private long burst;
 
-    Meter(Cluster cluster, List<Offset> recovered) {
+    Meter(Cluster cluster, List<QueueOffset> recovered) {
       this.cluster = cluster;
       this.recovered = recovered;
       settings = cluster.scenario().capture();
@@ -93,11 +93,11 @@ final class Throttles implements Promise {
       queued += frame.queue() < cluster.scenario().channels() ? frame.sizeBytes() : 0;
     }
 
-    void checkMayRead(Moment read) {
+    void checkMayRead(TimedLsn read) {
       require(unacknowledged, settings.unacknowledgedBytes(), "bytes are unacknowledged");
       long unapplied = queued - cluster.replica().lastPublished().appliedBytes();
       boolean again = false;
-      for (Offset end : recovered.subList(0, cluster.scenario().channels())) {
+      for (QueueOffset end : recovered.subList(0, cluster.scenario().channels())) {
         unapplied += end.bytes();
         again |= !read.covers(end.mark());
       }

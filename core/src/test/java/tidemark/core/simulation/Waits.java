@@ -1,8 +1,8 @@
 package tidemark.core.simulation;
 
-import tidemark.core.gate.Skew;
+import tidemark.core.gate.MaxSkew;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 
 /**
  * P4: nothing is applied or published beyond what every queue has on its disk, and no applied
@@ -27,7 +27,7 @@ final class Waits implements Promise {
     }
   }
 
-  private static void checkSkew(Skew skew, Moment ahead, Moment behind) {
+  private static void checkSkew(MaxSkew skew, TimedLsn ahead, TimedLsn behind) {
     long bytes = ahead.lsn().bits() - behind.lsn().bits();
     long micros = ahead.micros() - behind.micros();
     Violation.unless(
@@ -37,10 +37,10 @@ final class Waits implements Promise {
   }
 
   /** The applied position as operators see it. */
-  private static Moment position(Replica replica, int channel) {
-    Moment applied = replica.progress(channel).applied();
-    Moment consistent = replica.consistent();
-    return new Moment(
+  private static TimedLsn position(Replica replica, int channel) {
+    TimedLsn applied = replica.progress(channel).applied();
+    TimedLsn consistent = replica.consistent();
+    return new TimedLsn(
         applied.lsn().max(consistent.lsn()), Math.max(applied.micros(), consistent.micros()));
   }
 }

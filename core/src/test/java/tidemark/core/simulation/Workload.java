@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import tidemark.core.Fixtures;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.source.Wire;
 
 /** Writes a history: a few sessions at once, on few keys, so that they meet often. */
@@ -38,7 +38,7 @@ final class Workload {
       committed.put(anyRow(), values());
     }
     hugeValuesLeft = scenario.hugeValues() ? 2 : 0;
-    history = new History(scenario, new Moment(new Lsn(1 << 24), micros), committed);
+    history = new History(scenario, new TimedLsn(new Lsn(1 << 24), micros), committed);
   }
 
   static History write(World world, Scenario scenario) {

@@ -18,17 +18,17 @@ import org.junit.jupiter.api.Test;
 import tidemark.core.Fixtures;
 import tidemark.core.Fuzzer;
 import tidemark.core.capture.Capture;
-import tidemark.core.capture.Marks;
+import tidemark.core.capture.ChannelWatermarks;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Change;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Frame;
-import tidemark.core.log.Item;
-import tidemark.core.log.Offset;
+import tidemark.core.log.FrameItem;
+import tidemark.core.log.QueueOffset;
 import tidemark.core.log.Tuple;
+import tidemark.core.routing.CapturePartition;
 import tidemark.core.routing.Router;
-import tidemark.core.routing.Share;
 
 /**
  * The protocol has no checksum, so damage can turn one valid message into another. A right result
@@ -137,8 +137,8 @@ class PgOutputFuzzTest {
     return true;
   }
 
-  private static void accept(Event event, byte[] message, Capture capture) {
-    if (event instanceof Event.Row change) {
+  private static void accept(WalEvent event, byte[] message, Capture capture) {
+    if (event instanceof WalEvent.Row change) {
       ByteWriter row = new ByteWriter(64);
       change.row().writeTo(row);
       assertThat(message).endsWith(row.toArray());
@@ -170,10 +170,10 @@ class PgOutputFuzzTest {
   private static List<Change> changes(Frame frame) {
     List<Change> changes = new ArrayList<>();
     for (ByteReader body = new ByteReader("a body", frame.body()); body.remaining() > 0; ) {
-      Item item = Item.read(body);
-      if (item instanceof Item.Part part) {
+      FrameItem item = FrameItem.read(body);
+      if (item instanceof FrameItem.Part part) {
         changes.addAll(part.changes());
-      } else if (item instanceof Item.Chunk chunk) {
+      } else if (item instanceof FrameItem.Chunk chunk) {
         changes.addAll(Change.readAll(new ByteReader("a chunk", chunk.encoded())));
       }
     }
@@ -181,11 +181,12 @@ class PgOutputFuzzTest {
   }
 
   private static Capture capture(List<Frame> frames) {
-    Marks marks = new Marks(Share.whole(2), List.of(at(1), at(1)), at(1));
+    ChannelWatermarks watermarks =
+        new ChannelWatermarks(CapturePartition.whole(2), List.of(at(1), at(1)), at(1));
     return new Capture(
         new Capture.Settings(400, 1, Long.MAX_VALUE, Long.MAX_VALUE, true),
         SUBJECT,
-        new Capture.Recovered(1, Collections.nCopies(3, Offset.start(at(1))), marks),
+        new Capture.Recovered(1, Collections.nCopies(3, QueueOffset.start(at(1))), watermarks),
         frames::add);
   }
 }

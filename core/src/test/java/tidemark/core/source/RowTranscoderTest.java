@@ -11,10 +11,10 @@ import tidemark.core.log.ByteReader;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
-import tidemark.core.schema.Closure;
+import tidemark.core.schema.ClosureReason;
 
 class RowTranscoderTest {
-  private static final Event.Context CONTEXT = new Event.Context(7, 0);
+  private static final WalEvent.Context CONTEXT = new WalEvent.Context(7, 0);
 
   /** Three characters in the manner of EUC, of two, three and four bytes. */
   private static final SourceEncoding EUC =
@@ -26,8 +26,8 @@ class RowTranscoderTest {
 
   @Test
   void bothRowsOfAnUpdateAreConvertedAndNullsStay() {
-    Event.Update update =
-        (Event.Update) convert(EUC, 1000, update(row("8fabb1"), row("61bfe58ea2a1a162")));
+    WalEvent.Update update =
+        (WalEvent.Update) convert(EUC, 1000, update(row("8fabb1"), row("61bfe58ea2a1a162")));
     assertThat(update.before().orElseThrow().text(1)).isEqualTo("é");
     assertThat(update.row().text(1)).isEqualTo("a水乂b");
     assertThat(update.row().hasValue(0)).isFalse();
@@ -38,41 +38,41 @@ class RowTranscoderTest {
   void bytesWithoutAUtf8FormInEitherRowRefuseTheChange() {
     for (String bad : new String[] {"bf", "bf61", "a1a1bfe5", "8ea2a1a2bfe5"}) {
       assertThat(convert(EUC, 1000, update(row("61"), row(bad))))
-          .isEqualTo(refusal(Closure.Cause.UNDECODABLE_VALUE));
+          .isEqualTo(refusal(ClosureReason.Cause.UNDECODABLE_VALUE));
       assertThat(convert(EUC, 1000, update(row(bad), row("61"))))
-          .isEqualTo(refusal(Closure.Cause.UNDECODABLE_VALUE));
+          .isEqualTo(refusal(ClosureReason.Cause.UNDECODABLE_VALUE));
     }
   }
 
   @Test
   void sqlAsciiPassesOnlyValidUtf8() {
     SourceEncoding ascii = new SourceEncoding.SqlAscii();
-    Event.Row valid = update(row("61"), row("61f09f8c8a".repeat(2000)));
+    WalEvent.Row valid = update(row("61"), row("61f09f8c8a".repeat(2000)));
     assertThat(convert(ascii, 0, valid)).isSameAs(valid);
     for (String bad : new String[] {"81", "61e6b0", "eda080", "c0af"}) {
       assertThat(convert(ascii, 0, update(row("61"), row(bad))))
-          .isEqualTo(refusal(Closure.Cause.UNDECODABLE_VALUE));
+          .isEqualTo(refusal(ClosureReason.Cause.UNDECODABLE_VALUE));
     }
   }
 
   @Test
   void aChangeIsRefusedIfItsCopyWouldNotFitAndNeedsNoCopyIfItIsAscii() {
     assertThat(convert(EUC, 1000, update(row("61"), row("bfe5".repeat(250)))))
-        .isEqualTo(refusal(Closure.Cause.ROW_TOO_LARGE));
-    Event.Row ascii = update(row("61"), row("61".repeat(900)));
+        .isEqualTo(refusal(ClosureReason.Cause.ROW_TOO_LARGE));
+    WalEvent.Row ascii = update(row("61"), row("61".repeat(900)));
     assertThat(convert(EUC, 1000, ascii)).isSameAs(ascii);
   }
 
-  private static Event convert(SourceEncoding encoding, long limit, Event.Row change) {
+  private static WalEvent convert(SourceEncoding encoding, long limit, WalEvent.Row change) {
     return new RowTranscoder(encoding, limit).convert(change, Lsn.ZERO);
   }
 
-  private static Event refusal(Closure.Cause cause) {
-    return new Event.Undecodable(CONTEXT, 1, cause);
+  private static WalEvent refusal(ClosureReason.Cause cause) {
+    return new WalEvent.Undecodable(CONTEXT, 1, cause);
   }
 
-  private static Event.Row update(Tuple before, Tuple after) {
-    return new Event.Update(CONTEXT, 1, Lsn.ZERO, Optional.of(before), after);
+  private static WalEvent.Row update(Tuple before, Tuple after) {
+    return new WalEvent.Update(CONTEXT, 1, Lsn.ZERO, Optional.of(before), after);
   }
 
   /** A null, these bytes, and an unchanged value. */

@@ -23,7 +23,7 @@ import tidemark.core.Invariant;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.LoadedSource;
-import tidemark.lab.checker.Truth;
+import tidemark.lab.checker.ReadOracle;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Wait;
 import tidemark.lab.workload.Batch;
@@ -35,12 +35,13 @@ public final class Bank implements LoadedSource {
 
   private final Database source;
   private final BankLoad load;
-  private final BankTruth truth;
+  private final BankReadOracle truth;
   private final CommitStream commits;
-  private final List<Clerk> clerks;
+  private final List<BatchRunner> clerks;
   private final Map<Integer, Lsn> batchCommits = new ConcurrentHashMap<>();
   private final List<CommitListener> listeners = new CopyOnWriteArrayList<>();
-  private final NavigableMap<Integer, Shift> shiftsByFirstNumber = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Integer, LoadPeriod> shiftsByFirstNumber =
+      new ConcurrentSkipListMap<>();
   private final List<Teller> tellers = new CopyOnWriteArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
   private final LongAdder committed = new LongAdder();
@@ -50,9 +51,9 @@ public final class Bank implements LoadedSource {
   private Bank(Database source, BankLoad load, List<BankBatch> batches) {
     this.source = source;
     this.load = load;
-    truth = new BankTruth(load, batches);
-    clerks = batches.stream().map(batch -> new Clerk(source, load, batch)).toList();
-    shiftsByFirstNumber.put(1, Shift.allAtOnce(1, 0));
+    truth = new BankReadOracle(load, batches);
+    clerks = batches.stream().map(batch -> new BatchRunner(source, load, batch)).toList();
+    shiftsByFirstNumber.put(1, LoadPeriod.allAtOnce(1, 0));
     commits = CommitStream.start(source, !batches.isEmpty(), new Announcer());
   }
 
@@ -73,7 +74,7 @@ public final class Bank implements LoadedSource {
   public static Bank open(Database source, BankLoad load, List<Batch> batches) {
     createTables(source, load.accounts());
     List<BankBatch> laidOut = BankBatch.layOut(batches);
-    Clerk.createTables(source, laidOut);
+    BatchRunner.createTables(source, laidOut);
     return new Bank(source, load, laidOut);
   }
 
@@ -88,14 +89,14 @@ public final class Bank implements LoadedSource {
   }
 
   public boolean isAnyBatchPending() {
-    return clerks.stream().anyMatch(Clerk::isPending);
+    return clerks.stream().anyMatch(BatchRunner::isPending);
   }
 
   /** The tables of a replica that is to begin where the bank does, without copying. */
   public static void createTables(Database replica, BankLoad load) {
     createTables(replica, load.accounts());
     if (!load.batches().isEmpty()) {
-      Clerk.createTables(replica, BankBatch.layOut(load.batches()));
+      BatchRunner.createTables(replica, BankBatch.layOut(load.batches()));
     }
   }
 
@@ -127,14 +128,14 @@ public final class Bank implements LoadedSource {
   @Override
   public void startLoad() {
     int first = lastShift().firstNotDue();
-    begin(first, Shift.atRate(first, load.rate()), load.tellers(), Teller::work);
-    clerks.forEach(Clerk::start);
+    begin(first, LoadPeriod.atRate(first, load.rate()), load.tellers(), Teller::work);
+    clerks.forEach(BatchRunner::start);
   }
 
   /** Transfers that are overdue are committed first, so their lateness counts as lag. */
   @Override
   public Lsn stopLoad() {
-    clerks.forEach(Clerk::hold);
+    clerks.forEach(BatchRunner::hold);
     lastShift().end();
     awaitWhileMoving(
         "committing transfers", () -> threads.stream().noneMatch(Thread::isAlive), committed::sum);
@@ -150,7 +151,11 @@ public final class Bank implements LoadedSource {
   public Lsn buildBacklog(long transactions) {
     int first = lastShift().firstNotDue();
     int count = Math.min(16, Runtime.getRuntime().availableProcessors());
-    begin(first, Shift.allAtOnce(first, Math.toIntExact(transactions)), count, Teller::workInBulk);
+    begin(
+        first,
+        LoadPeriod.allAtOnce(first, Math.toIntExact(transactions)),
+        count,
+        Teller::workInBulk);
     return stopLoad();
   }
 
@@ -161,7 +166,7 @@ public final class Bank implements LoadedSource {
     int first = lastShift().firstNotDue();
     long goal = committed.sum() + transactions;
     long began = System.nanoTime();
-    begin(first, Shift.allAtOnce(first, transactions), SPRINTERS, Teller::workOneByOne);
+    begin(first, LoadPeriod.allAtOnce(first, transactions), SPRINTERS, Teller::workOneByOne);
     awaitWhileMoving("committing transfers", () -> committed.sum() >= goal, committed::sum);
     return transactions * 1e9 / (double) (System.nanoTime() - began);
   }
@@ -183,12 +188,12 @@ public final class Bank implements LoadedSource {
   }
 
   @Override
-  public Truth truth() {
+  public ReadOracle truth() {
     return truth;
   }
 
   /** For a replica whose LSN only roughly tells what a snapshot holds, as a subscriber's does. */
-  public Truth truthWithoutLsn() {
+  public ReadOracle truthWithoutLsn() {
     return new WholeTransfers(truth);
   }
 
@@ -196,20 +201,21 @@ public final class Bank implements LoadedSource {
   public void close() {
     lastShift().end();
     dismissTellers();
-    clerks.forEach(Clerk::close);
+    clerks.forEach(BatchRunner::close);
     commits.close();
   }
 
-  private Shift lastShift() {
+  private LoadPeriod lastShift() {
     return shiftsByFirstNumber.lastEntry().getValue();
   }
 
-  private void begin(int first, Shift shift, int tellerCount, BiConsumer<Teller, Shift> work) {
+  private void begin(
+      int first, LoadPeriod period, int tellerCount, BiConsumer<Teller, LoadPeriod> work) {
     Invariant.check(tellers.isEmpty(), "the load is stopped before it is started again");
-    shiftsByFirstNumber.put(first, shift);
+    shiftsByFirstNumber.put(first, period);
     for (int i = 0; i < tellerCount; i++) {
       Teller teller = new Teller(source, load, this::count);
-      Thread thread = new Thread(() -> work.accept(teller, shift), "teller-" + i);
+      Thread thread = new Thread(() -> work.accept(teller, period), "teller-" + i);
       thread.setDaemon(true);
       tellers.add(teller);
       threads.add(thread);
@@ -254,7 +260,7 @@ public final class Bank implements LoadedSource {
         truth.committed(commitLsn, number);
         return;
       }
-      Map.Entry<Integer, Shift> shift = shiftsByFirstNumber.floorEntry(number);
+      Map.Entry<Integer, LoadPeriod> shift = shiftsByFirstNumber.floorEntry(number);
       long scheduled = shift.getValue().scheduledMicros(number);
       listeners.forEach(listener -> listener.committed(commitLsn, scheduled));
       truth.committed(commitLsn, number);

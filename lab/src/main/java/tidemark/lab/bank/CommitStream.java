@@ -11,7 +11,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyDual;
 import tidemark.core.log.Lsn;
 import tidemark.lab.rig.Database;
-import tidemark.lab.rig.Reconnecting;
+import tidemark.lab.rig.ReconnectingConnection;
 import tidemark.node.source.PacedSockets;
 
 /**
@@ -33,7 +33,7 @@ final class CommitStream implements AutoCloseable {
 
   private final Database source;
   private final Listener listener;
-  private final Reconnecting walsender;
+  private final ReconnectingConnection walsender;
   private volatile boolean open = true;
   private volatile String lastFailure = "";
   private long readThrough;
@@ -42,7 +42,7 @@ final class CommitStream implements AutoCloseable {
   private CommitStream(Database source, Listener listener) {
     this.source = source;
     this.listener = listener;
-    walsender = new Reconnecting(source::connectToWalsender);
+    walsender = new ReconnectingConnection(source::connectToWalsender);
   }
 
   static CommitStream start(Database source, boolean withBatches, Listener listener) {

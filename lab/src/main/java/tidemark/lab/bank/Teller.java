@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.postgresql.PGConnection;
 import tidemark.lab.rig.Database;
-import tidemark.lab.rig.Reconnecting;
+import tidemark.lab.rig.ReconnectingConnection;
 
 /** One connection that commits transfers, each exactly once, through restarts of the source. */
 final class Teller implements AutoCloseable {
@@ -19,39 +19,39 @@ final class Teller implements AutoCloseable {
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
   private static final int BULK = 200;
 
-  private final Reconnecting source;
+  private final ReconnectingConnection source;
   private final BankLoad load;
   private final Consumer<Transfer> committed;
   private volatile boolean open = true;
   private volatile String lastFailure = "";
 
   Teller(Database source, BankLoad load, Consumer<Transfer> committed) {
-    this.source = new Reconnecting(source::connect);
+    this.source = new ReconnectingConnection(source::connect);
     this.load = load;
     this.committed = committed;
   }
 
   /** When transfers are overdue, it takes several to the source at a time. */
-  void work(Shift shift) {
-    for (int number = shift.claim(1); open && shift.awaitDue(number); number = shift.claim(1)) {
+  void work(LoadPeriod period) {
+    for (int number = period.claim(1); open && period.awaitDue(number); number = period.claim(1)) {
       List<Transfer> transfers = new ArrayList<>(List.of(load.transfer(number)));
-      while (transfers.size() < load.pipeline() && (number = shift.claimIfDue()) > 0) {
+      while (transfers.size() < load.pipeline() && (number = period.claimIfDue()) > 0) {
         transfers.add(load.transfer(number));
       }
       commit(transfers);
     }
   }
 
-  void workOneByOne(Shift shift) {
-    for (int number = shift.claim(1); open && shift.awaitDue(number); number = shift.claim(1)) {
+  void workOneByOne(LoadPeriod period) {
+    for (int number = period.claim(1); open && period.awaitDue(number); number = period.claim(1)) {
       commit(load.transfer(number));
     }
   }
 
   /** For a shift whose transfers are all due at once. */
-  void workInBulk(Shift shift) {
-    int end = shift.firstNotDue();
-    for (int first = shift.claim(BULK); open && first < end; first = shift.claim(BULK)) {
+  void workInBulk(LoadPeriod period) {
+    int end = period.firstNotDue();
+    for (int first = period.claim(BULK); open && first < end; first = period.claim(BULK)) {
       commit(IntStream.range(first, Math.min(end, first + BULK)).mapToObj(load::transfer).toList());
     }
   }

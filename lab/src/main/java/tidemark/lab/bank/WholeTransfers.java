@@ -7,14 +7,14 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.Read;
-import tidemark.lab.checker.Truth;
+import tidemark.lab.checker.ReadOracle;
 import tidemark.lab.workload.ReadKind;
 
 /**
  * What can be asked of a replica that does not know the LSN of a snapshot: that each transfer is
  * there wholly or not at all, that the books balance, and that it ends up equal to the source.
  */
-record WholeTransfers(BankTruth exact) implements Truth {
+record WholeTransfers(BankReadOracle exact) implements ReadOracle {
   @Override
   public Read choose(ReadKind kind, Lsn near, RandomGenerator random) {
     return kind == ReadKind.WHOLE_TABLE ? books() : wholeOrAbsent(exact.transferNear(near, random));
@@ -22,12 +22,12 @@ record WholeTransfers(BankTruth exact) implements Truth {
 
   private static Read books() {
     return new Read(
-        List.of(Books.QUERY),
+        List.of(LedgerTotals.QUERY),
         (lsn, answers) ->
             completedFuture(
-                Optional.of(Books.parse(answers.get(0)))
-                    .filter(books -> !books.balance())
-                    .map(books -> "the books do not balance: " + books)));
+                Optional.of(LedgerTotals.parse(answers.get(0)))
+                    .filter(totals -> !totals.balance())
+                    .map(totals -> "the books do not balance: " + totals)));
   }
 
   private static Read wholeOrAbsent(Transfer transfer) {

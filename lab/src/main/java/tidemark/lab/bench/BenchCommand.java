@@ -18,9 +18,9 @@ import tidemark.lab.bench.BenchOptions.Source;
 import tidemark.lab.bench.BenchReport.Result;
 import tidemark.lab.checker.Checker;
 import tidemark.lab.checker.LoadedSource;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Scratch;
-import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 import tidemark.lab.workload.Readers;
 import tidemark.lab.workload.Workload;
@@ -68,86 +68,87 @@ public final class BenchCommand implements Callable<Integer> {
     Map<String, Result> results = new LinkedHashMap<>();
     try (CopyTrial trial = new CopyTrial(options.version(), options.rows)) {
       trial.writeHistory();
-      try (Scene scene = new Scene(options.version(), options.layout())) {
-        LocalCluster.Builder cluster = cluster(trial.sourceUri(), scene);
+      try (BenchServers servers = new BenchServers(options.version(), options.layout())) {
+        LocalCluster.Builder cluster = cluster(trial.sourceUri(), servers);
         options.settings.forEach(cluster::set);
-        results.put("tidemark", trial.tidemark(scene, cluster));
+        results.put("tidemark", trial.tidemark(servers, cluster));
       }
       if (options.peersToRun().contains(Peer.NATIVE)) {
-        try (Scene scene = new Scene(options.version(), Site.Layout.ONE_SERVER)) {
-          results.put("native", trial.subscription(scene));
+        try (BenchServers servers = new BenchServers(options.version(), Site.Layout.ONE_SERVER)) {
+          results.put("native", trial.subscription(servers));
         }
       }
     }
     return results;
   }
 
-  private LocalCluster.Builder cluster(String source, Scene scene) {
-    return LocalCluster.between(source, scene.site())
-        .shape(Shape.parse(options.cluster))
+  private LocalCluster.Builder cluster(String source, BenchServers servers) {
+    return LocalCluster.between(source, servers.site())
+        .shape(ClusterShape.parse(options.cluster))
         .channels(options.channels);
   }
 
-  private Bank openBank(Scene scene) {
-    return scene.openBank(options.bankLoad(), options.sourceSettings, options.lagLogBytes());
+  private Bank openBank(BenchServers servers) {
+    return servers.openBank(options.bankLoad(), options.sourceSettings, options.lagLogBytes());
   }
 
   private Result fromBank() {
-    try (Scene scene = new Scene(options.version(), options.layout())) {
-      openBank(scene);
-      return tidemark(scene, Readers.DEFAULT);
+    try (BenchServers servers = new BenchServers(options.version(), options.layout())) {
+      openBank(servers);
+      return tidemark(servers, Readers.DEFAULT);
     }
   }
 
   private Result fromGenerator() {
     Workload workload = options.generatorWorkload();
-    try (Scene scene = new Scene(options.version(), options.layout())) {
-      scene.startGenerator(workload);
-      return tidemark(scene, workload.readers());
+    try (BenchServers servers = new BenchServers(options.version(), options.layout())) {
+      servers.startGenerator(workload);
+      return tidemark(servers, workload.readers());
     }
   }
 
-  private Result tidemark(Scene scene, Readers readers) {
-    scene.configureReplica(options.replicaSettings);
-    LoadedSource source = scene.source();
-    LocalCluster.Builder cluster = cluster(source.uri(), scene).plan(source.plan(options.channels));
+  private Result tidemark(BenchServers servers, Readers readers) {
+    servers.configureReplica(options.replicaSettings);
+    LoadedSource source = servers.source();
+    LocalCluster.Builder cluster =
+        cluster(source.uri(), servers).plan(source.plan(options.channels));
     options.settings.forEach(cluster::set);
     try (Replicator replicator = new TidemarkCluster(cluster.start());
-        Checker checker = Checker.start(scene.site().uri(), source.truth(), readers)) {
-      return new Trial("tidemark", scene, replicator, checker).run(options.phases());
+        Checker checker = Checker.start(servers.site().uri(), source.truth(), readers)) {
+      return new Trial("tidemark", servers, replicator, checker).run(options.phases());
     }
   }
 
   private Result subscriptions(Peer peer) {
     BankLoad load = options.bankLoad();
-    try (Scene scene = new Scene(options.version(), Site.Layout.ONE_SERVER)) {
-      Bank bank = openBank(scene);
+    try (BenchServers servers = new BenchServers(options.version(), Site.Layout.ONE_SERVER)) {
+      Bank bank = openBank(servers);
       Replicator replicator =
           peer == Peer.FILTERED
-              ? Subscriptions.filtered(bank.database(), scene.replica(), load)
-              : Subscriptions.one(bank.database(), scene.replica(), load);
-      return peer(peer, scene, bank, replicator);
+              ? Subscriptions.filtered(bank.database(), servers.replica(), load)
+              : Subscriptions.one(bank.database(), servers.replica(), load);
+      return peer(peer, servers, bank, replicator);
     }
   }
 
   private Result physicalStandby() {
-    try (Scene scene = new Scene(options.version())) {
-      Bank bank = openBank(scene);
-      PhysicalStandby standby = PhysicalStandby.start(scene.bankServer(), bank.database());
-      scene.adoptReplica(standby.server(), bank.database().name());
-      return peer(Peer.PHYSICAL, scene, bank, standby);
+    try (BenchServers servers = new BenchServers(options.version())) {
+      Bank bank = openBank(servers);
+      PhysicalStandby standby = PhysicalStandby.start(servers.bankServer(), bank.database());
+      servers.adoptReplica(standby.server(), bank.database().name());
+      return peer(Peer.PHYSICAL, servers, bank, standby);
     }
   }
 
-  private Result peer(Peer peer, Scene scene, Bank bank, Replicator replicator) {
+  private Result peer(Peer peer, BenchServers servers, Bank bank, Replicator replicator) {
     Readers usual = Readers.DEFAULT;
     // Its LSN moves within a transaction, so reads are single statements.
     Readers readers =
         new Readers(usual.connections(), usual.perSecond(), usual.mix(), 0, usual.scanTime());
     TornReads torn = new TornReads(bank.truthWithoutLsn());
     try (replicator;
-        Checker checker = Checker.start(scene.replica().uri(), torn, readers)) {
-      Result result = new Trial(name(peer), scene, replicator, checker).run(options.phases());
+        Checker checker = Checker.start(servers.replica().uri(), torn, readers)) {
+      Result result = new Trial(name(peer), servers, replicator, checker).run(options.phases());
       return result.with(torn.report());
     }
   }
@@ -176,7 +177,7 @@ public final class BenchCommand implements Callable<Integer> {
     try {
       return new BenchReport.Machine(
           Runtime.getRuntime().availableProcessors(),
-          Scene.memoryMb(),
+          BenchServers.memoryMb(),
           System.getProperty("java.version"),
           Files.getFileStore(Scratch.parent()).type());
     } catch (IOException e) {

@@ -14,8 +14,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParseResult;
 import tidemark.lab.bank.BankLoad;
 import tidemark.lab.bench.Phases.Phase;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 import tidemark.lab.workload.Batch;
 import tidemark.lab.workload.Workload;
@@ -94,7 +94,7 @@ final class BenchOptions {
       description = "Scales the times of the workload's phases and batches (default: 1).")
   double time = 1;
 
-  @Mixin CompanyOptions company;
+  @Mixin BackgroundOptions company;
 
   @Option(
       names = "--backlog",
@@ -213,7 +213,7 @@ final class BenchOptions {
     require(rate.stream().allMatch(each -> each > 0), "--rate must be above 0");
     checkSource();
     require(layout().shards() <= channels, "--shards must be at most --channels");
-    Shape.parse(cluster);
+    ClusterShape.parse(cluster);
     version();
   }
 

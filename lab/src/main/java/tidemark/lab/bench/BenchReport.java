@@ -95,7 +95,7 @@ record BenchReport(
       long neverSeen,
       Map<String, Cost> roles,
       List<LagReport.Second> timeline,
-      @JsonUnwrapped Company.Report company) {}
+      @JsonUnwrapped BackgroundActivity.Report company) {}
 
   record Drain(
       long transactions,

@@ -82,9 +82,9 @@ final class BenchTable {
         .forEach(this::company);
   }
 
-  private void company(Company.Report report) {
+  private void company(BackgroundActivity.Report report) {
     LongSummaryStatistics undo =
-        report.samples().stream().mapToLong(Company.Sample::undoMb).summaryStatistics();
+        report.samples().stream().mapToLong(BackgroundActivity.Sample::undoMb).summaryStatistics();
     line("  undo MB, least / most", List.of(undo.getMin() + " / " + undo.getMax()));
     line("Readers, mean / p99 ms", List.of("view", "plain", "ratio"));
     report.readers().forEach(this::readers);

@@ -1,6 +1,6 @@
 package tidemark.lab.bench;
 
-import static tidemark.lab.bench.Meter.rounded;
+import static tidemark.lab.bench.PhaseMeter.rounded;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -11,11 +11,11 @@ import tidemark.lab.bank.Bank;
 import tidemark.lab.bench.BenchReport.Result;
 import tidemark.lab.checker.CheckReport;
 import tidemark.lab.checker.CheckReport.Violation;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Usage;
+import tidemark.lab.rig.ResourceUsage;
 import tidemark.lab.rig.Wait;
 
 /** A bank with a history and no load, which each replicator in turn copies to a fresh replica. */
@@ -46,7 +46,7 @@ final class CopyTrial implements AutoCloseable {
 
   CopyTrial(Postgres.Version version, long rows) {
     this.rows = rows;
-    server = Scene.startServer(version, 1);
+    server = BenchServers.startServer(version, 1);
     source = server.createDatabase("bank");
   }
 
@@ -81,16 +81,16 @@ final class CopyTrial implements AutoCloseable {
   }
 
   /** Starting its processes is part of the time. */
-  Result tidemark(Scene scene, LocalCluster.Builder builder) {
-    Map<String, Usage> roles = new LinkedHashMap<>();
-    Meter meter = start("tidemark", scene, roles);
+  Result tidemark(BenchServers servers, LocalCluster.Builder builder) {
+    Map<String, ResourceUsage> roles = new LinkedHashMap<>();
+    PhaseMeter meter = start("tidemark", servers, roles);
     try (LocalCluster cluster = builder.start()) {
       // With a new connection for each look, as the subscription is asked.
       if (!Wait.until(PATIENCE, () -> isReadable(cluster))) {
         throw new ProblemException("the first copy is stuck", cluster.logTails(), "");
       }
       roles.putAll(cluster.usageByRole());
-      Result result = finish(meter, scene);
+      Result result = finish(meter, servers);
       cluster.nodesWith("capture").stream()
           .flatMap(node -> node.log().lines())
           .filter(line -> line.contains(" took ") || line.contains("copied "))
@@ -100,18 +100,18 @@ final class CopyTrial implements AutoCloseable {
   }
 
   private static boolean isReadable(LocalCluster cluster) {
-    cluster.nodes().forEach(Child::requireAlive);
+    cluster.nodes().forEach(ChildProcess::requireAlive);
     return cluster.consistentLsn().isPresent();
   }
 
   /** Set up for speed: all tables at once, and in binary where the version can. */
-  Result subscription(Scene scene) {
-    Database replica = scene.replica();
+  Result subscription(BenchServers servers) {
+    Database replica = servers.replica();
     Bank.createTables(replica, 0);
     replica.execute(
         "ALTER SYSTEM SET max_sync_workers_per_subscription = 3", "SELECT pg_reload_conf()");
     source.execute("CREATE PUBLICATION native FOR TABLE " + String.join(", ", TABLES));
-    Meter meter = start("native", scene, Map.of());
+    PhaseMeter meter = start("native", servers, Map.of());
     replica.execute(
         "CREATE SUBSCRIPTION native CONNECTION '%s' PUBLICATION native".formatted(source.uri())
             + " WITH (binary = true, synchronous_commit = off)");
@@ -120,28 +120,28 @@ final class CopyTrial implements AutoCloseable {
     if (!Wait.until(PATIENCE, () -> replica.value(copied).equals("t"))) {
       throw new ProblemException("the native subscription is stuck", "Never true: " + copied, "");
     }
-    return finish(meter, scene);
+    return finish(meter, servers);
   }
 
-  private Meter start(String name, Scene scene, Map<String, Usage> roles) {
+  private PhaseMeter start(String name, BenchServers servers, Map<String, ResourceUsage> roles) {
     server.database("postgres").execute("CHECKPOINT");
-    scene.checkpoint();
+    servers.checkpoint();
     System.err.println(name + ": copying");
-    return new Meter(
+    return new PhaseMeter(
         () -> {
-          Map<String, Usage> usage = new LinkedHashMap<>(Map.of("source", server.usage()));
+          Map<String, ResourceUsage> usage = new LinkedHashMap<>(Map.of("source", server.usage()));
           usage.putAll(roles);
-          usage.put("replica", scene.replicaUsage());
+          usage.put("replica", servers.replicaUsage());
           return usage;
         });
   }
 
-  private Result finish(Meter meter, Scene scene) {
+  private Result finish(PhaseMeter meter, BenchServers servers) {
     double seconds = meter.seconds();
     BenchReport.Copy copy =
         new BenchReport.Copy(
             rows, rounded(seconds), Math.rint((double) rows / seconds), meter.costs());
-    List<String> found = digests(scene.replica());
+    List<String> found = digests(servers.replica());
     List<Violation> wrong =
         found.equals(digests)
             ? List.of()

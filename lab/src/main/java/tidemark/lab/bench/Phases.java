@@ -18,7 +18,7 @@ record Phases(
     Duration length,
     long backlog,
     long beforeBacklog,
-    Optional<Company.Plan> company) {
+    Optional<BackgroundActivity.Plan> company) {
   enum Phase {
     LAG,
     DRAIN,

@@ -7,7 +7,7 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Usage;
+import tidemark.lab.rig.ResourceUsage;
 import tidemark.lab.rig.Wait;
 
 /**
@@ -104,7 +104,7 @@ final class PhysicalStandby implements Replicator {
   }
 
   @Override
-  public Map<String, Usage> usageByRole() {
+  public Map<String, ResourceUsage> usageByRole() {
     return Map.of();
   }
 

@@ -3,7 +3,7 @@ package tidemark.lab.bench;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
-import tidemark.lab.rig.Usage;
+import tidemark.lab.rig.ResourceUsage;
 
 /** Something that is running and keeps a replica of the source. */
 interface Replicator extends AutoCloseable {
@@ -40,7 +40,7 @@ interface Replicator extends AutoCloseable {
   }
 
   /** The cost of its own processes, outside the two databases. */
-  Map<String, Usage> usageByRole();
+  Map<String, ResourceUsage> usageByRole();
 
   @Override
   void close();

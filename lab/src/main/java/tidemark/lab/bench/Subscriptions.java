@@ -8,7 +8,7 @@ import tidemark.core.ProblemException;
 import tidemark.lab.bank.Bank;
 import tidemark.lab.bank.BankLoad;
 import tidemark.lab.rig.Database;
-import tidemark.lab.rig.Usage;
+import tidemark.lab.rig.ResourceUsage;
 import tidemark.lab.rig.Wait;
 
 /**
@@ -117,7 +117,7 @@ final class Subscriptions implements Replicator {
   }
 
   @Override
-  public Map<String, Usage> usageByRole() {
+  public Map<String, ResourceUsage> usageByRole() {
     return Map.of();
   }
 

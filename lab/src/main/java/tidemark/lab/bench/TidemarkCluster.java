@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.LocalCluster;
-import tidemark.lab.rig.Usage;
+import tidemark.lab.rig.ResourceUsage;
 import tidemark.node.config.Config;
 import tidemark.node.monitor.PauseClient;
 
@@ -14,7 +14,7 @@ import tidemark.node.monitor.PauseClient;
 record TidemarkCluster(LocalCluster cluster) implements Replicator {
   @Override
   public void stopCapture() {
-    for (Child node : cluster.nodesWith("capture")) {
+    for (ChildProcess node : cluster.nodesWith("capture")) {
       node.usage();
       node.stop();
     }
@@ -22,7 +22,7 @@ record TidemarkCluster(LocalCluster cluster) implements Replicator {
 
   @Override
   public void startCapture() {
-    cluster.nodesWith("capture").forEach(Child::restart);
+    cluster.nodesWith("capture").forEach(ChildProcess::restart);
   }
 
   /**
@@ -64,7 +64,7 @@ record TidemarkCluster(LocalCluster cluster) implements Replicator {
 
   @Override
   public void requireHealthy() {
-    cluster.nodes().forEach(Child::requireAlive);
+    cluster.nodes().forEach(ChildProcess::requireAlive);
   }
 
   @Override
@@ -73,7 +73,7 @@ record TidemarkCluster(LocalCluster cluster) implements Replicator {
   }
 
   @Override
-  public Map<String, Usage> usageByRole() {
+  public Map<String, ResourceUsage> usageByRole() {
     return cluster.usageByRole();
   }
 

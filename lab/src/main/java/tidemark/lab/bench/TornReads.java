@@ -6,26 +6,26 @@ import java.util.random.RandomGenerator;
 import tidemark.core.log.Lsn;
 import tidemark.lab.bench.BenchReport.Torn;
 import tidemark.lab.checker.Read;
-import tidemark.lab.checker.Truth;
+import tidemark.lab.checker.ReadOracle;
 import tidemark.lab.workload.ReadKind;
 
 /**
  * Counts a peer's wrong answers. Audits of the books are kept apart from look-ups of one transfer,
  * since any torn transfer spoils an audit, while a look-up has to hit it.
  */
-final class TornReads implements Truth {
+final class TornReads implements ReadOracle {
   private record Tally(LongAdder reads, LongAdder wrong) {
     Tally() {
       this(new LongAdder(), new LongAdder());
     }
   }
 
-  private final Truth truth;
+  private final ReadOracle oracle;
   private final Tally lookUps = new Tally();
   private final Tally audits = new Tally();
 
-  TornReads(Truth truth) {
-    this.truth = truth;
+  TornReads(ReadOracle oracle) {
+    this.oracle = oracle;
   }
 
   Torn report() {
@@ -35,7 +35,7 @@ final class TornReads implements Truth {
 
   @Override
   public Read choose(ReadKind kind, Lsn near, RandomGenerator random) {
-    Read read = truth.choose(kind, near, random);
+    Read read = oracle.choose(kind, near, random);
     Tally tally = kind == ReadKind.WHOLE_TABLE ? audits : lookUps;
     return new Read(
         read.queries(),
@@ -52,16 +52,16 @@ final class TornReads implements Truth {
 
   @Override
   public List<Read> everything() {
-    return truth.everything();
+    return oracle.everything();
   }
 
   @Override
   public String probe() {
-    return truth.probe();
+    return oracle.probe();
   }
 
   @Override
   public boolean trustsLsn() {
-    return truth.trustsLsn();
+    return oracle.trustsLsn();
   }
 }

@@ -1,6 +1,6 @@
 package tidemark.lab.bench;
 
-import static tidemark.lab.bench.Meter.rounded;
+import static tidemark.lab.bench.PhaseMeter.rounded;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -26,7 +26,7 @@ import tidemark.lab.checker.LagProbe;
 import tidemark.lab.checker.LagReport;
 import tidemark.lab.checker.LoadedSource;
 import tidemark.lab.checker.LoadedSource.Counts;
-import tidemark.lab.rig.Usage;
+import tidemark.lab.rig.ResourceUsage;
 import tidemark.lab.rig.Wait;
 
 /** Puts one replicator through the phases, with the checker reading all the while. */
@@ -40,17 +40,17 @@ final class Trial {
   private static final Duration AFTER_A_BATCH = Duration.ofSeconds(10);
 
   private final String name;
-  private final Scene scene;
+  private final BenchServers servers;
   private final LoadedSource source;
   private final Replicator replicator;
   private final Checker checker;
   private Lsn end = Lsn.ZERO;
-  private Optional<Decoding> decoding = Optional.empty();
+  private Optional<DecodingCeiling> decoding = Optional.empty();
 
-  Trial(String name, Scene scene, Replicator replicator, Checker checker) {
+  Trial(String name, BenchServers servers, Replicator replicator, Checker checker) {
     this.name = name;
-    this.scene = scene;
-    this.source = scene.source();
+    this.servers = servers;
+    this.source = servers.source();
     this.replicator = replicator;
     this.checker = checker;
   }
@@ -102,11 +102,11 @@ final class Trial {
 
   private Lag lag(Phases phases) {
     warmUp(phases);
-    Meter meter = new Meter(this::usageByRole);
+    PhaseMeter meter = new PhaseMeter(this::usageByRole);
     try (LagProbe probe = checker.probeLag(source);
-        Company company =
+        BackgroundActivity background =
             phases.company().isPresent()
-                ? new Company(phases, scene, checker, this::usageByRole)
+                ? new BackgroundActivity(phases, servers, checker, this::usageByRole)
                 : null) {
       Counts before = source.counts();
       commitP99Ms();
@@ -114,7 +114,7 @@ final class Trial {
       Counts after = source.counts();
       double seconds = meter.seconds();
       Map<String, Cost> costs = meter.costs();
-      Company.Report observed = company == null ? null : company.finish();
+      BackgroundActivity.Report observed = background == null ? null : background.finish();
       end = source.stopLoad();
       await(end);
       LagReport lag = probe.finish(STALL);
@@ -142,7 +142,7 @@ final class Trial {
     tell(
         "lag for %d s after %d s of warm-up"
             .formatted(phases.length().toSeconds(), phases.warmUp().toSeconds()));
-    scene.checkpoint();
+    servers.checkpoint();
     source.startLoad();
     Wait.sleep(phases.warmUp());
   }
@@ -152,7 +152,7 @@ final class Trial {
     return source instanceof Bank bank ? rounded(bank.takeCommitP99Ms()) : null;
   }
 
-  private void watch(Meter meter, Duration length) {
+  private void watch(PhaseMeter meter, Duration length) {
     for (long second = 1, last = length.toSeconds(); second <= last; second++) {
       if (source instanceof Bank bank && bank.isAnyBatchPending()) {
         last = Math.max(last, second + AFTER_A_BATCH.toSeconds());
@@ -168,7 +168,7 @@ final class Trial {
       await(source.buildBacklog(missing));
     }
     // Lets the slot's restart point move up, so that the drain does not decode the lag phase again.
-    scene.checkpoint();
+    servers.checkpoint();
     Wait.sleep(TICK);
     replicator.stopCapture();
   }
@@ -176,7 +176,7 @@ final class Trial {
   private Drain drain(Phases phases) {
     stopCaptureAfter(phases.beforeBacklog());
     if (phases.wanted().contains(Phase.DECODE) && replicator instanceof TidemarkCluster) {
-      decoding = Optional.of(new Decoding(scene.bank().database()));
+      decoding = Optional.of(new DecodingCeiling(servers.bank().database()));
     }
     return drain(phases.backlog(), () -> {}, replicator::startCapture);
   }
@@ -197,7 +197,7 @@ final class Trial {
   private Throughput throughput(long transactions) {
     tell("running the source at its limit");
     int each = Math.toIntExact(Math.max(1, transactions / 5));
-    scene.checkpoint();
+    servers.checkpoint();
     sprint(each); // After a checkpoint, the first change of each page logs all of it.
     await(end);
     double attached = sprint(each);
@@ -212,7 +212,7 @@ final class Trial {
   }
 
   private double sprint(int transactions) {
-    double perSecond = scene.bank().sprint(transactions);
+    double perSecond = servers.bank().sprint(transactions);
     end = source.stopLoad();
     return perSecond;
   }
@@ -224,9 +224,9 @@ final class Trial {
     end = transactions > 1 ? source.buildBacklog(transactions - 1) : first;
     Counts after = source.counts();
     whenBuilt.run();
-    scene.checkpoint();
+    servers.checkpoint();
     tell("draining it");
-    Meter meter = new Meter(this::usageByRole);
+    PhaseMeter meter = new PhaseMeter(this::usageByRole);
     start.run();
     await(first);
     double startSeconds = meter.seconds();
@@ -283,12 +283,12 @@ final class Trial {
     return Math.rint((double) count / seconds);
   }
 
-  private Map<String, Usage> usageByRole() {
-    Map<String, Usage> usage = new LinkedHashMap<>();
-    usage.put("source", scene.sourceUsage());
+  private Map<String, ResourceUsage> usageByRole() {
+    Map<String, ResourceUsage> usage = new LinkedHashMap<>();
+    usage.put("source", servers.sourceUsage());
     usage.putAll(replicator.usageByRole());
-    usage.put("replica", scene.replicaUsage());
-    usage.put("bench", Usage.ofThisProcess());
+    usage.put("replica", servers.replicaUsage());
+    usage.put("bench", ResourceUsage.ofThisProcess());
     return usage;
   }
 

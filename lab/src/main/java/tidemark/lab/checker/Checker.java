@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.CheckReport.Kind;
-import tidemark.lab.checker.Outsider.Answer;
+import tidemark.lab.checker.SqlClient.Answer;
 import tidemark.lab.workload.ReadKind;
 import tidemark.lab.workload.Readers;
 
@@ -30,24 +30,24 @@ public final class Checker implements AutoCloseable {
       EnumSet.complementOf(EnumSet.of(ReadKind.WHOLE_TABLE));
 
   private final String replicaUri;
-  private final Truth truth;
+  private final ReadOracle oracle;
   private final Readers readers;
   private final Findings findings;
   private final Set<CompletableFuture<?>> verdicts = ConcurrentHashMap.newKeySet();
   private final List<Thread> threads = new ArrayList<>();
-  private final List<Outsider> outsiders = new ArrayList<>();
+  private final List<SqlClient> outsiders = new ArrayList<>();
   private volatile boolean reading = true;
 
-  private Checker(String replicaUri, Truth truth, Readers readers) {
+  private Checker(String replicaUri, ReadOracle oracle, Readers readers) {
     this.replicaUri = replicaUri;
-    this.truth = truth;
+    this.oracle = oracle;
     this.readers = readers;
-    findings = new Findings(truth.trustsLsn());
+    findings = new Findings(oracle.trustsLsn());
   }
 
   /** The replica need not be readable yet. The URI may list several heads, as libpq's do. */
-  public static Checker start(String replicaUri, Truth truth, Readers readers) {
-    Checker checker = new Checker(replicaUri, truth, readers);
+  public static Checker start(String replicaUri, ReadOracle oracle, Readers readers) {
+    Checker checker = new Checker(replicaUri, oracle, readers);
     if (SHORT_READS.stream().anyMatch(kind -> readers.weight(kind) > 0)) {
       for (int i = 0; i < readers.connections(); i++) {
         checker.spawn("reader-" + i, checker::makeShortReads);
@@ -61,53 +61,54 @@ public final class Checker implements AutoCloseable {
 
   /** Starts a probe whose reads also count here, for the LSN's order and for refusals. */
   public LagProbe probeLag(LoadedSource source) {
-    return LagProbe.start(new Outsider(replicaUri, findings), source);
+    return LagProbe.start(new SqlClient(replicaUri, findings), source);
   }
 
   /** Starts a crowd, whose findings count here. */
-  public Crowd admit(Crowd.Size size, Crowd.Venue venue, Question.Source questions) {
-    return new Crowd(venue, questions, findings, size);
+  public ReaderPool admit(
+      ReaderPool.Size size, ReaderPool.Venue venue, TimedQuery.Source questions) {
+    return new ReaderPool(venue, questions, findings, size);
   }
 
   /** Adds a reader of key ranges, which need every shard, to see how long it goes unanswered. */
-  public Witness witness() {
-    return spawnWitness(new Outsider(replicaUri, findings), () -> ReadKind.RANGE);
+  public CheckedReader witness() {
+    return spawnWitness(new SqlClient(replicaUri, findings), () -> ReadKind.RANGE);
   }
 
   /** Adds a reader that never leaves this head. What it is told must fit what the others were. */
-  public Witness stayOn(String headUri) {
-    return spawnWitness(Outsider.loyalTo(headUri, findings), this::drawKind);
+  public CheckedReader stayOn(String headUri) {
+    return spawnWitness(SqlClient.loyalTo(headUri, findings), this::drawKind);
   }
 
-  private Witness spawnWitness(Outsider client, Supplier<ReadKind> kinds) {
-    Witness witness = new Witness();
+  private CheckedReader spawnWitness(SqlClient client, Supplier<ReadKind> kinds) {
+    CheckedReader checkedReader = new CheckedReader();
     spawn(
         "witness",
         client,
         outsider -> {
-          while (reading && !witness.isClosed()) {
-            witness.note(check(outsider, choose(kinds.get())));
+          while (reading && !checkedReader.isClosed()) {
+            checkedReader.note(check(outsider, choose(kinds.get())));
             // The LSN alone takes another way through a head than rows do.
             outsider.read(List.of(), false);
             pause(RETRY_NANOS);
           }
         });
-    return witness;
+    return checkedReader;
   }
 
   /** Compares every row, while the load and the readers go on. */
   public void compareEverything(Duration patience) {
-    try (Outsider outsider = new Outsider(replicaUri, findings)) {
-      compare(outsider, new ConcurrentLinkedQueue<>(truth.everything()), patience);
+    try (SqlClient outsider = new SqlClient(replicaUri, findings)) {
+      compare(outsider, new ConcurrentLinkedQueue<>(oracle.everything()), patience);
     }
   }
 
   /** Whether a read covers the LSN in time. With {@link Lsn#ZERO}: whether any is answered. */
   public boolean awaitLsn(Lsn lsn, Duration patience) {
     long deadline = System.nanoTime() + patience.toNanos();
-    try (Outsider outsider = new Outsider(replicaUri, findings)) {
+    try (SqlClient outsider = new SqlClient(replicaUri, findings)) {
       do {
-        Optional<Answer> answer = outsider.read(List.of(truth.probe()), false);
+        Optional<Answer> answer = outsider.read(List.of(oracle.probe()), false);
         if (answer.isPresent() && answer.get().lsn().covers(lsn)) {
           return true;
         }
@@ -137,7 +138,7 @@ public final class Checker implements AutoCloseable {
     stopReaders();
     findings.stopTiming();
     if (caughtUp) {
-      Queue<Read> reads = new ConcurrentLinkedQueue<>(truth.everything());
+      Queue<Read> reads = new ConcurrentLinkedQueue<>(oracle.everything());
       for (int i = 0; i < Math.min(8, Runtime.getRuntime().availableProcessors()); i++) {
         spawn("comparer-" + i, outsider -> compare(outsider, reads, patience));
       }
@@ -166,7 +167,7 @@ public final class Checker implements AutoCloseable {
     stopReaders();
   }
 
-  private void makeShortReads(Outsider outsider) {
+  private void makeShortReads(SqlClient outsider) {
     long interval = (long) (1e9 * readers.connections() / readers.perSecond());
     while (reading) {
       long began = System.nanoTime();
@@ -178,7 +179,7 @@ public final class Checker implements AutoCloseable {
   }
 
   /** The longer a scan took, the longer the pause: its cost stays the same as tables grow. */
-  private void scanTables(Outsider outsider) {
+  private void scanTables(SqlClient outsider) {
     while (reading) {
       long began = System.nanoTime();
       check(outsider, choose(ReadKind.WHOLE_TABLE));
@@ -187,7 +188,7 @@ public final class Checker implements AutoCloseable {
     }
   }
 
-  private void compare(Outsider outsider, Queue<Read> reads, Duration patience) {
+  private void compare(SqlClient outsider, Queue<Read> reads, Duration patience) {
     for (Read read = reads.poll(); read != null; read = reads.poll()) {
       long deadline = System.nanoTime() + patience.toNanos();
       while (!check(outsider, read)) {
@@ -201,7 +202,7 @@ public final class Checker implements AutoCloseable {
   }
 
   private Read choose(ReadKind kind) {
-    return truth.choose(kind, findings.highest(), ThreadLocalRandom.current());
+    return oracle.choose(kind, findings.highest(), ThreadLocalRandom.current());
   }
 
   private ReadKind drawKind() {
@@ -216,7 +217,7 @@ public final class Checker implements AutoCloseable {
     return ReadKind.HOT;
   }
 
-  private boolean check(Outsider outsider, Read read) {
+  private boolean check(SqlClient outsider, Read read) {
     boolean asTransaction = ThreadLocalRandom.current().nextDouble() < readers.repeatableRead();
     Optional<Answer> answer = outsider.read(read.queries(), asTransaction);
     answer.ifPresent(seen -> judge(read, seen));
@@ -249,11 +250,11 @@ public final class Checker implements AutoCloseable {
     }
   }
 
-  private void spawn(String name, Consumer<Outsider> work) {
-    spawn(name, new Outsider(replicaUri, findings), work);
+  private void spawn(String name, Consumer<SqlClient> work) {
+    spawn(name, new SqlClient(replicaUri, findings), work);
   }
 
-  private synchronized void spawn(String name, Outsider outsider, Consumer<Outsider> work) {
+  private synchronized void spawn(String name, SqlClient outsider, Consumer<SqlClient> work) {
     Runnable task =
         () -> {
           try (outsider) {
@@ -271,7 +272,7 @@ public final class Checker implements AutoCloseable {
 
   private synchronized void stopReaders() {
     reading = false;
-    outsiders.forEach(Outsider::close);
+    outsiders.forEach(SqlClient::close);
     threads.forEach(LockSupport::unpark);
     joinThreads();
   }

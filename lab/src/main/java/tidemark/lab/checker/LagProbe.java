@@ -5,33 +5,33 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import tidemark.lab.checker.LoadedSource.Counts;
-import tidemark.lab.checker.Outsider.Answer;
+import tidemark.lab.checker.SqlClient.Answer;
 
 /** Reads a row and the consistent LSN every millisecond, and times each transaction by that. */
 public final class LagProbe implements AutoCloseable {
   private static final long INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(10).toNanos();
 
-  private final Outsider outsider;
+  private final SqlClient client;
   private final LoadedSource source;
   private final long uncommittedBefore;
   private final long startMicros = LoadedSource.nowMicros();
   private final LagTally tally = new LagTally(startMicros);
   private volatile boolean probing = true;
 
-  private LagProbe(Outsider outsider, LoadedSource source) {
-    this.outsider = outsider;
+  private LagProbe(SqlClient client, LoadedSource source) {
+    this.client = client;
     this.source = source;
     this.uncommittedBefore = uncommitted();
   }
 
   /** Times the transactions scheduled from now on. See also {@link Checker#probeLag}. */
   public static LagProbe start(String replicaUri, LoadedSource source) {
-    return start(new Outsider(replicaUri, new Findings()), source);
+    return start(new SqlClient(replicaUri, new Findings()), source);
   }
 
-  static LagProbe start(Outsider outsider, LoadedSource source) {
-    LagProbe probe = new LagProbe(outsider, source);
+  static LagProbe start(SqlClient client, LoadedSource source) {
+    LagProbe probe = new LagProbe(client, source);
     source.onCommit(probe::committed);
     Thread thread = new Thread(probe::probe, "lag-probe");
     thread.setDaemon(true);
@@ -62,7 +62,7 @@ public final class LagProbe implements AutoCloseable {
   @Override
   public void close() {
     probing = false;
-    outsider.close();
+    client.close();
   }
 
   private long uncommitted() {
@@ -78,10 +78,10 @@ public final class LagProbe implements AutoCloseable {
 
   private void probe() {
     List<String> query = List.of(source.truth().probe());
-    try (outsider) {
+    try (client) {
       while (probing) {
         long began = System.nanoTime();
-        Optional<Answer> answer = outsider.read(query, false);
+        Optional<Answer> answer = client.read(query, false);
         answer.ifPresent(seen -> tally.seen(seen.lsn().bits(), LoadedSource.nowMicros()));
         LockSupport.parkNanos(
             answer.isPresent() ? began + INTERVAL_NANOS - System.nanoTime() : RETRY_NANOS);

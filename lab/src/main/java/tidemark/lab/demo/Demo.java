@@ -14,10 +14,10 @@ import tidemark.lab.checker.CheckReport;
 import tidemark.lab.checker.Checker;
 import tidemark.lab.checker.LagProbe;
 import tidemark.lab.checker.LagReport;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
 import tidemark.lab.workload.Readers;
@@ -44,13 +44,13 @@ final class Demo {
       @JsonProperty("seconds_above_1s") double secondsAbove1s,
       long seed) {}
 
-  private final Screen screen;
+  private final DemoScreen screen;
   private final Site.Layout layout;
   private final boolean stall;
   private final int cores = Runtime.getRuntime().availableProcessors();
   private final BankLoad load;
 
-  Demo(Screen screen, Site.Layout layout, boolean stall) {
+  Demo(DemoScreen screen, Site.Layout layout, boolean stall) {
     this.stall = stall;
     this.screen = screen;
     this.layout = layout;
@@ -90,12 +90,12 @@ final class Demo {
   private LocalCluster startCluster(Bank bank, Site replica) {
     LocalCluster cluster =
         LocalCluster.between(bank.uri(), replica)
-            .shape(cores >= 8 ? Shape.FULL : Shape.SMALL)
+            .shape(cores >= 8 ? ClusterShape.FULL : ClusterShape.SMALL)
             .channels(CHANNELS)
             // Seven JVMs optimizing at once would take more of a laptop than the bank does.
             .jvmOption("-XX:TieredStopAtLevel=1")
             .start();
-    List<String> names = cluster.nodes().stream().map(Child::name).toList();
+    List<String> names = cluster.nodes().stream().map(ChildProcess::name).toList();
     screen.say("Starting %d nodes: %s ...", names.size(), String.join(" ", names));
     cluster.awaitReadable(PATIENCE);
     // The copy can be read before every node is up; one transfer shows that the whole path is.
@@ -117,7 +117,7 @@ final class Demo {
   private Outcome watch(
       Bank bank, LocalCluster cluster, Checker checker, Site replica, Duration length) {
     Config config = cluster.config();
-    Auditor auditor = new Auditor(replica);
+    BalanceChecker balanceChecker = new BalanceChecker(replica);
     screen.say(
         "Running %,.0f transfers a second over %d channels for %d s, after %d s to warm up.",
         load.rate(), CHANNELS, length.toSeconds(), WARM_UP.toSeconds());
@@ -125,12 +125,12 @@ final class Demo {
     bank.startLoad();
     Wait.sleep(WARM_UP);
     try (LagProbe probe = checker.probeLag(bank);
-        Obstruction obstruction = new Obstruction(replica, bank.hottestAccount(), length)) {
+        ChannelStall obstruction = new ChannelStall(replica, bank.hottestAccount(), length)) {
       Instant start = Instant.now();
       boolean shown = false;
       for (int second = 1; second <= length.toSeconds() || obstruction.isInPlace(); second++) {
         Wait.sleep(Duration.between(Instant.now(), start.plusSeconds(second)));
-        cluster.nodes().forEach(Child::requireAlive);
+        cluster.nodes().forEach(ChildProcess::requireAlive);
         if (stall) {
           obstruction.at(second, shown, screen);
         }
@@ -139,19 +139,19 @@ final class Demo {
             obstruction.isInPlace()
                 && status.map(Status::waitingFor).filter(wait -> !wait.moving()).isPresent();
         screen.show(
-            new Screen.Moment(
+            new DemoScreen.Moment(
                 second,
                 bank.counts().committed(),
                 probe.report(),
                 probe.currentMs(),
                 checker.report(),
-                auditor.audit(),
+                balanceChecker.audit(),
                 status));
       }
       obstruction.close();
       Lsn end = bank.stopLoad();
       LagReport lag = probe.finish(PATIENCE);
-      return conclude(bank, lag, checker.finish(end, PATIENCE), auditor.imbalances());
+      return conclude(bank, lag, checker.finish(end, PATIENCE), balanceChecker.imbalances());
     }
   }
 

@@ -43,7 +43,7 @@ public final class DemoCommand implements Callable<Integer> {
     }
     return Scratch.exitCodeOf(
         () -> {
-          Screen screen = Screen.ofStandardOutput();
+          DemoScreen screen = DemoScreen.ofStandardOutput();
           Demo.Outcome outcome = new Demo(screen, layout, stall).run(Duration.ofSeconds(seconds));
           if (json) {
             screen.say(Json.write(outcome));

@@ -138,19 +138,20 @@ public final class FuzzCommand implements Callable<Integer> {
   }
 
   private void replay(Path file) {
-    List<Step> saved;
+    List<FuzzStep> saved;
     try {
-      saved = Files.readAllLines(file).stream().flatMap(line -> Step.parse(line).stream()).toList();
+      saved =
+          Files.readAllLines(file).stream().flatMap(line -> FuzzStep.parse(line).stream()).toList();
     } catch (IOException e) {
       throw new ConfigException("cannot read " + file, e.toString(), "Name a finding's log.");
     }
     play(
         seed,
         runner -> {
-          for (Step step : saved) {
+          for (FuzzStep step : saved) {
             runner.run(step);
           }
-          runner.run(new Step.Control(Step.Action.SETTLE, ""));
+          runner.run(new FuzzStep.Control(FuzzStep.Action.SETTLE, ""));
         });
   }
 

@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.postgresql.core.TransactionState;
+import tidemark.lab.fuzz.FuzzStep.Action;
 import tidemark.lab.fuzz.SchemaSnapshot.Table;
-import tidemark.lab.fuzz.Step.Action;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 
@@ -127,7 +127,7 @@ final class RandomWorkload {
             "INSERT INTO audit.log (tag) VALUES (tg_tag)",
             "CREATE TABLE IF NOT EXISTS audit.log (tag text)",
             "NULL");
-    String function = Queries.resource("audit.sql").replace("%ACTION%", action);
+    String function = SimpleQueries.resource("audit.sql").replace("%ACTION%", action);
     sql(SUPERUSER, function.replaceAll("\\s+", " ").strip());
     for (String event :
         List.of("ddl_command_end", "ddl_command_start", "sql_drop", "table_rewrite")) {
@@ -354,10 +354,10 @@ final class RandomWorkload {
   }
 
   private boolean sql(int session, String text) throws SQLException {
-    return runner.run(new Step.Sql(session, text));
+    return runner.run(new FuzzStep.Sql(session, text));
   }
 
   private void control(Action action, String argument) throws SQLException {
-    runner.run(new Step.Control(action, argument));
+    runner.run(new FuzzStep.Control(action, argument));
   }
 }

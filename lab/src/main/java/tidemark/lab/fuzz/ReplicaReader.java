@@ -68,15 +68,15 @@ final class ReplicaReader implements AutoCloseable {
   Optional<ReplicaRead> readAll(Duration age) {
     return attempt(
         () -> {
-          Queries.execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+          SimpleQueries.execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ");
           Lsn lsn = queryLsn();
-          List<String> tables = new ArrayList<>(Queries.column(connection, TABLES));
+          List<String> tables = new ArrayList<>(SimpleQueries.column(connection, TABLES));
           Collections.shuffle(tables, random);
           Wait.sleep(age);
           Map<String, TableContent> answers = new TreeMap<>();
           Set<String> refused = new HashSet<>();
           Map<String, String> errors = new TreeMap<>();
-          Queries.execute(connection, "SAVEPOINT reading");
+          SimpleQueries.execute(connection, "SAVEPOINT reading");
           for (String table : tables) {
             try {
               answers.put(table, TableContent.read(connection, table));
@@ -87,10 +87,10 @@ final class ReplicaReader implements AutoCloseable {
                 requireRetryable(e, table + " at " + lsn);
                 refused.add(table);
               }
-              Queries.execute(connection, "ROLLBACK TO reading");
+              SimpleQueries.execute(connection, "ROLLBACK TO reading");
             }
           }
-          Queries.execute(connection, "COMMIT");
+          SimpleQueries.execute(connection, "COMMIT");
           return Optional.of(new ReplicaRead(lsn, queryLsn(), answers, refused, errors, true));
         });
   }
@@ -98,7 +98,7 @@ final class ReplicaReader implements AutoCloseable {
   /** Reads a table and the LSN in one READ COMMITTED statement. */
   private Optional<ReplicaRead> readOneTable() throws SQLException {
     queryLsn();
-    List<String> tables = Queries.column(connection, TABLES);
+    List<String> tables = SimpleQueries.column(connection, TABLES);
     if (tables.isEmpty()) {
       return Optional.empty();
     }
@@ -106,7 +106,7 @@ final class ReplicaReader implements AutoCloseable {
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(ONE_TABLE.formatted(table))) {
       List<String> columns = TableContent.columnNames(result);
-      List<List<String>> rows = Queries.rows(result);
+      List<List<String>> rows = SimpleQueries.rows(result);
       Lsn lsn = movedForward(Lsn.parse(rows.get(0).get(0)));
       int width = columns.size();
       TableContent content =
@@ -131,7 +131,8 @@ final class ReplicaReader implements AutoCloseable {
   }
 
   private Lsn queryLsn() throws SQLException {
-    return movedForward(Lsn.parse(Queries.value(connection, "SELECT tidemark.consistent_lsn()")));
+    return movedForward(
+        Lsn.parse(SimpleQueries.value(connection, "SELECT tidemark.consistent_lsn()")));
   }
 
   private Lsn movedForward(Lsn lsn) {
@@ -147,7 +148,7 @@ final class ReplicaReader implements AutoCloseable {
     try {
       if (connection == null) {
         // Only one head serves, and another takes over when it fails.
-        connection = Queries.connect(heads.get(connections++ % heads.size()), "reader");
+        connection = SimpleQueries.connect(heads.get(connections++ % heads.size()), "reader");
       }
       return reading.run();
     } catch (SQLException e) {
@@ -172,7 +173,7 @@ final class ReplicaReader implements AutoCloseable {
   @Override
   public void close() {
     if (connection != null) {
-      Queries.discard(connection);
+      SimpleQueries.discard(connection);
       connection = null;
     }
   }

@@ -14,7 +14,7 @@ record SchemaSnapshot(
     List<String> collations,
     List<Table> tables,
     List<UserType> types) {
-  private static final String QUERY = Queries.resource("schema-snapshot.sql");
+  private static final String QUERY = SimpleQueries.resource("schema-snapshot.sql");
 
   /** A computed column is a generated or identity column, which takes no values. */
   record Column(
@@ -64,7 +64,7 @@ record SchemaSnapshot(
       String name, char kind, List<String> labels, String base, List<Column> attributes) {}
 
   static SchemaSnapshot read(Connection source) throws SQLException {
-    return Json.read(Queries.value(source, QUERY), SchemaSnapshot.class);
+    return Json.read(SimpleQueries.value(source, QUERY), SchemaSnapshot.class);
   }
 
   List<Table> tablesThat(Predicate<Table> condition) {

@@ -71,7 +71,7 @@ final class SourceDriver implements AutoCloseable {
   }
 
   /** Returns false if the statement has failed or is still waiting. */
-  boolean execute(Step.Sql step, int line) throws SQLException {
+  boolean execute(FuzzStep.Sql step, int line) throws SQLException {
     cancel(step.session());
     SourceSession session = session(step.session());
     String sql = step.text();
@@ -108,8 +108,8 @@ final class SourceDriver implements AutoCloseable {
   /** Records a new state, which like all later ones lacks the tables that match these patterns. */
   void exclude(String patterns, int line) throws SQLException {
     exclude = patterns;
-    Queries.execute(observer(), "SET fuzz.exclude = '" + exclude + "'");
-    execute(new Step.Sql(SourceSession.SUPERUSER, "SELECT"), line);
+    SimpleQueries.execute(observer(), "SET fuzz.exclude = '" + exclude + "'");
+    execute(new FuzzStep.Sql(SourceSession.SUPERUSER, "SELECT"), line);
   }
 
   /** Reads the tables of the latest state again, for those that were locked at the time. */
@@ -172,7 +172,7 @@ final class SourceDriver implements AutoCloseable {
 
   private Optional<LockWait> lockWait(SourceSession session) throws SQLException {
     String query = LOCK_WAIT.formatted(SourceSession.APPLICATION, session.pid());
-    return Queries.rows(observer(), query).stream()
+    return SimpleQueries.rows(observer(), query).stream()
         .findFirst()
         .map(row -> new LockWait(row.get(0), row.get(1), "t".equals(row.get(2)), row.get(3)));
   }
@@ -202,7 +202,7 @@ final class SourceDriver implements AutoCloseable {
   void kill(int number) throws SQLException {
     try (SourceSession session = sessions.remove(number)) {
       if (session != null) {
-        Queries.execute(
+        SimpleQueries.execute(
             observer(), "SELECT pg_terminate_backend(%d, 60000)".formatted(session.pid()));
       }
     }
@@ -210,7 +210,7 @@ final class SourceDriver implements AutoCloseable {
   }
 
   private void signal(String function, SourceSession session) throws SQLException {
-    Queries.execute(observer(), "SELECT %s(%d)".formatted(function, session.pid()));
+    SimpleQueries.execute(observer(), "SELECT %s(%d)".formatted(function, session.pid()));
   }
 
   /** Rolls back all transactions but the one of the given session, prepared ones too. */
@@ -222,17 +222,17 @@ final class SourceDriver implements AutoCloseable {
       }
     }
     for (String name : preparedTransactions()) {
-      Queries.execute(observer(), "ROLLBACK PREPARED '" + name + "'");
+      SimpleQueries.execute(observer(), "ROLLBACK PREPARED '" + name + "'");
     }
   }
 
   void killTidemarksConnections() throws SQLException {
-    Queries.execute(
+    SimpleQueries.execute(
         observer(),
         """
         SELECT pg_terminate_backend(pid) FROM pg_stat_activity
         WHERE backend_type IN ('client backend', 'walsender') AND application_name NOT LIKE '%s%%'"""
-            .formatted(Queries.APPLICATION));
+            .formatted(SimpleQueries.APPLICATION));
   }
 
   /**
@@ -244,12 +244,12 @@ final class SourceDriver implements AutoCloseable {
         """
         SELECT FROM pg_stat_activity JOIN pg_locks l USING (pid) JOIN pg_class c ON c.oid = relation
         WHERE NOT granted AND (backend_type = 'walsender' OR query LIKE '%pg_logical_slot%') AND c.oid >= 16384""";
-    return !Queries.rows(observer(), query).isEmpty();
+    return !SimpleQueries.rows(observer(), query).isEmpty();
   }
 
   /** The source's sessions that wait for a lock. */
   List<String> waitingSessions() throws SQLException {
-    return Queries.column(
+    return SimpleQueries.column(
         observer(),
         """
         SELECT format('%s waits for %s in: %s', application_name, pg_blocking_pids(pid), query)
@@ -257,7 +257,7 @@ final class SourceDriver implements AutoCloseable {
   }
 
   List<String> preparedTransactions() throws SQLException {
-    return Queries.column(observer(), "SELECT gid FROM pg_prepared_xacts ORDER BY gid");
+    return SimpleQueries.column(observer(), "SELECT gid FROM pg_prepared_xacts ORDER BY gid");
   }
 
   boolean isBusy(int number) {
@@ -280,7 +280,7 @@ final class SourceDriver implements AutoCloseable {
   }
 
   private Lsn walPosition() throws SQLException {
-    return Lsn.parse(Queries.value(observer(), "SELECT pg_current_wal_insert_lsn()"));
+    return Lsn.parse(SimpleQueries.value(observer(), "SELECT pg_current_wal_insert_lsn()"));
   }
 
   private SourceSession session(int number) throws SQLException {
@@ -292,8 +292,8 @@ final class SourceDriver implements AutoCloseable {
 
   private Connection observer() throws SQLException {
     if (observer == null) {
-      observer = Queries.connect(source, "observer");
-      Queries.execute(
+      observer = SimpleQueries.connect(source, "observer");
+      SimpleQueries.execute(
           observer,
           "SET lock_timeout = '2ms'; SET log_min_messages = fatal; SET fuzz.exclude = '"
               + exclude
@@ -308,7 +308,7 @@ final class SourceDriver implements AutoCloseable {
     sessions.values().forEach(SourceSession::close);
     sessions.clear();
     if (observer != null) {
-      Queries.discard(observer);
+      SimpleQueries.discard(observer);
       observer = null;
     }
   }

@@ -16,7 +16,7 @@ import tidemark.lab.rig.Database;
 
 /** One of the workload's connections. Its statements run on a thread of their own, and may wait. */
 final class SourceSession implements AutoCloseable {
-  static final String APPLICATION = Queries.APPLICATION + "-session";
+  static final String APPLICATION = SimpleQueries.APPLICATION + "-session";
 
   /** The number of the one session that is a superuser's. */
   static final int SUPERUSER = 0;
@@ -30,9 +30,9 @@ final class SourceSession implements AutoCloseable {
   private int line;
 
   SourceSession(Database source, int number) throws SQLException {
-    connection = Queries.connect(source, "session-" + number).unwrap(BaseConnection.class);
+    connection = SimpleQueries.connect(source, "session-" + number).unwrap(BaseConnection.class);
     if (number != SUPERUSER) {
-      Queries.execute(connection, "SET SESSION AUTHORIZATION " + ROLE);
+      SimpleQueries.execute(connection, "SET SESSION AUTHORIZATION " + ROLE);
     }
   }
 
@@ -42,7 +42,7 @@ final class SourceSession implements AutoCloseable {
         thread.submit(
             () -> {
               try {
-                Queries.execute(connection, sql);
+                SimpleQueries.execute(connection, sql);
                 return Optional.empty();
               } catch (SQLException e) {
                 return Optional.of(e);
@@ -97,7 +97,7 @@ final class SourceSession implements AutoCloseable {
 
   @Override
   public void close() {
-    Queries.discard(connection);
+    SimpleQueries.discard(connection);
     thread.shutdownNow();
   }
 }

@@ -16,7 +16,7 @@ import tidemark.core.log.Lsn;
  * @param line the commit's line in the statement log
  */
 record SourceState(int line, Lsn before, Lsn after, Map<String, SourceTable> tables) {
-  private static final String TABLES = Queries.resource("source-tables.sql");
+  private static final String TABLES = SimpleQueries.resource("source-tables.sql");
 
   /** A lock timeout; or a cancellation or deadlock, which one can turn into. */
   private static final Set<String> LOCKED = Set.of("55P03", "57014", "40P01");
@@ -38,7 +38,7 @@ record SourceState(int line, Lsn before, Lsn after, Map<String, SourceTable> tab
   static Map<String, SourceTable> readTables(Connection source, Map<String, SourceTable> previous)
       throws SQLException {
     Map<String, SourceTable> tables = new TreeMap<>();
-    for (List<String> row : Queries.rows(source, TABLES)) {
+    for (List<String> row : SimpleQueries.rows(source, TABLES)) {
       String name = row.get(0);
       SourceTable table =
           new SourceTable(

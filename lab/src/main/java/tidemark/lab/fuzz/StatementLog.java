@@ -8,13 +8,13 @@ final class StatementLog {
   private final List<String> lines = new ArrayList<>();
 
   /** Returns the step's line number. */
-  int add(Step step) {
+  int add(FuzzStep step) {
     lines.add(step.line());
     return lines.size();
   }
 
   void note(int line, String outcome) {
-    lines.set(line - 1, line(line) + Step.NOTE + outcome);
+    lines.set(line - 1, line(line) + FuzzStep.NOTE + outcome);
   }
 
   String line(int number) {

@@ -13,11 +13,11 @@ import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
 import tidemark.lab.fuzz.FindingException.Kind;
 import tidemark.lab.fuzz.FuzzCounts.Count;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
 import tidemark.node.Json;
@@ -27,7 +27,8 @@ final class StepRunner implements AutoCloseable {
   /** The session whose transaction touches no table, and is left open by {@code settle}. */
   static final int UNRELATED_SESSION = 9;
 
-  private static final Shape ONE_NODE = Shape.parse("coordination+queue+capture+gate+apply");
+  private static final ClusterShape ONE_NODE =
+      ClusterShape.parse("coordination+queue+capture+gate+apply");
 
   /** Only processes are killed, so nothing needs to reach the disk. */
   private static final Map<String, String> SMALL_SERVER =
@@ -57,19 +58,19 @@ final class StepRunner implements AutoCloseable {
   }
 
   /** Returns false for a statement that has failed or is still waiting. */
-  boolean run(Step step) throws SQLException {
+  boolean run(FuzzStep step) throws SQLException {
     int line = log.add(step);
     boolean succeeded = true;
-    if (step instanceof Step.Sql sql) {
+    if (step instanceof FuzzStep.Sql sql) {
       succeeded = driver.execute(sql, line);
-    } else if (step instanceof Step.Control control) {
+    } else if (step instanceof FuzzStep.Control control) {
       perform(control.action(), control.argument());
     }
     checkBackground();
     return succeeded;
   }
 
-  private void perform(Step.Action action, String argument) throws SQLException {
+  private void perform(FuzzStep.Action action, String argument) throws SQLException {
     if (action.name().startsWith("KILL") || action.name().startsWith("CRASH")) {
       counts.add(Count.KILLS, 1);
     }
@@ -85,13 +86,13 @@ final class StepRunner implements AutoCloseable {
       case VERIFY -> verify();
       case CANCEL -> driver.cancel(Integer.parseInt(argument));
       case KILL_SESSION -> driver.kill(Integer.parseInt(argument));
-      case KILL_TIDEMARK -> tidemark.nodes().forEach(Child::restart);
+      case KILL_TIDEMARK -> tidemark.nodes().forEach(ChildProcess::restart);
       case KILL_TIDEMARK_CONNECTIONS -> driver.killTidemarksConnections();
       case CRASH_SOURCE -> {
         crash(sourceServer);
         driver.close();
         // The WAL may now end below the latest state's LSN, which could then never be reached.
-        driver.execute(new Step.Sql(SourceSession.SUPERUSER, "SELECT"), log.lines().size());
+        driver.execute(new FuzzStep.Sql(SourceSession.SUPERUSER, "SELECT"), log.lines().size());
       }
       case CRASH_REPLICA -> crash(replica.servers().get(Integer.parseInt(argument)).postgres());
     }
@@ -140,7 +141,7 @@ final class StepRunner implements AutoCloseable {
   private void checkBackground() {
     if (tidemark != null) {
       backgroundReaders.checkAgainst(history);
-      if (!tidemark.nodes().stream().allMatch(Child::isAlive)) {
+      if (!tidemark.nodes().stream().allMatch(ChildProcess::isAlive)) {
         throw new FindingException(Kind.REPLICA_STOPPED, "Tidemark has exited");
       }
     }
@@ -248,7 +249,7 @@ final class StepRunner implements AutoCloseable {
     driver.kill(UNRELATED_SESSION);
     catchUp();
     installing = true;
-    Child resync = tidemark.command("resync", "--all", "--yes");
+    ChildProcess resync = tidemark.command("resync", "--all", "--yes");
     if (!await(() -> !resync.isAlive()) || resync.awaitExit(timeout) != 0) {
       throw new FindingException(
           Kind.REPLICA_STOPPED, "resync --all failed, or did not end: " + resync.log());
@@ -259,7 +260,7 @@ final class StepRunner implements AutoCloseable {
   private void verify() throws SQLException {
     // It would wait for that transaction to end.
     driver.kill(UNRELATED_SESSION);
-    Child verify = tidemark.command("verify", "--json");
+    ChildProcess verify = tidemark.command("verify", "--json");
     if (!await(() -> !verify.isAlive()) || verify.log().contains("\"verdict\":\"different\"")) {
       throw new FindingException(
           Kind.VERIFY_DIFFERS, "verify found a difference, or did not end: " + verify.log());
@@ -292,11 +293,13 @@ final class StepRunner implements AutoCloseable {
     if (tidemark == null) {
       return "";
     }
-    Child status = tidemark.command("status");
+    ChildProcess status = tidemark.command("status");
     Wait.until(timeout, () -> !status.isAlive());
     return status.log()
         + waitingSessions()
-        + tidemark.nodes().stream().map(Child::log).collect(Collectors.joining("\n", "\n", ""));
+        + tidemark.nodes().stream()
+            .map(ChildProcess::log)
+            .collect(Collectors.joining("\n", "\n", ""));
   }
 
   private String waitingSessions() {

@@ -21,7 +21,7 @@ record TableContent(List<String> columns, List<String> rows) {
   static TableContent read(Connection connection, String table) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery("SELECT * FROM " + table)) {
-      return of(columnNames(result), Queries.rows(result));
+      return of(columnNames(result), SimpleQueries.rows(result));
     }
   }
 

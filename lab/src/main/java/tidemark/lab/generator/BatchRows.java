@@ -64,7 +64,7 @@ final class BatchRows {
 
   void own(long from, long to, Changes changes) {
     for (long index = from; index < to; index++) {
-      double draw = (Dice.hash(stamp, index) >>> 11) * 0x1p-53;
+      double draw = (SeededRandom.hash(stamp, index) >>> 11) * 0x1p-53;
       if (draw < spec.mix().insert()) {
         changes.change(table, Operation.INSERT, firstKey + index, stamp);
       } else {

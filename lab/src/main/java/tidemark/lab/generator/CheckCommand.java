@@ -12,11 +12,11 @@ import picocli.CommandLine.Spec;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.CheckReport;
+import tidemark.lab.checker.CheckedReader;
 import tidemark.lab.checker.Checker;
 import tidemark.lab.checker.LagProbe;
 import tidemark.lab.checker.LagReport;
 import tidemark.lab.checker.LoadedSource;
-import tidemark.lab.checker.Witness;
 import tidemark.node.Json;
 
 /** {@code tidemark generator check}: the bench, for a cluster that runs on other machines. */
@@ -80,19 +80,19 @@ final class CheckCommand implements Callable<Integer> {
         Checker checker =
             Checker.start(
                 replica,
-                fanOut ? new FannedOut(source.truth()) : source.truth(),
+                fanOut ? new ShardedAggregateOracle(source.truth()) : source.truth(),
                 source.workload().readers())) {
       await(checker, source.buildBacklog(1));
       source.startLoad();
       Thread.sleep(Duration.ofSeconds(warmUp).toMillis());
-      Witness witness = checker.witness();
+      CheckedReader checkedReader = checker.witness();
       long began = LoadedSource.nowMicros();
       LagProbe probe = checker.probeLag(source);
       Thread.sleep(Duration.ofSeconds(seconds).toMillis());
       source.stopLoad();
       LagReport lag = probe.finish(PATIENCE);
-      double unanswered = witness.longestGapSeconds();
-      witness.close();
+      double unanswered = checkedReader.longestGapSeconds();
+      checkedReader.close();
       long drained = backlog > 0 ? drain(source, checker) : 0;
       CheckReport report =
           copies.isEmpty() ? checker.finish(source.end(), PATIENCE) : checker.stop();

@@ -5,17 +5,17 @@ final class Cursor {
   /** A cursor at rest. Its size does not depend on the length of the log. */
   record Checkpoint(Schedule.State schedule, Traffic.State traffic) {}
 
-  private final Layout layout;
+  private final WorkloadLayout layout;
   private final Schedule schedule;
   private final Traffic traffic;
 
-  Cursor(Layout layout, Checkpoint checkpoint) {
+  Cursor(WorkloadLayout layout, Checkpoint checkpoint) {
     this.layout = layout;
     this.schedule = new Schedule(layout, checkpoint.schedule());
     this.traffic = new Traffic(layout, checkpoint.traffic());
   }
 
-  static Cursor atStart(Layout layout) {
+  static Cursor atStart(WorkloadLayout layout) {
     Schedule.State start = Schedule.atStart(layout).state();
     return new Cursor(layout, new Checkpoint(start, Traffic.start(layout)));
   }
@@ -32,15 +32,15 @@ final class Cursor {
     return schedule.openRows(batch);
   }
 
-  Step next() {
+  LogStep next() {
     return schedule.next();
   }
 
   /** Takes the next step, and passes on the changes that it makes visible. */
   void take(Changes changes) {
-    if (next() instanceof Step.Commit commit) {
+    if (next() instanceof LogStep.Commit commit) {
       traffic.draw(commit, changes);
-    } else if (next() instanceof Step.BatchEnd end
+    } else if (next() instanceof LogStep.BatchEnd end
         && end.committedRows() > 0
         && changes != Changes.IGNORED) {
       layout.batches().get(end.batch()).committed(changes);

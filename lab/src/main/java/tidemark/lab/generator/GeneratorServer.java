@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
 import tidemark.core.log.ByteWriter;
-import tidemark.core.routing.Plan;
-import tidemark.core.routing.Share;
+import tidemark.core.routing.CapturePartition;
+import tidemark.core.routing.RoutingPlan;
 import tidemark.lab.workload.Workload;
 import tidemark.node.Json;
 
@@ -196,15 +196,18 @@ public final class GeneratorServer implements AutoCloseable {
   private void streamShare(long lsn, Socket socket, DataInputStream in) throws IOException {
     int number = in.readInt();
     int count = in.readInt();
-    Plan plan = Json.read(Blocks.text(in), Plan.class);
+    RoutingPlan plan = Json.read(Blocks.text(in), RoutingPlan.class);
     if (number < 0 || number >= count) {
       throw new ProblemException("there is no share %d of %d".formatted(number, count), "", "");
     }
-    Sieve sieve = new Sieve(log.layout(), plan, new Share(number, count, plan.channels()));
-    stream(lsn, number, Optional.of(sieve), socket, in);
+    PartitionRowFilter rowFilter =
+        new PartitionRowFilter(
+            log.layout(), plan, new CapturePartition(number, count, plan.channels()));
+    stream(lsn, number, Optional.of(rowFilter), socket, in);
   }
 
-  private void stream(long lsn, int share, Optional<Sieve> sieve, Socket socket, DataInputStream in)
+  private void stream(
+      long lsn, int share, Optional<PartitionRowFilter> sieve, Socket socket, DataInputStream in)
       throws IOException {
     Cursor cursor = log.seek(lsn);
     Optional.ofNullable(streaming.put(share, socket)).ifPresent(GeneratorServer::end);

@@ -10,8 +10,8 @@ import java.util.concurrent.locks.LockSupport;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.LoadedSource;
 import tidemark.lab.checker.LoadedSource.Counts;
-import tidemark.lab.checker.Question;
-import tidemark.lab.checker.Truth;
+import tidemark.lab.checker.ReadOracle;
+import tidemark.lab.checker.TimedQuery;
 import tidemark.lab.generator.Control.Action;
 import tidemark.lab.workload.TableSpec;
 import tidemark.lab.workload.Workload;
@@ -27,7 +27,7 @@ public final class GeneratorSource implements LoadedSource {
   private final String uri;
   private final Workload workload;
   private final Schedule schedule;
-  private final GeneratorTruth truth;
+  private final GeneratorReadOracle truth;
   private final List<CommitListener> listeners = new ArrayList<>();
   private final Map<Integer, Lsn> batchEnds = new HashMap<>();
   private Timeline timeline;
@@ -39,9 +39,9 @@ public final class GeneratorSource implements LoadedSource {
     this.uri = uri;
     this.workload = status.workload();
     this.timeline = status.timeline();
-    Layout layout = Layout.of(workload);
+    WorkloadLayout layout = WorkloadLayout.of(workload);
     this.schedule = Schedule.atStart(layout);
-    this.truth = new GeneratorTruth(layout, () -> end().bits());
+    this.truth = new GeneratorReadOracle(layout, () -> end().bits());
   }
 
   /** Waits for the generator at {@code generator://host:port}, and learns its workload from it. */
@@ -56,8 +56,8 @@ public final class GeneratorSource implements LoadedSource {
     return workload;
   }
 
-  public Question.Source questions() {
-    return new Questions(Layout.of(workload), truth::answerAt);
+  public TimedQuery.Source questions() {
+    return new WorkloadQueries(WorkloadLayout.of(workload), truth::answerAt);
   }
 
   /** How far the generator has been told that it may forget its log. */
@@ -69,8 +69,8 @@ public final class GeneratorSource implements LoadedSource {
   public synchronized Lsn end() {
     horizon = Math.max(horizon, timeline.horizon(LoadedSource.nowMicros()));
     for (; schedule.next().time() < horizon; schedule.advance()) {
-      Step step = schedule.next();
-      if (step instanceof Step.BatchEnd last) {
+      LogStep step = schedule.next();
+      if (step instanceof LogStep.BatchEnd last) {
         batchEnds.put(last.batch(), new Lsn(last.end()));
       }
       if (step.committedRows() > 0) {
@@ -92,7 +92,7 @@ public final class GeneratorSource implements LoadedSource {
   /** The key of a table that ordinary transactions favour most when the load begins. */
   public long favouriteKey(String table) {
     int index = workload.tables().stream().map(TableSpec::name).toList().indexOf(table);
-    return Layout.of(workload).keys().get(index).favourite(0, 0);
+    return WorkloadLayout.of(workload).keys().get(index).favourite(0, 0);
   }
 
   /** Where one of the workload's batches committed or aborted, once it has. */
@@ -145,7 +145,7 @@ public final class GeneratorSource implements LoadedSource {
   }
 
   @Override
-  public Truth truth() {
+  public ReadOracle truth() {
     return truth;
   }
 

@@ -31,14 +31,14 @@ final class Keyspace {
   }
 
   /** A preloaded key, drawn as updates draw them at this time. */
-  long drawPreloaded(Dice dice, long time) {
+  long drawPreloaded(SeededRandom random, long time) {
     long rank;
-    if (dice.chance(spec.hotShare())) {
-      rank = dice.below(spec.hot());
+    if (random.chance(spec.hotShare())) {
+      rank = random.below(spec.hot());
     } else if (spec.skew() == 0) {
-      rank = dice.below(spec.preloaded());
+      rank = random.below(spec.preloaded());
     } else {
-      double place = dice.fraction() * QUANTILES;
+      double place = random.fraction() * QUANTILES;
       int below = (int) place;
       rank = (long) (ranks[below] + (place - below) * (ranks[below + 1] - ranks[below]));
     }

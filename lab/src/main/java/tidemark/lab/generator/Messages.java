@@ -16,8 +16,8 @@ final class Messages implements Changes {
 
   private record Begin(int xid, long at, long end, long micros) {}
 
-  private final Layout layout;
-  private final Optional<Sieve> sieve;
+  private final WorkloadLayout layout;
+  private final Optional<PartitionRowFilter> sieve;
   private final long bytesPerRow;
   private final ByteWriter out = new ByteWriter(256);
   private final BitSet described = new BitSet();
@@ -31,7 +31,7 @@ final class Messages implements Changes {
   private Optional<Begin> unwritten = Optional.empty();
 
   /** With a sieve, only its rows are written, and only the transactions that have any. */
-  Messages(Layout layout, Optional<Sieve> sieve) {
+  Messages(WorkloadLayout layout, Optional<PartitionRowFilter> sieve) {
     this.sieve = sieve;
     this.layout = layout;
     this.bytesPerRow = layout.bytesPerRow();
@@ -81,7 +81,7 @@ final class Messages implements Changes {
     if (unwritten.isPresent()) {
       Begin begin = unwritten.get();
       unwritten = Optional.empty();
-      open('B', begin.at()).int64(begin.end() - Step.END_RECORD);
+      open('B', begin.at()).int64(begin.end() - LogStep.END_RECORD);
       out.int64(begin.micros() - POSTGRES_EPOCH_MICROS).int32(begin.xid());
       close();
     }
@@ -178,7 +178,7 @@ final class Messages implements Changes {
   }
 
   private void closeCommit(long end, long micros) {
-    out.int8(0).int64(end - Step.END_RECORD).int64(end).int64(micros - POSTGRES_EPOCH_MICROS);
+    out.int8(0).int64(end - LogStep.END_RECORD).int64(end).int64(micros - POSTGRES_EPOCH_MICROS);
     close();
   }
 

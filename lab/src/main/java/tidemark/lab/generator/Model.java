@@ -8,7 +8,7 @@ final class Model {
   private final Cursor cursor;
   private final List<TableModel> tables;
 
-  Model(Layout layout) {
+  Model(WorkloadLayout layout) {
     cursor = Cursor.atStart(layout);
     tables = layout.rows().stream().map(TableModel::new).toList();
     for (int table = 0; table < tables.size(); table++) {

@@ -13,13 +13,13 @@ import java.util.function.Function;
  * the leading model goes to a second one behind it, which at worst starts from the log's beginning.
  */
 final class Oracle {
-  private final Layout layout;
+  private final WorkloadLayout layout;
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
   /** The leading one first. */
   private final List<Model> models = new ArrayList<>();
 
-  Oracle(Layout layout) {
+  Oracle(WorkloadLayout layout) {
     this.layout = layout;
   }
 

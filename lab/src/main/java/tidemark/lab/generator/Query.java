@@ -13,7 +13,7 @@ import tidemark.core.log.ByteWriter;
 record Query(String sql, Function<Model, String> expected) {
 
   /** Every column of one row. Aggregated, so that a doubled row shows twice. */
-  static Query row(Layout layout, int table, long key) {
+  static Query row(WorkloadLayout layout, int table, long key) {
     Rows rows = layout.rows().get(table);
     List<String> columns = rows.spec().key();
     String filter = quote(columns.get(0)) + " = " + key / rows.keysPerId();
@@ -34,7 +34,7 @@ record Query(String sql, Function<Model, String> expected) {
   }
 
   /** The count, and a digest of every column, where the key's first column is in a range. */
-  static Query range(Layout layout, int table, long firstId, long lastId) {
+  static Query range(WorkloadLayout layout, int table, long firstId, long lastId) {
     Rows rows = layout.rows().get(table);
     String sql =
         "SELECT count(*) || ':' || coalesce(sum(('x' || left(md5(%s), 8))::bit(32)::bigint), 0)"
@@ -46,7 +46,7 @@ record Query(String sql, Function<Model, String> expected) {
   }
 
   /** The count and a checksum that the model keeps up to date, and so never has to scan for. */
-  static Query wholeTable(Layout layout, int table) {
+  static Query wholeTable(WorkloadLayout layout, int table) {
     Rows rows = layout.rows().get(table);
     String sql = "SELECT count(*) || ':' || coalesce(sum(%s # %s), 0) FROM %s";
     return new Query(

@@ -27,7 +27,7 @@ final class Rows {
   Rows(TableSpec spec, int index, long seed) {
     this.spec = spec;
     this.id = FIRST_TABLE_ID + index;
-    this.seed = Dice.hash(seed, id);
+    this.seed = SeededRandom.hash(seed, id);
     this.keyColumns = spec.key().size();
     this.columns = spec.columns().toArray(Column[]::new);
     this.summed = spec.columns().stream().map(Column::type).toList().indexOf(ColumnType.BIGINT);
@@ -123,7 +123,7 @@ final class Rows {
   }
 
   private long bits(long key, int stamp, int column) {
-    return Dice.hash(seed + column + ((long) stamp << 16), key);
+    return SeededRandom.hash(seed + column + ((long) stamp << 16), key);
   }
 
   private static long number(long bits) {
@@ -151,9 +151,9 @@ final class Rows {
 
   private static byte[] letters(int count) {
     byte[] letters = new byte[count];
-    Dice dice = new Dice(0, 0);
+    SeededRandom random = new SeededRandom(0, 0);
     for (int i = 0; i < count; i++) {
-      letters[i] = (byte) ('a' + dice.below(26));
+      letters[i] = (byte) ('a' + random.below(26));
     }
     return letters;
   }

@@ -20,7 +20,7 @@ final class Schedule {
   record State(
       long lsn, long time, long number, long arrival, long commits, long rows, long[] streamed) {}
 
-  private final Layout layout;
+  private final WorkloadLayout layout;
   private final long bytesPerRow;
   private final long[] streamed;
   private long lsn;
@@ -29,11 +29,11 @@ final class Schedule {
   private long arrival;
   private long commits;
   private long rows;
-  private Step next;
+  private LogStep next;
   private long rateMillisecond = -1;
   private double ratePerNano;
 
-  Schedule(Layout layout, State state) {
+  Schedule(WorkloadLayout layout, State state) {
     this.layout = layout;
     this.bytesPerRow = layout.bytesPerRow();
     this.streamed = state.streamed().clone();
@@ -46,9 +46,9 @@ final class Schedule {
     this.next = plan();
   }
 
-  static Schedule atStart(Layout layout) {
+  static Schedule atStart(WorkloadLayout layout) {
     long[] streamed = new long[layout.batches().size()];
-    return new Schedule(layout, new State(Layout.FIRST_LSN, -1, 0, 0, 0, 0, streamed));
+    return new Schedule(layout, new State(WorkloadLayout.FIRST_LSN, -1, 0, 0, 0, 0, streamed));
   }
 
   State state() {
@@ -73,7 +73,7 @@ final class Schedule {
     return streamed[batch] > layout.batches().get(batch).ownRows() ? 0 : streamed[batch];
   }
 
-  Step next() {
+  LogStep next() {
     return next;
   }
 
@@ -82,9 +82,9 @@ final class Schedule {
     time = next.time();
     rows += next.committedRows();
     commits += next.committedRows() > 0 ? 1 : 0;
-    if (next instanceof Step.Chunk chunk) {
+    if (next instanceof LogStep.Chunk chunk) {
       streamed[chunk.batch()] = chunk.to();
-    } else if (next instanceof Step.BatchEnd end) {
+    } else if (next instanceof LogStep.BatchEnd end) {
       streamed[end.batch()]++;
     } else {
       number++;
@@ -93,7 +93,7 @@ final class Schedule {
     next = plan();
   }
 
-  private Step plan() {
+  private LogStep plan() {
     int first = -1;
     long due = arrival;
     for (int batch = 0; batch < streamed.length; batch++) {
@@ -107,35 +107,35 @@ final class Schedule {
     return first < 0 ? planTransaction(at) : planBatch(first, at);
   }
 
-  private Step planTransaction(long at) {
+  private LogStep planTransaction(long at) {
     Transactions shape = layout.workload().transactions();
-    Dice dice = new Dice(layout.workload().seed() + 1, number);
+    SeededRandom random = new SeededRandom(layout.workload().seed() + 1, number);
     double length =
-        shape.rows().min() + dice.fraction() * (shape.rows().max() - shape.rows().min());
-    double offset = dice.fraction();
-    long end = lsn + Step.Commit.rows(offset, length) * bytesPerRow + Step.END_RECORD;
-    return dice.chance(shape.aborts())
-        ? new Step.Abort(at, end)
-        : new Step.Commit(at, end, number, offset, length);
+        shape.rows().min() + random.fraction() * (shape.rows().max() - shape.rows().min());
+    double offset = random.fraction();
+    long end = lsn + LogStep.Commit.rows(offset, length) * bytesPerRow + LogStep.END_RECORD;
+    return random.chance(shape.aborts())
+        ? new LogStep.Abort(at, end)
+        : new LogStep.Commit(at, end, number, offset, length);
   }
 
-  private Step planBatch(int index, long at) {
+  private LogStep planBatch(int index, long at) {
     BatchRows batch = layout.batches().get(index);
     long from = streamed[index];
     if (from < batch.ownRows()) {
       long to = batch.chunkEnd(from);
-      return new Step.Chunk(at, lsn + (to - from) * bytesPerRow, index, from, to);
+      return new LogStep.Chunk(at, lsn + (to - from) * bytesPerRow, index, from, to);
     }
     Batch spec = batch.spec();
-    long end = lsn + spec.sharedRows() * bytesPerRow + Step.END_RECORD;
-    return new Step.BatchEnd(
+    long end = lsn + spec.sharedRows() * bytesPerRow + LogStep.END_RECORD;
+    return new LogStep.BatchEnd(
         at, end, index, spec.outcome() == Batch.Outcome.COMMIT ? spec.rows() : 0);
   }
 
   /** Integrates the rate, taken as constant within each millisecond, until one more is due. */
   private long arrivalAfter(long previous) {
     Rate rate = layout.workload().rate();
-    long draw = Dice.hash(layout.workload().seed(), number);
+    long draw = SeededRandom.hash(layout.workload().seed(), number);
     double owed = rate.even() ? 1 : GAPS[(int) draw & (GAPS.length - 1)];
     long now = previous;
     while (true) {

@@ -31,7 +31,7 @@ final class ShardComparison {
   private final Lsn end;
 
   ShardComparison(GeneratorSource source) {
-    tables = Layout.of(source.workload()).catalog().tables();
+    tables = WorkloadLayout.of(source.workload()).catalog().tables();
     reads = source.truth().everything();
     end = source.end();
   }
@@ -79,7 +79,7 @@ final class ShardComparison {
       stored =
           stored.replace(
               "public.\"" + table.name() + '"',
-              new tidemark.node.replica.layout.Layout(table).current());
+              new tidemark.node.replica.layout.TableLayout(table).current());
     }
     return stored;
   }

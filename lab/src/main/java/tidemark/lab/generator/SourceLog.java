@@ -17,7 +17,7 @@ final class SourceLog implements AutoCloseable {
 
   private final DataFolder folder;
   private final String identity;
-  private final Layout layout;
+  private final WorkloadLayout layout;
   private final Schedule head;
   private Timeline timeline;
   private long horizon;
@@ -29,7 +29,7 @@ final class SourceLog implements AutoCloseable {
   private SourceLog(DataFolder folder, Origin origin) {
     this.folder = folder;
     identity = origin.identity();
-    layout = Layout.of(origin.workload());
+    layout = WorkloadLayout.of(origin.workload());
     timeline = folder.read("timeline", Timeline.class).orElse(Timeline.NOT_STARTED);
     checkpoint =
         folder
@@ -63,7 +63,7 @@ final class SourceLog implements AutoCloseable {
     return identity;
   }
 
-  Layout layout() {
+  WorkloadLayout layout() {
     return layout;
   }
 

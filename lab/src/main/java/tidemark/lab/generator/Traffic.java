@@ -13,7 +13,7 @@ final class Traffic {
   /** For each table, the serials that exist: from {@code oldest} up to but without {@code next}. */
   record State(long[] oldest, long[] next) {}
 
-  private final Layout layout;
+  private final WorkloadLayout layout;
   private final double[] weightsUpTo;
   private final long[] oldest;
   private final long[] next;
@@ -25,7 +25,7 @@ final class Traffic {
   private Operation last;
   private boolean lastWasNewKey;
 
-  Traffic(Layout layout, State state) {
+  Traffic(WorkloadLayout layout, State state) {
     this.layout = layout;
     this.oldest = state.oldest().clone();
     this.next = state.next().clone();
@@ -38,7 +38,7 @@ final class Traffic {
     }
   }
 
-  static State start(Layout layout) {
+  static State start(WorkloadLayout layout) {
     long[] next = layout.keys().stream().mapToLong(keys -> keys.spec().expiring()).toArray();
     return new State(new long[next.length], next);
   }
@@ -47,44 +47,44 @@ final class Traffic {
     return new State(oldest.clone(), next.clone());
   }
 
-  void draw(Step.Commit commit, Changes changes) {
-    Dice dice = new Dice(layout.workload().seed() + 2, commit.number());
+  void draw(LogStep.Commit commit, Changes changes) {
+    SeededRandom random = new SeededRandom(layout.workload().seed() + 2, commit.number());
     int rows = (int) commit.committedRows();
-    int tables = chooseTables(dice, rows);
+    int tables = chooseTables(random, rows);
     double repeats = layout.workload().transactions().repeatedKeys();
     last = Operation.DELETE;
     for (int row = 0; row < rows; row++) {
-      int stamp = (int) dice.bits() >>> 1;
-      if (last != Operation.DELETE && dice.chance(repeats)) {
-        row += repeat(dice, row + 1 < rows, stamp, changes) - 1;
+      int stamp = (int) random.bits() >>> 1;
+      if (last != Operation.DELETE && random.chance(repeats)) {
+        row += repeat(random, row + 1 < rows, stamp, changes) - 1;
         continue;
       }
       lastTable =
           tables == 0
               ? tableAt((commit.offset() + row) / commit.length())
               : chosen[(int) ((long) row * tables / rows)];
-      pick(dice, commit.time());
+      pick(random, commit.time());
       int born = lastWasNewKey ? layout.keys().get(lastTable).stampOf(next[lastTable] - 1) : stamp;
       changes.change(lastTable, last, lastKey, born);
     }
   }
 
   /** Where the wish cannot be met, an insert stands in; or a delete, if all keys are in use. */
-  private void pick(Dice dice, long time) {
+  private void pick(SeededRandom random, long time) {
     Keyspace keyspace = layout.keys().get(lastTable);
     Keys keys = keyspace.spec();
     Mix mix = layout.rows().get(lastTable).spec().mix();
     long live = next[lastTable] - oldest[lastTable];
-    double draw = dice.fraction();
+    double draw = random.fraction();
     boolean full = live > 0 && live == keys.reuseAfter();
     if (draw < mix.update() && live + keys.preloaded() > 0) {
       last = Operation.UPDATE;
-      if (live > 0 && dice.chance(keys.recency())) {
-        lastKey = keyspace.keyOf(next[lastTable] - 1 - dice.below(Math.min(live, keys.recent())));
+      if (live > 0 && random.chance(keys.recency())) {
+        lastKey = keyspace.keyOf(next[lastTable] - 1 - random.below(Math.min(live, keys.recent())));
       } else if (keys.preloaded() == 0) {
-        lastKey = keyspace.keyOf(oldest[lastTable] + dice.below(live));
+        lastKey = keyspace.keyOf(oldest[lastTable] + random.below(live));
       } else {
-        lastKey = keyspace.drawPreloaded(dice, time);
+        lastKey = keyspace.drawPreloaded(random, time);
       }
     } else if (full || (draw < mix.update() + mix.delete() && live > 0)) {
       last = Operation.DELETE;
@@ -97,8 +97,8 @@ final class Traffic {
   }
 
   /** Changes the last key again, and returns how many rows that took. */
-  private int repeat(Dice dice, boolean roomForTwo, int stamp, Changes changes) {
-    boolean delete = dice.chance(0.3);
+  private int repeat(SeededRandom random, boolean roomForTwo, int stamp, Changes changes) {
+    boolean delete = random.chance(0.3);
     if (delete && lastWasNewKey) {
       next[lastTable]--;
       last = Operation.DELETE;
@@ -112,17 +112,17 @@ final class Traffic {
     return last == Operation.INSERT ? 2 : 1;
   }
 
-  private int chooseTables(Dice dice, int rows) {
+  private int chooseTables(SeededRandom random, int rows) {
     Span span = layout.workload().transactions().tables();
     if (span.max() == 0) {
       return 0;
     }
-    long drawn = (long) span.min() + dice.below((long) span.max() - (long) span.min() + 1);
+    long drawn = (long) span.min() + random.below((long) span.max() - (long) span.min() + 1);
     long wanted = Math.min(drawn, Math.min(rows, chosen.length));
     int count = 0;
     int misses = 0;
     while (count < wanted && misses < TRIES_FOR_ANOTHER_TABLE) {
-      chosen[count] = tableAt(dice.fraction());
+      chosen[count] = tableAt(random.fraction());
       int first = 0;
       while (chosen[first] != chosen[count]) {
         first++;

@@ -29,7 +29,7 @@ final class Walsender {
 
   private long keepaliveDue;
 
-  Walsender(SourceLog log, Cursor cursor, OutputStream socket, Optional<Sieve> sieve) {
+  Walsender(SourceLog log, Cursor cursor, OutputStream socket, Optional<PartitionRowFilter> sieve) {
     this.log = log;
     this.cursor = cursor;
     this.socket = socket;
@@ -57,24 +57,24 @@ final class Walsender {
       BatchRows batch = log.layout().batches().get(index);
       for (long from = 0; from < cursor.openRows(index); from = batch.chunkEnd(from)) {
         // Where these changes once lay is not kept. All that matters is that it is in the past.
-        messages.moveTo(Layout.FIRST_LSN);
+        messages.moveTo(WorkloadLayout.FIRST_LSN);
         sendChunk(index, from, batch.chunkEnd(from));
         flushIfFull();
       }
     }
   }
 
-  private void send(Step step, long scheduledMicros) {
+  private void send(LogStep step, long scheduledMicros) {
     messages.moveTo(cursor.lsn());
-    if (step instanceof Step.Commit commit) {
+    if (step instanceof LogStep.Commit commit) {
       int xid = FIRST_ORDINARY_XID + (int) (commit.number() % 2_000_000_000);
       messages.begin(xid, step.end(), scheduledMicros);
       cursor.take(messages);
       messages.commit(step.end(), scheduledMicros);
     } else {
-      if (step instanceof Step.Chunk chunk) {
+      if (step instanceof LogStep.Chunk chunk) {
         sendChunk(chunk.batch(), chunk.from(), chunk.to());
-      } else if (step instanceof Step.BatchEnd end) {
+      } else if (step instanceof LogStep.BatchEnd end) {
         sendEnd(end, scheduledMicros);
       }
       cursor.take(Changes.IGNORED);
@@ -96,7 +96,7 @@ final class Walsender {
     }
   }
 
-  private void sendEnd(Step.BatchEnd end, long scheduledMicros) {
+  private void sendEnd(LogStep.BatchEnd end, long scheduledMicros) {
     BatchRows batch = log.layout().batches().get(end.batch());
     if (batch.spec().sharedRows() > 0) {
       startChunk(end.batch(), batch.ownRows());

@@ -12,7 +12,7 @@ public final class GeneratorProcess implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final Scratch scratch;
-  private final Child process;
+  private final ChildProcess process;
   private final GeneratorSource source;
 
   private GeneratorProcess(Scratch scratch, Workload workload) {
@@ -22,7 +22,7 @@ public final class GeneratorProcess implements AutoCloseable {
     String address = "127.0.0.1:" + scratch.reservePorts();
     List<String> arguments = List.of("generator", "--data-dir=" + folder, "--listen=" + address);
     List<String> command = Jvm.command(List.of("-Xmx2g"), "tidemark.lab.Lab", arguments);
-    process = Child.start(scratch, "generator", command);
+    process = ChildProcess.start(scratch, "generator", command);
     Wait.until(PATIENCE, () -> !process.isAlive() || process.log().contains("generator://"));
     process.requireAlive();
     source = GeneratorSource.connect("generator://" + address);
@@ -43,7 +43,7 @@ public final class GeneratorProcess implements AutoCloseable {
     return source;
   }
 
-  public Child process() {
+  public ChildProcess process() {
     return process;
   }
 

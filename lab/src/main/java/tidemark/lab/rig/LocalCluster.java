@@ -21,7 +21,7 @@ import tidemark.node.Json;
 import tidemark.node.cli.Tidemark;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
-import tidemark.node.config.Member;
+import tidemark.node.config.NodeConfig;
 
 /** Tidemark on this machine, each node a process of its own with its own folder. */
 public final class LocalCluster implements AutoCloseable {
@@ -29,23 +29,23 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration COMMAND_PATIENCE = Duration.ofMinutes(2);
 
   private final Scratch scratch;
-  private final Shape shape;
+  private final ClusterShape shape;
   private final Optional<Path> launcher;
   private final List<Database> heads;
-  private final Map<String, Child> nodes = new LinkedHashMap<>();
+  private final Map<String, ChildProcess> nodes = new LinkedHashMap<>();
   private final Map<String, String> settings;
   private final Map<String, Map<String, String>> ownSettings;
   private final Map<String, Integer> pages = new HashMap<>();
   private final AtomicInteger commands = new AtomicInteger();
 
-  /** What a cluster is to be like. Unless told otherwise it is {@link Shape#SMALL}. */
+  /** What a cluster is to be like. Unless told otherwise it is {@link ClusterShape#SMALL}. */
   public static final class Builder {
     private final List<Database> heads;
     private final Map<String, String> settings = new LinkedHashMap<>();
     private final Map<String, String> mainClasses = new HashMap<>();
     private final Map<String, Map<String, String>> ownSettings = new HashMap<>();
     private final List<String> jvmOptions = new ArrayList<>();
-    private Shape shape = Shape.SMALL;
+    private ClusterShape shape = ClusterShape.SMALL;
     private Optional<Path> launcher = Optional.empty();
 
     private Builder(String sourceUri, List<Database> heads) {
@@ -59,7 +59,7 @@ public final class LocalCluster implements AutoCloseable {
       return this;
     }
 
-    public Builder shape(Shape shape) {
+    public Builder shape(ClusterShape shape) {
       this.shape = shape;
       return this;
     }
@@ -134,17 +134,17 @@ public final class LocalCluster implements AutoCloseable {
     launcher = wanted.launcher;
     heads = wanted.heads;
     ownSettings = wanted.ownSettings;
-    settings = shape.equals(Shape.RUN) ? new LinkedHashMap<>() : members();
+    settings = shape.equals(ClusterShape.RUN) ? new LinkedHashMap<>() : members();
     settings.putAll(wanted.settings);
     writeConfigFile();
     if (settings.containsKey("tls.dir")) {
-      Child.java(scratch, "certs", MAIN_CLASS, List.of("certs", "--config=" + configFile()))
+      ChildProcess.java(scratch, "certs", MAIN_CLASS, List.of("certs", "--config=" + configFile()))
           .awaitSuccess(COMMAND_PATIENCE);
     }
-    for (Shape.Node node : shape.nodes()) {
+    for (ClusterShape.Node node : shape.nodes()) {
       String mainClass = wanted.mainClasses.getOrDefault(node.name(), MAIN_CLASS);
       List<String> command = commandLine(wanted.jvmOptions, mainClass, arguments(node));
-      nodes.put(node.name(), Child.start(scratch, node.name(), command));
+      nodes.put(node.name(), ChildProcess.start(scratch, node.name(), command));
     }
   }
 
@@ -167,7 +167,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private Map<String, String> members() {
     Map<String, String> settings = new LinkedHashMap<>();
-    for (Shape.Node node : shape.nodes()) {
+    for (ClusterShape.Node node : shape.nodes()) {
       String prefix = "nodes." + node.name() + ".";
       settings.put(prefix + "host", "127.0.0.1");
       settings.put(prefix + "port", Integer.toString(scratch.reservePorts()));
@@ -177,8 +177,8 @@ public final class LocalCluster implements AutoCloseable {
     return settings;
   }
 
-  private List<String> arguments(Shape.Node node) {
-    if (shape.equals(Shape.RUN)) {
+  private List<String> arguments(ClusterShape.Node node) {
+    if (shape.equals(ClusterShape.RUN)) {
       return List.of(
           "run",
           "--config=" + configFile(),
@@ -190,12 +190,12 @@ public final class LocalCluster implements AutoCloseable {
         new ArrayList<>(
             List.of("node", "--config=" + configFile(node.name()), "--name=" + node.name()));
     if (node.roles().contains("gate")) {
-      arguments.add(1, listen(node, port + Member.PORTS));
+      arguments.add(1, listen(node, port + NodeConfig.PORTS));
     }
     return arguments;
   }
 
-  private String listen(Shape.Node node, int port) {
+  private String listen(ClusterShape.Node node, int port) {
     pages.put(node.name(), port);
     return "--listen=127.0.0.1:" + port;
   }
@@ -223,15 +223,15 @@ public final class LocalCluster implements AutoCloseable {
     return scratch.folder().resolve(node);
   }
 
-  public Child node(String name) {
+  public ChildProcess node(String name) {
     return Objects.requireNonNull(nodes.get(name), () -> name + " is none of " + nodes.keySet());
   }
 
-  public List<Child> nodes() {
+  public List<ChildProcess> nodes() {
     return List.copyOf(nodes.values());
   }
 
-  public List<Child> nodesWith(String role) {
+  public List<ChildProcess> nodesWith(String role) {
     return shape.nodes().stream()
         .filter(node -> node.roles().contains(role))
         .map(node -> node(node.name()))
@@ -239,11 +239,11 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** The cost so far. Nodes with the same roles are added up, under a name like "capture+gate". */
-  public Map<String, Usage> usageByRole() {
-    Map<String, Usage> usage = new LinkedHashMap<>();
-    for (Shape.Node node : shape.nodes()) {
-      String role = shape.equals(Shape.RUN) ? "run" : String.join("+", node.roles());
-      usage.merge(role, node(node.name()).usage(), Usage::plus);
+  public Map<String, ResourceUsage> usageByRole() {
+    Map<String, ResourceUsage> usage = new LinkedHashMap<>();
+    for (ClusterShape.Node node : shape.nodes()) {
+      String role = shape.equals(ClusterShape.RUN) ? "run" : String.join("+", node.roles());
+      usage.merge(role, node(node.name()).usage(), ResourceUsage::plus);
     }
     return usage;
   }
@@ -262,11 +262,11 @@ public final class LocalCluster implements AutoCloseable {
    * Waits until a new reader sees {@code lsn}. Fails at once if a node that is running now ends.
    */
   public void awaitLsn(Lsn lsn, Duration patience) {
-    List<Child> running = nodes().stream().filter(Child::isAlive).toList();
+    List<ChildProcess> running = nodes().stream().filter(ChildProcess::isAlive).toList();
     try (LsnWatch watch = new LsnWatch(heads)) {
       BooleanSupplier reached =
           () -> {
-            (running.isEmpty() ? nodes() : running).forEach(Child::requireAlive);
+            (running.isEmpty() ? nodes() : running).forEach(ChildProcess::requireAlive);
             return watch.sees(lsn) && consistentLsn().filter(seen -> seen.covers(lsn)).isPresent();
           };
       if (!Wait.until(patience, reached)) {
@@ -279,7 +279,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** The answer of {@code tidemark status --json}. */
   public JsonNode status() {
-    Child status = command("status", "--json");
+    ChildProcess status = command("status", "--json");
     status.awaitExit(COMMAND_PATIENCE);
     return status
         .log()
@@ -291,12 +291,14 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Starts one of Tidemark's commands, adding the option by which it finds this cluster. */
-  public Child command(String... arguments) {
+  public ChildProcess command(String... arguments) {
     List<String> all = new ArrayList<>(List.of(arguments));
     all.add(
-        shape.equals(Shape.RUN) ? "--data-dir=" + dataFolder("run") : "--config=" + configFile());
+        shape.equals(ClusterShape.RUN)
+            ? "--data-dir=" + dataFolder("run")
+            : "--config=" + configFile());
     String name = arguments[0] + "-" + commands.incrementAndGet();
-    return Child.start(scratch, name, commandLine(Jvm.shortLived(), MAIN_CLASS, all));
+    return ChildProcess.start(scratch, name, commandLine(Jvm.shortLived(), MAIN_CLASS, all));
   }
 
   /** The end of every node's log, to explain a failure. */

@@ -17,11 +17,11 @@ final class LsnWatch implements AutoCloseable {
   /** As long as the driver waits when it connects to a server that is frozen. */
   private static final int TIMEOUT_MILLIS = 5000;
 
-  private final List<Reconnecting> sessions;
+  private final List<ReconnectingConnection> sessions;
   private int questions;
 
   LsnWatch(List<Database> heads) {
-    sessions = heads.stream().map(head -> new Reconnecting(head::connect)).toList();
+    sessions = heads.stream().map(head -> new ReconnectingConnection(head::connect)).toList();
   }
 
   /** Whether the first head that answers has got there. */
@@ -36,7 +36,7 @@ final class LsnWatch implements AutoCloseable {
         .isPresent();
   }
 
-  private static Optional<Lsn> ask(Reconnecting session) {
+  private static Optional<Lsn> ask(ReconnectingConnection session) {
     try {
       Connection connection = session.get();
       connection.setNetworkTimeout(Runnable::run, TIMEOUT_MILLIS);
@@ -48,6 +48,6 @@ final class LsnWatch implements AutoCloseable {
 
   @Override
   public void close() {
-    sessions.forEach(Reconnecting::drop);
+    sessions.forEach(ReconnectingConnection::drop);
   }
 }

@@ -52,7 +52,7 @@ public final class Postgres implements AutoCloseable {
   }
 
   /** A fast shutdown, and an immediate one: unlike SIGKILL, it gives shared memory back. */
-  private static final Child.Signals SIGNALS = new Child.Signals("INT", "QUIT");
+  private static final ChildProcess.Signals SIGNALS = new ChildProcess.Signals("INT", "QUIT");
 
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Duration FLUSH_DELAY = Duration.ofMillis(100);
@@ -63,7 +63,7 @@ public final class Postgres implements AutoCloseable {
   private final Version version;
   private final Path binaries;
   private final Map<String, String> settings;
-  private final Child server;
+  private final ChildProcess server;
 
   private Postgres(
       Scratch scratch, Version version, Map<String, String> settings, Consumer<Postgres> fill) {
@@ -74,7 +74,7 @@ public final class Postgres implements AutoCloseable {
     this.settings = settings;
     fill.accept(this);
     List<String> command = List.of(binaries + "/postgres", "-D", dataFolder().toString());
-    server = new Child(scratch, "postgres", Host.unprivileged(command), SIGNALS);
+    server = new ChildProcess(scratch, "postgres", Host.unprivileged(command), SIGNALS);
     awaitStatus("ready");
   }
 
@@ -128,7 +128,8 @@ public final class Postgres implements AutoCloseable {
             "--encoding=UTF8",
             "--locale=C",
             "--no-sync");
-    new Child(scratch, "initdb", Host.unprivileged(command), new Child.Signals("INT", "TERM"))
+    new ChildProcess(
+            scratch, "initdb", Host.unprivileged(command), new ChildProcess.Signals("INT", "TERM"))
         .awaitSuccess(PATIENCE);
     configure(defaults());
     configure(settings);
@@ -214,7 +215,7 @@ public final class Postgres implements AutoCloseable {
     String script = "echo \"CREATE DATABASE $2\" | \"$0/postgres\" --single -D \"$1\" postgres";
     List<String> command =
         List.of("sh", "-c", script, binaries.toString(), dataFolder().toString(), database);
-    Child.start(scratch, "single", Host.unprivileged(command)).awaitSuccess(PATIENCE);
+    ChildProcess.start(scratch, "single", Host.unprivileged(command)).awaitSuccess(PATIENCE);
   }
 
   /** Has it sleep before each flush of its log, or no longer. */
@@ -277,7 +278,7 @@ public final class Postgres implements AutoCloseable {
   }
 
   /** The cost so far, with all backends. */
-  public Usage usage() {
+  public ResourceUsage usage() {
     return server.usage();
   }
 

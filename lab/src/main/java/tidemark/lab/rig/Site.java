@@ -22,7 +22,7 @@ public final class Site implements AutoCloseable {
   /**
    * How many servers there are. Without heads, it is one.
    *
-   * @param wired whether Tidemark reaches each through a {@link Wire}; readers never do
+   * @param wired whether Tidemark reaches each through a {@link CuttableProxy}; readers never do
    */
   public record Layout(int shards, int copies, int heads, boolean wired) {
     public static final Layout ONE_SERVER = new Layout(1, 1, 0, false);
@@ -47,7 +47,7 @@ public final class Site implements AutoCloseable {
   }
 
   /** A copy has the name that the status gives it, such as {@code main/0/1}. */
-  public record Server(String name, Postgres postgres, Optional<Wire> wire) {
+  public record Server(String name, Postgres postgres, Optional<CuttableProxy> wire) {
     public Database database() {
       return postgres.database(DATABASE);
     }
@@ -58,7 +58,7 @@ public final class Site implements AutoCloseable {
     }
 
     private String uriForNodes() {
-      return new Database(wire.map(Wire::port).orElse(postgres.port()), DATABASE).uri();
+      return new Database(wire.map(CuttableProxy::port).orElse(postgres.port()), DATABASE).uri();
     }
   }
 
@@ -103,7 +103,8 @@ public final class Site implements AutoCloseable {
     int copy = index - layout.heads();
     String place =
         copy < 0 ? "head/" + index : copy / layout.copies() + "/" + copy % layout.copies();
-    Optional<Wire> wire = layout.wired() ? Optional.of(new Wire(postgres::port)) : Optional.empty();
+    Optional<CuttableProxy> wire =
+        layout.wired() ? Optional.of(new CuttableProxy(postgres::port)) : Optional.empty();
     return new Server(name + "/" + place, postgres, wire);
   }
 
@@ -154,12 +155,14 @@ public final class Site implements AutoCloseable {
   }
 
   /** The cost so far, over all its servers. */
-  public Usage usage() {
-    return servers.stream().map(each -> each.postgres().usage()).reduce(Usage.NONE, Usage::plus);
+  public ResourceUsage usage() {
+    return servers.stream()
+        .map(each -> each.postgres().usage())
+        .reduce(ResourceUsage.NONE, ResourceUsage::plus);
   }
 
   private static void close(Server server) {
-    server.wire().ifPresent(Wire::close);
+    server.wire().ifPresent(CuttableProxy::close);
     server.postgres().close();
   }
 

@@ -45,7 +45,8 @@ public final class SmallDisk implements AutoCloseable {
 
   private void mount(long bytes) {
     List<String> command = List.of("sh", "-c", MOUNT, folder.toString(), Long.toString(bytes));
-    Child holder = new Child(scratch, "mount", command, new Child.Signals("TERM", "TERM"));
+    ChildProcess holder =
+        new ChildProcess(scratch, "mount", command, new ChildProcess.Signals("TERM", "TERM"));
     Wait.until(
         Duration.ofMinutes(1), () -> !holder.isAlive() || holder.log().contains("mounted\n"));
   }

@@ -16,7 +16,7 @@ record BankSource(Postgres server, Bank loaded, Bank busy) implements Source {
   /** The rest of a {@code SELECT} from Tidemark's slot. */
   static final String SLOT = " FROM pg_replication_slots WHERE slot_name NOT LIKE 'bank_truth%'";
 
-  static BankSource open(Postgres server, Needs needs, long seed) {
+  static BankSource open(Postgres server, ScenarioRequirements needs, long seed) {
     BankLoad load = BankLoad.of(seed, needs.scale.accounts(), BankLoad.Keys.SKEWED, needs.rate);
     Database database = server.createDatabase("bank");
     Bank bank =
@@ -61,8 +61,8 @@ record BankSource(Postgres server, Bank loaded, Bank busy) implements Source {
   }
 
   @Override
-  public Victim victim() {
-    return Victim.of("source", server);
+  public FaultTarget victim() {
+    return FaultTarget.of("source", server);
   }
 
   @Override

@@ -8,9 +8,9 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tidemark.lab.checker.LagReport;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.ReplicaLock;
-import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Wait;
 import tidemark.lab.workload.Batch;
 import tidemark.node.config.Quantity;
@@ -21,12 +21,13 @@ final class Batches {
   private Batches() {}
 
   static List<Variant> variants() {
-    UnaryOperator<Needs> apart =
+    UnaryOperator<ScenarioRequirements> apart =
         needs ->
             nightly(needs)
                 .shape(
                     needs.scale.pick(
-                        Shape.FULL, Shape.parse("coordination+queue+gate,capture,apply")));
+                        ClusterShape.FULL,
+                        ClusterShape.parse("coordination+queue+gate,capture,apply")));
     return List.of(
         new Variant("commit", Batches::nightly, Batches::commit),
         new Variant("kill-capture", apart, run -> kill(run, Batches::capture)),
@@ -36,11 +37,11 @@ final class Batches {
         new Variant("leftovers", Batches::threeAtOnce, Batches::leftovers));
   }
 
-  static Needs nightly(Needs needs) {
+  static ScenarioRequirements nightly(ScenarioRequirements needs) {
     return needs.batches(needs.scale.batch());
   }
 
-  private static Needs threeAtOnce(Needs needs) {
+  private static ScenarioRequirements threeAtOnce(ScenarioRequirements needs) {
     Scale scale = needs.scale;
     long rows = scale.pick(5_000_000, 300_000);
     long fewer = scale.pick(1_000_000, 300_000);
@@ -50,8 +51,8 @@ final class Batches {
         scale.batch(fewer, 0, scale.pick(10, 3), Batch.Outcome.ABORT));
   }
 
-  private static void commit(Run run) {
-    Sheet sheet = run.sheet();
+  private static void commit(ScenarioRun run) {
+    FindingSheet findings = run.sheet();
     double opened = run.scale().batch().at() - (double) run.scale().warmUp().toSeconds();
     awaitMidStream(run, () -> {});
     long staged = 0;
@@ -65,29 +66,29 @@ final class Batches {
     double committed = run.event("the batch commits");
     String largestChunk =
         run.scene().replica().value("SELECT max(octet_length(changes)) FROM tidemark_data.stage");
-    sheet.promise("it is streamed before its commit", staged > 0, Quantity.showBytes(staged));
+    findings.promise("it is streamed before its commit", staged > 0, Quantity.showBytes(staged));
     if (!largestChunk.isEmpty()) {
-      sheet.figure("its largest chunk", Long.parseLong(largestChunk) / 1e3, "kB");
+      findings.figure("its largest chunk", Long.parseLong(largestChunk) / 1e3, "kB");
     }
     run.awaitLsn(run.awaitBatchEnd(0));
-    sheet.figure("it is visible after", run.event("the batch is visible") - committed, "s");
-    sheet.figure("lag is under 1 s again after", run.recover(committed), "s");
-    sheet.figure("it was open for", committed - opened, "s");
+    findings.figure("it is visible after", run.event("the batch is visible") - committed, "s");
+    findings.figure("lag is under 1 s again after", run.recover(committed), "s");
+    findings.figure("it was open for", committed - opened, "s");
     double whileOpen = run.worstP99Between(opened, committed - 0.5);
-    sheet.atMost("worst second's p99 while it is open", whileOpen, 250, "ms");
+    findings.atMost("worst second's p99 while it is open", whileOpen, 250, "ms");
     double worst =
         run.lagBetween(committed - 1.5, run.now()).stream()
             .mapToDouble(LagReport.Second::maxMs)
             .max()
             .orElse(0);
-    sheet.atMost("worst lag after its commit", worst / 1000, 10, "s");
+    findings.atMost("worst lag after its commit", worst / 1000, 10, "s");
   }
 
   /**
    * If a slow machine is not done in time, the load stops, which keeps the batch open. That is seen
    * to on a thread of its own, since there each look at the replica can take seconds.
    */
-  private static void awaitMidStream(Run run, Runnable whileOpen) {
+  private static void awaitMidStream(ScenarioRun run, Runnable whileOpen) {
     Batch batch = run.scale().batch();
     double late = batch.at() + 0.6 * batch.open() - (double) run.scale().warmUp().toSeconds();
     CompletableFuture<Boolean> isLate = new CompletableFuture<>();
@@ -113,10 +114,10 @@ final class Batches {
     }
   }
 
-  private static void killInMidStream(Run run, Victim victim) {
+  private static void killInMidStream(ScenarioRun run, FaultTarget target) {
     long staged = run.scene().stagedBytes();
-    victim.kill().run();
-    run.event("kill -9 of " + victim.name() + ", in mid-stream");
+    target.kill().run();
+    run.event("kill -9 of " + target.name() + ", in mid-stream");
     run.sheet()
         .proof(
             "the first kill fell in mid-stream",
@@ -124,38 +125,38 @@ final class Batches {
             Quantity.showBytes(staged) + " were staged");
   }
 
-  private static Victim capture(Run run) {
-    return Victim.of(run.scene().cluster().node(run.status().capture()));
+  private static FaultTarget capture(ScenarioRun run) {
+    return FaultTarget.of(run.scene().cluster().node(run.status().capture()));
   }
 
   /** The node that applies the batch's first channel. */
-  private static Victim worker(Run run) {
+  private static FaultTarget worker(ScenarioRun run) {
     Status status = run.awaitStatus("a placement", s -> s.channels().get(0).node() != null);
-    return Victim.of(run.scene().cluster().node(status.channels().get(0).node()));
+    return FaultTarget.of(run.scene().cluster().node(status.channels().get(0).node()));
   }
 
-  private static void kill(Run run, Function<Run, Victim> choice) {
+  private static void kill(ScenarioRun run, Function<ScenarioRun, FaultTarget> choice) {
     Database replica = run.scene().replica();
     long lastRow = Long.parseLong(replica.value("SELECT max(id) FROM statements"));
-    Victim first = choice.apply(run);
+    FaultTarget first = choice.apply(run);
     awaitMidStream(run, () -> killInMidStream(run, first));
     first.start().run();
-    Victim victim;
+    FaultTarget target;
     // With its last row locked, the batch cannot be finished between the look and the kill.
     try (ReplicaLock unused = ReplicaLock.onRow(run.scene().replica(), "statements", lastRow)) {
       run.await("the batch's end", () -> !run.source().isBatchPending(0));
       run.event("the batch commits");
       run.await("the batch to be half applied", () -> rowsUnderWay(replica) > 0);
-      victim = choice.apply(run);
+      target = choice.apply(run);
       long applied = rowsUnderWay(replica);
-      victim.kill().run();
-      run.event("kill -9 of " + victim.name() + ", in mid-apply");
+      target.kill().run();
+      run.event("kill -9 of " + target.name() + ", in mid-apply");
       boolean unseen = !run.consistent().covers(run.awaitBatchEnd(0));
       run.sheet()
           .proof("the second fell in mid-apply", applied > 0 && unseen, applied + " rows in");
     }
     double killed = run.now();
-    victim.start().run();
+    target.start().run();
     run.sheet().figure("lag is under 1 s again after", run.recover(killed), "s");
   }
 
@@ -163,7 +164,7 @@ final class Batches {
     return Long.parseLong(replica.value("SELECT sum(ordinal) FROM tidemark.progress"));
   }
 
-  private static void leftovers(Run run) {
+  private static void leftovers(ScenarioRun run) {
     Database replica = run.scene().replica();
     long streams = 0;
     while (IntStream.range(0, 3).anyMatch(run.source()::isBatchPending)) {

@@ -3,7 +3,7 @@ package tidemark.lab.scenario;
 import java.util.ArrayList;
 import java.util.List;
 import tidemark.core.log.Lsn;
-import tidemark.node.config.Member;
+import tidemark.node.config.NodeConfig;
 
 /** Faults of several machines at once. */
 final class Blackout {
@@ -11,14 +11,14 @@ final class Blackout {
 
   private Blackout() {}
 
-  static void play(Run run) {
-    List<Machine> servers = new Nodes(run, Member.Role.COORDINATION).machines();
-    Episode.measure(
+  static void play(ScenarioRun run) {
+    List<Machine> servers = new Nodes(run, NodeConfig.Role.COORDINATION).machines();
+    FaultEpisode.measure(
         run,
         "coordination-pause",
         LAG_GOAL_SECONDS,
         () -> servers.forEach(each -> pause(run, List.of(each))));
-    Episode.measure(
+    FaultEpisode.measure(
         run, "coordination-quorum", LAG_GOAL_SECONDS, () -> pause(run, servers.subList(0, 2)));
     loseGateAndHead(run);
     loseEverything(run);
@@ -28,7 +28,7 @@ final class Blackout {
    * Called for each server in turn, which is sure to hit ZooKeeper's leader and every client's
    * server.
    */
-  private static void pause(Run run, List<Machine> servers) {
+  private static void pause(ScenarioRun run, List<Machine> servers) {
     double since = run.event("pause " + servers.stream().map(Machine::name).toList());
     servers.forEach(Fault.PAUSE::strike);
     run.hold(since, run.scale().outage().multipliedBy(servers.size()));
@@ -36,17 +36,19 @@ final class Blackout {
     run.awaitLsn(run.source().end());
   }
 
-  private static void loseGateAndHead(Run run) {
-    List<Crew> crews = List.of(new Nodes(run, Member.Role.GATE), new SiteHeads(run));
+  private static void loseGateAndHead(ScenarioRun run) {
+    List<RoleMachines> crews = List.of(new Nodes(run, NodeConfig.Role.GATE), new SiteHeads(run));
     List<Machine> lost = new ArrayList<>();
-    for (Crew crew : crews) {
+    for (RoleMachines machines : crews) {
       run.await(
           "one to be at work",
-          () -> lost.addAll(crew.machines().stream().filter(crew::isAtWork).limit(1).toList()));
+          () ->
+              lost.addAll(
+                  machines.machines().stream().filter(machines::isAtWork).limit(1).toList()));
     }
     // With a copy away too, the next head must wait for the old one's lease.
     lost.add(new Copies(run, 0).machines().get(0));
-    Episode.measure(
+    FaultEpisode.measure(
         run,
         "gate-and-head",
         5,
@@ -60,7 +62,7 @@ final class Blackout {
         });
   }
 
-  private static void loseEverything(Run run) {
+  private static void loseEverything(ScenarioRun run) {
     List<Machine> all = new ArrayList<>();
     run.scene().cluster().nodes().forEach(node -> all.add(Machine.of(run, node)));
     run.scene().site().servers().forEach(server -> all.add(Machine.of(server)));

@@ -6,7 +6,7 @@ import tidemark.core.log.Lsn;
 import tidemark.node.monitor.Status;
 
 /** The copies of one shard, as the status describes them. */
-record Copies(Run run, int shard) implements Crew {
+record Copies(ScenarioRun run, int shard) implements RoleMachines {
   @Override
   public List<Machine> machines() {
     return run.scene().site().copiesOf(shard).stream().map(Machine::of).toList();

@@ -15,8 +15,8 @@ import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import tidemark.core.ProblemException;
-import tidemark.lab.rig.Child;
-import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Wait;
 import tidemark.node.monitor.Status;
 
@@ -28,7 +28,7 @@ final class Crash {
     PAUSE
   }
 
-  private record Blow(Harm fault, Victim victim) {
+  private record Blow(Harm fault, FaultTarget victim) {
     void strike() {
       switch (fault) {
         case KILL -> victim.kill().run();
@@ -57,20 +57,20 @@ final class Crash {
             "zombies", standby("coordination+queue+gate,2xcapture,2xapply"), Crash::zombies));
   }
 
-  private static UnaryOperator<Needs> standby(String small) {
-    return needs -> needs.shape(needs.scale.pick(Shape.STANDBY, Shape.parse(small)));
+  private static UnaryOperator<ScenarioRequirements> standby(String small) {
+    return needs -> needs.shape(needs.scale.pick(ClusterShape.STANDBY, ClusterShape.parse(small)));
   }
 
   /** Every victim suffers every fault, in an order and in company that the seed decides. */
-  private static void atRandom(Run run) {
+  private static void atRandom(ScenarioRun run) {
     Random random = new Random(run.seed());
-    List<Victim> victims = new ArrayList<>();
-    run.scene().cluster().nodes().forEach(node -> victims.add(Victim.of(node)));
+    List<FaultTarget> victims = new ArrayList<>();
+    run.scene().cluster().nodes().forEach(node -> victims.add(FaultTarget.of(node)));
     victims.add(run.source().victim());
     victims.add(run.scene().replicaAsVictim());
     List<Blow> deck = new ArrayList<>();
     for (Harm fault : Harm.values()) {
-      victims.forEach(victim -> deck.add(new Blow(fault, victim)));
+      victims.forEach(target -> deck.add(new Blow(fault, target)));
     }
     Collections.shuffle(deck, random);
     int blows = deck.size();
@@ -114,9 +114,9 @@ final class Crash {
     };
   }
 
-  private static void allAtOnce(Run run, Harm fault, List<Victim> victims) {
+  private static void allAtOnce(ScenarioRun run, Harm fault, List<FaultTarget> victims) {
     String name = fault.name().toLowerCase(Locale.ROOT) + " of everything";
-    List<Blow> blows = victims.stream().map(victim -> new Blow(fault, victim)).toList();
+    List<Blow> blows = victims.stream().map(target -> new Blow(fault, target)).toList();
     together(blows.stream().<Runnable>map(blow -> blow::strike).toList());
     run.hold(run.event(name), Duration.ofSeconds(fault == Harm.PAUSE ? 5 : 1));
     double back = run.event("everything returns");
@@ -140,13 +140,13 @@ final class Crash {
   }
 
   /** Returns the seconds until readers saw all that the source has now. */
-  private static double awaitProgress(Run run) {
+  private static double awaitProgress(ScenarioRun run) {
     double since = run.now();
     run.awaitLsn(run.source().end());
     return run.now() - since;
   }
 
-  private static void zombies(Run run) {
+  private static void zombies(ScenarioRun run) {
     Status both =
         run.awaitStatus(
             "both apply nodes to have channels", status -> Nodes.workers(status).size() == 2);
@@ -157,7 +157,7 @@ final class Crash {
         status -> !Nodes.workers(status).isEmpty() && !Nodes.workers(status).contains(worker),
         status -> Nodes.workers(status).contains(worker));
     String capture = run.status().capture();
-    Child node = run.scene().cluster().node(capture);
+    ChildProcess node = run.scene().cluster().node(capture);
     int logged = node.log().length();
     zombie(
         run,
@@ -172,29 +172,30 @@ final class Crash {
    * It freezes in the middle of its work, and wakes when all is still, so any change would show.
    */
   private static void zombie(
-      Run run, String name, Predicate<Status> isReplaced, Predicate<Status> hasNoticed) {
-    Child node = run.scene().cluster().node(name);
-    Sheet sheet = run.sheet();
+      ScenarioRun run, String name, Predicate<Status> isReplaced, Predicate<Status> hasNoticed) {
+    ChildProcess node = run.scene().cluster().node(name);
+    FindingSheet findings = run.sheet();
     node.pause();
     double paused = run.event("pause " + name);
     run.awaitStatus(name + " to be replaced", isReplaced);
     double replaced = run.event(name + " is replaced");
-    sheet.shown(name + " was replaced while paused", "after %.1f s".formatted(replaced - paused));
-    sheet.figure(name + ": lag is under 1 s again after", run.recover(paused), "s");
+    findings.shown(
+        name + " was replaced while paused", "after %.1f s".formatted(replaced - paused));
+    findings.figure(name + ": lag is under 1 s again after", run.recover(paused), "s");
     run.awaitLsn(run.source().loaded().stopLoad());
-    sheet.kept(name + " blocks no one", "");
+    findings.kept(name + " blocks no one", "");
     String before = appliedPositions(run);
     node.resume();
     double woken = run.event(name + " wakes");
     run.awaitStatus(name + " to learn of its fate", hasNoticed);
     run.hold(woken, Duration.ofSeconds(3));
-    sheet.promise(name + " changes nothing", appliedPositions(run).equals(before), "");
+    findings.promise(name + " changes nothing", appliedPositions(run).equals(before), "");
     run.source().startLoad();
     run.hold(run.event("the load goes on"), Duration.ofSeconds(1));
     run.recover(woken);
   }
 
-  private static String appliedPositions(Run run) {
+  private static String appliedPositions(ScenarioRun run) {
     String sql = "SELECT applied_lsn, ordinal FROM tidemark_data.channel ORDER BY channel";
     return run.scene().replica().rows(sql).toString();
   }

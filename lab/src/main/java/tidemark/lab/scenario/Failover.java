@@ -18,10 +18,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
-import tidemark.node.config.Member;
+import tidemark.node.config.NodeConfig;
 
 /** No single machine matters: each role suffers each fault, on a site with shards and copies. */
 final class Failover {
@@ -112,8 +112,8 @@ final class Failover {
   }
 
   private static Variant blackout() {
-    Shape small = Shape.parse("3xcoordination,queue+capture+apply,2xgate");
-    Shape full = Shape.parse("3xcoordination,3xqueue,2xcapture,2xgate,2xapply");
+    ClusterShape small = ClusterShape.parse("3xcoordination,queue+capture+apply,2xgate");
+    ClusterShape full = ClusterShape.parse("3xcoordination,3xqueue,2xcapture,2xgate,2xapply");
     return new Variant(
         "blackout",
         needs -> prepare(needs, Role.GATE, List.of()).shape(needs.scale.pick(full, small)),
@@ -131,9 +131,9 @@ final class Failover {
    * Two queue nodes acknowledge frames while the third is dead. Then one forgets them and the other
    * is cut off, so a new capture can ask only two nodes that both deny them.
    */
-  private static void lastWitness(Run run) {
-    Crew queues = new Nodes(run, Member.Role.QUEUE);
-    List<Machine> captures = new Nodes(run, Member.Role.CAPTURE).machines();
+  private static void lastWitness(ScenarioRun run) {
+    RoleMachines queues = new Nodes(run, NodeConfig.Role.QUEUE);
+    List<Machine> captures = new Nodes(run, NodeConfig.Role.CAPTURE).machines();
     Machine absent = queues.machines().get(0);
     Machine forgetful = queues.machines().get(1);
     Machine witness = queues.machines().get(2);
@@ -170,11 +170,12 @@ final class Failover {
         run -> faults.forEach(fault -> play(run, role, fault)));
   }
 
-  private static Needs prepare(Needs needs, Role role, List<Fault> faults) {
+  private static ScenarioRequirements prepare(
+      ScenarioRequirements needs, Role role, List<Fault> faults) {
     Scale scale = needs.scale;
     Site.Layout layout = Site.Layout.of(scale.pick(3, 2), 2);
     boolean cuts = faults.stream().anyMatch(Fault::isCut);
-    needs.shape(scale.pick(Shape.STANDBY, Shape.parse(role.smallShape))).site(layout);
+    needs.shape(scale.pick(ClusterShape.STANDBY, ClusterShape.parse(role.smallShape))).site(layout);
     if (faults.contains(GIVEN_UP)) {
       needs.set("apply.give-up", 2 * scale.outage().toSeconds() + "s");
       // Frames are trimmed a ledger at a time.
@@ -187,25 +188,26 @@ final class Failover {
       case SITE ->
           needs
               .secondSite(Site.Layout.ONE_SERVER.withWires())
-              .set("nodes." + scale.pick("apply2", "apply1") + ".site", Scene.SECOND_SITE);
+              .set(
+                  "nodes." + scale.pick("apply2", "apply1") + ".site", ScenarioServers.SECOND_SITE);
     };
   }
 
-  private static void play(Run run, Role role, Fault fault) {
+  private static void play(ScenarioRun run, Role role, Fault fault) {
     String name = role + "-" + fault;
     if (role == Role.SITE) {
       new SecondSite(run, name, fault).play(role.lagGoalSeconds);
     } else {
-      new Episode(run, name, crew(run, role), fault).play(role.lagGoalSeconds);
+      new FaultEpisode(run, name, crew(run, role), fault).play(role.lagGoalSeconds);
     }
   }
 
-  private static Crew crew(Run run, Role role) {
+  private static RoleMachines crew(ScenarioRun run, Role role) {
     int shards = run.scene().site().layout().shards();
     return switch (role) {
       case COPY -> new Copies(run, Math.floorMod(run.seed(), shards));
       case HEAD, SITE -> new SiteHeads(run);
-      case QUEUE, CAPTURE, GATE, APPLY -> new Nodes(run, Member.Role.valueOf(role.name()));
+      case QUEUE, CAPTURE, GATE, APPLY -> new Nodes(run, NodeConfig.Role.valueOf(role.name()));
     };
   }
 }

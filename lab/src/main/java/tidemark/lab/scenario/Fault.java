@@ -1,8 +1,8 @@
 package tidemark.lab.scenario;
 
 import java.util.Locale;
+import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Wire;
 
 /** What befalls a machine in {@link Failover}, and how it returns. */
 enum Fault {
@@ -31,15 +31,16 @@ enum Fault {
     switch (this) {
       case KILL, GIVEN_UP -> machine.victim().kill().run();
       case PAUSE -> machine.victim().freezer().pause().run();
-      case CUT -> machine.cables().set(Wire.Cut.EVERYONE);
+      case CUT -> machine.cables().set(CuttableProxy.Cut.EVERYONE);
       case ONE_WAY -> machine.cables().mute();
-      case HALF_CUT -> machine.cables().set(Wire.Cut.NODES);
-      case HEAD_CUT -> machine.cables().set(Wire.Cut.HEADS);
+      case HALF_CUT -> machine.cables().set(CuttableProxy.Cut.NODES);
+      case HEAD_CUT -> machine.cables().set(CuttableProxy.Cut.HEADS);
       case SLOW_DISK ->
           machine
               .server()
               .ifPresentOrElse(
-                  server -> server.delayFlushes(true), () -> machine.cables().set(Wire.Cut.SLOW));
+                  server -> server.delayFlushes(true),
+                  () -> machine.cables().set(CuttableProxy.Cut.SLOW));
       case FULL_DISK -> machine.server().orElseThrow().failWrites();
       case OLD_DISK -> {
         machine.halt();
@@ -56,10 +57,10 @@ enum Fault {
   void undo(Machine machine) {
     switch (this) {
       case PAUSE -> machine.victim().freezer().resume().run();
-      case CUT, ONE_WAY, HALF_CUT, HEAD_CUT -> machine.cables().set(Wire.Cut.NONE);
+      case CUT, ONE_WAY, HALF_CUT, HEAD_CUT -> machine.cables().set(CuttableProxy.Cut.NONE);
       case SLOW_DISK -> {
         machine.server().ifPresent(server -> server.delayFlushes(false));
-        machine.cables().set(Wire.Cut.NONE);
+        machine.cables().set(CuttableProxy.Cut.NONE);
       }
       case FULL_DISK -> machine.server().ifPresent(Postgres::restart);
       case KILL, GIVEN_UP, OLD_DISK, EMPTY_DISK, ROLLING -> machine.victim().start().run();

@@ -10,7 +10,7 @@ import tidemark.lab.workload.Workload;
 
 /** The generator. It has one database only, so being busy elsewhere is aborting everything. */
 record GeneratedSource(GeneratorProcess generator) implements Source {
-  static GeneratedSource open(Needs needs, long seed) {
+  static GeneratedSource open(ScenarioRequirements needs, long seed) {
     Workload bank =
         Workload.load(needs.hasStatements ? "batch" : "bank")
             .withSize(needs.scale.accounts() / 1e6)
@@ -65,8 +65,8 @@ record GeneratedSource(GeneratorProcess generator) implements Source {
   }
 
   @Override
-  public Victim victim() {
-    return Victim.of(generator.process());
+  public FaultTarget victim() {
+    return FaultTarget.of(generator.process());
   }
 
   @Override

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.LoadedSource;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.ReplicaLock;
-import tidemark.lab.rig.Shape;
 
 /** With a skew set, no channel applies further than that ahead of the slowest. */
 final class InStep {
@@ -36,7 +36,8 @@ final class InStep {
             needs ->
                 needs.shape(
                     needs.scale.pick(
-                        Shape.FULL, Shape.parse("coordination+queue+capture+apply,gate"))),
+                        ClusterShape.FULL,
+                        ClusterShape.parse("coordination+queue+capture+apply,gate"))),
             InStep::catchUp));
   }
 
@@ -45,14 +46,14 @@ final class InStep {
     return scale.pick(16 << 20, 128 << 10);
   }
 
-  private static void keepInStep(Run run, SkewGauge.Measure measure, long skew) {
+  private static void keepInStep(ScenarioRun run, SkewGauge.Measure measure, long skew) {
     try (SkewGauge gauge = new SkewGauge(run.scene().replica(), measure)) {
       run.await("the batch's end", () -> !run.source().isBatchPending(0));
       double committed = run.event("the batch commits");
       run.awaitLsn(run.awaitBatchEnd(0));
       run.sheet().figure("batch: lag is under 1 s again after", run.recover(committed), "s");
       stallAndRestart(run, measure, skew);
-      Victim replica = run.scene().replicaAsVictim();
+      FaultTarget replica = run.scene().replicaAsVictim();
       replica.kill().run();
       double killed = run.event("kill -9 of the replica");
       replica.start().run();
@@ -69,7 +70,7 @@ final class InStep {
   }
 
   /** Workers and gate restart while the others stand at the limit, with much more in the queues. */
-  private static void stallAndRestart(Run run, SkewGauge.Measure measure, long skew) {
+  private static void stallAndRestart(ScenarioRun run, SkewGauge.Measure measure, long skew) {
     LocalCluster cluster = run.scene().cluster();
     long account = run.source().hottestAccount();
     try (ReplicaLock lock = ReplicaLock.onRow(run.scene().replica(), "accounts", account);
@@ -80,14 +81,14 @@ final class InStep {
       run.await("the other channels to run ahead", () -> 2 * gauge.widest() >= skew);
       run.sheet().shown("the stall used the skew", gauge.widest() + " " + measure.unit());
       run.hold(began, run.scale().stall().dividedBy(2));
-      List<Victim> victims =
+      List<FaultTarget> victims =
           Stream.concat(cluster.nodesWith("gate").stream(), cluster.nodesWith("apply").stream())
               .distinct()
-              .map(Victim::of)
+              .map(FaultTarget::of)
               .toList();
-      victims.forEach(victim -> victim.kill().run());
-      run.event("kill -9 of " + victims.stream().map(Victim::name).toList());
-      victims.forEach(victim -> victim.start().run());
+      victims.forEach(target -> target.kill().run());
+      run.event("kill -9 of " + victims.stream().map(FaultTarget::name).toList());
+      victims.forEach(target -> target.start().run());
       run.awaitStatus(
           "the new workers to meet the lock",
           status -> String.valueOf(status.waitingFor()).contains("pid " + lock.pid()));
@@ -98,7 +99,7 @@ final class InStep {
     run.sheet().figure("stall: lag is under 1 s again after", run.recover(released), "s");
   }
 
-  private static void catchUp(Run run) {
+  private static void catchUp(ScenarioRun run) {
     double free = drain(run, "with no skew", () -> {});
     run.scene().cluster().set("apply.skew", "1s");
     try (SkewGauge gauge = new SkewGauge(run.scene().replica(), SkewGauge.Measure.TIME)) {
@@ -117,9 +118,9 @@ final class InStep {
    * Returns rows a second. The backlog builds up in real time, since one that is made at once spans
    * no source time; and behind a stopped gate, which leaves the workers warm and reads the skew.
    */
-  private static double drain(Run run, String how, Runnable alsoOnceDown) {
+  private static double drain(ScenarioRun run, String how, Runnable alsoOnceDown) {
     LoadedSource source = run.source().loaded();
-    Victim gate = Victim.of(run.scene().cluster().nodesWith("gate").get(0));
+    FaultTarget gate = FaultTarget.of(run.scene().cluster().nodesWith("gate").get(0));
     gate.kill().run();
 
     alsoOnceDown.run();

@@ -1,7 +1,7 @@
 package tidemark.lab.scenario;
 
 import java.util.Optional;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
@@ -12,25 +12,30 @@ import tidemark.lab.rig.Site;
  * @param server empty for a node
  * @param wipe gives it the disk of a new machine
  */
-record Machine(Victim victim, Disk disk, Cables cables, Optional<Postgres> server, Runnable wipe) {
-  static Machine of(Run run, Child node) {
-    Victim plain = Victim.of(node);
-    Victim victim =
-        new Victim(
+record Machine(
+    FaultTarget victim,
+    Disk disk,
+    MachineProxies cables,
+    Optional<Postgres> server,
+    Runnable wipe) {
+  static Machine of(ScenarioRun run, ChildProcess node) {
+    FaultTarget plain = FaultTarget.of(node);
+    FaultTarget target =
+        new FaultTarget(
             node.name(),
             () -> run.takeDown(node, plain.kill()),
             () -> run.takeDown(node, plain.stop()),
             () -> run.bringUp(node),
             plain.freezer());
     Disk disk = new Disk(run.scene().cluster().dataFolder(node.name()));
-    return new Machine(victim, disk, run.scene().cables(node), Optional.empty(), disk::erase);
+    return new Machine(target, disk, run.scene().cables(node), Optional.empty(), disk::erase);
   }
 
   static Machine of(Site.Server server) {
     return new Machine(
-        Victim.of(server.name(), server.postgres()),
+        FaultTarget.of(server.name(), server.postgres()),
         new Disk(server.postgres().dataFolder()),
-        Cables.of(server.wire()),
+        MachineProxies.of(server.wire()),
         Optional.of(server.postgres()),
         server::wipe);
   }

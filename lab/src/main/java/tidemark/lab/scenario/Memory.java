@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.LocalCluster;
 
 /** The most memory that each node has needed, over its restarts. */
@@ -39,7 +39,7 @@ final class Memory {
         .toList();
   }
 
-  private long heapMb(Child node) {
+  private long heapMb(ChildProcess node) {
     return nodesByPid.entrySet().stream()
         .filter(process -> process.getValue().equals(node.name()))
         .map(process -> read(node.logFile().resolveSibling("gc-" + process.getKey() + ".log")))

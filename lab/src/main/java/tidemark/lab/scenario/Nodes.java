@@ -11,12 +11,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import tidemark.node.config.Member;
+import tidemark.node.config.NodeConfig;
 import tidemark.node.monitor.Status;
 import tidemark.node.monitor.StatusClient;
 
 /** Tidemark's nodes of one role. */
-record Nodes(Run run, Member.Role role) implements Crew {
+record Nodes(ScenarioRun run, NodeConfig.Role role) implements RoleMachines {
   private static final int CONNECT_MILLIS = 500;
   private static final Pattern PLACED =
       Pattern.compile("channels of (\\S+) are applied by \\[(.*)]");
@@ -31,7 +31,7 @@ record Nodes(Run run, Member.Role role) implements Crew {
   @Override
   public boolean isAtWork(Machine machine) {
     String name = machine.name();
-    Member member = run.scene().member(name);
+    NodeConfig member = run.scene().member(name);
     return switch (role) {
       case COORDINATION, QUEUE -> listens(member.queuePort());
       case CAPTURE -> statusSays(status -> name.equals(status.capture()));
@@ -42,7 +42,8 @@ record Nodes(Run run, Member.Role role) implements Crew {
 
   @Override
   public boolean isReplaced(Machine machine) {
-    return Crew.super.isReplaced(machine) && !(role == Member.Role.APPLY && isPlaced(machine));
+    return RoleMachines.super.isReplaced(machine)
+        && !(role == NodeConfig.Role.APPLY && isPlaced(machine));
   }
 
   /** A spare capture or gate shows nothing of itself, and is put to the test when it is needed. */
@@ -84,7 +85,7 @@ record Nodes(Run run, Member.Role role) implements Crew {
         .toList();
   }
 
-  private boolean tellsTheStatus(Member gate) {
+  private boolean tellsTheStatus(NodeConfig gate) {
     try {
       StatusClient.ask(run.scene().cluster().config(), gate);
       return true;

@@ -20,7 +20,7 @@ final class Quiet {
   static List<Variant> variants() {
     return List.of(
         new Variant("idle", Quiet::withEmptyChannel, Quiet::idle),
-        new Variant("elsewhere", Needs::busyElsewhere, Quiet::elsewhere),
+        new Variant("elsewhere", ScenarioRequirements::busyElsewhere, Quiet::elsewhere),
         new Variant(
             "heartbeats",
             needs -> withEmptyChannel(needs).proxied().set("queue.manifests", "false"),
@@ -31,7 +31,8 @@ final class Quiet {
             Quiet::manifest));
   }
 
-  private static Needs withEmptyChannel(Needs needs, Batch... writes) {
+  private static ScenarioRequirements withEmptyChannel(
+      ScenarioRequirements needs, Batch... writes) {
     return needs.statements(Integer.toString(CHANNEL), writes);
   }
 
@@ -45,34 +46,35 @@ final class Quiet {
     return scale.seconds(8, 3);
   }
 
-  private static void idle(Run run) {
-    Sheet sheet = run.sheet();
+  private static void idle(ScenarioRun run) {
+    FindingSheet findings = run.sheet();
     double began = run.event("the bank is busy, and the table on channel 1 is never written");
     run.hold(began, run.scale().seconds(20, 3));
     List<String> tables = run.status().channels().get(CHANNEL).tables();
-    sheet.proof(
+    findings.proof(
         "a channel has no writes", tables.equals(List.of("public.statements")), "" + tables);
     Lsn last = run.source().loaded().stopLoad();
     double silent = run.event("the source falls silent");
     run.awaitLsn(last);
-    sheet.atMost("worst second's p99", run.worstP99Between(0, silent), USUAL_LAG_MS, "ms");
+    findings.atMost("worst second's p99", run.worstP99Between(0, silent), USUAL_LAG_MS, "ms");
     run.await("the log to be released", () -> run.source().released().covers(last));
-    sheet.kept("a silent source's log is released", "through " + last);
-    sheet.figure("released after", run.now() - silent, "s");
+    findings.kept("a silent source's log is released", "through " + last);
+    findings.figure("released after", run.now() - silent, "s");
     // Longer than any timeout on the connection to the source.
     run.hold(silent, run.scale().seconds(35, 3));
     Status status = run.awaitStatus("a status that waits for nothing", s -> s.waitingFor() == null);
-    sheet.atMost("lag by the status, in the silence", (double) status.lagMs(), USUAL_LAG_MS, "ms");
-    sheet.promise("capture keeps its connection", Throttle.connections(run) == 1, "");
+    findings.atMost(
+        "lag by the status, in the silence", (double) status.lagMs(), USUAL_LAG_MS, "ms");
+    findings.promise("capture keeps its connection", Throttle.connections(run) == 1, "");
     double woken = run.event("the source wakes");
     run.source().startLoad();
     run.hold(woken, Duration.ofSeconds(3));
     run.recover(woken);
     double worst = run.worstP99Between(woken - 1, woken + 3);
-    sheet.atMost("worst second's p99 after the silence", worst, USUAL_LAG_MS, "ms");
+    findings.atMost("worst second's p99 after the silence", worst, USUAL_LAG_MS, "ms");
   }
 
-  private static void elsewhere(Run run) {
+  private static void elsewhere(ScenarioRun run) {
     Source source = run.source();
     Lsn first = source.end();
     double began = run.event("the source's log moves, with nothing in it for the replica");
@@ -87,17 +89,17 @@ final class Quiet {
     Lsn last = source.end();
     run.await("the log to be released", () -> source.released().covers(last));
     source.database().ifPresent(database -> awaitRecycling(run, database, last));
-    Sheet sheet = run.sheet();
-    sheet.proof(
+    FindingSheet findings = run.sheet();
+    findings.proof(
         "the log moved without a commit of ours",
         !first.covers(last) && source.loaded().counts().committed() == 0,
         Quantity.showBytes(last.bits() - first.bits()));
-    sheet.kept("the consistent LSN follows, and the log is released", "through " + last);
-    sheet.atMost("the consistent LSN trails the log by", 1000 * slowest, USUAL_LAG_MS, "ms");
+    findings.kept("the consistent LSN follows, and the log is released", "through " + last);
+    findings.atMost("the consistent LSN trails the log by", 1000 * slowest, USUAL_LAG_MS, "ms");
   }
 
   /** A slot's files go only when its restart point moves, for which a checkpoint is an occasion. */
-  private static void awaitRecycling(Run run, Database source, Lsn through) {
+  private static void awaitRecycling(ScenarioRun run, Database source, Lsn through) {
     run.await(
         "the slot's restart point to move",
         () -> {
@@ -107,7 +109,7 @@ final class Quiet {
   }
 
   /** Without manifests only its own heartbeats speak for a channel, so silence stops the bank. */
-  private static void heartbeats(Run run) {
+  private static void heartbeats(ScenarioRun run) {
     for (QueueProxy.Cut cut : QueueProxy.Cut.values()) {
       double began = cut(run, cut);
       Lsn bound = run.source().end();
@@ -118,7 +120,7 @@ final class Quiet {
     }
   }
 
-  private static void manifest(Run run) {
+  private static void manifest(ScenarioRun run) {
     QueueProxy.Cut first = QueueProxy.Cut.APPENDS_LOST;
     double began = cut(run, first);
     Lsn early = expectNoFreeze(run, first, began);
@@ -139,7 +141,7 @@ final class Quiet {
   }
 
   /** Returns an LSN from well inside the cut, which only a manifest can vouch for. */
-  private static Lsn expectNoFreeze(Run run, QueueProxy.Cut cut, double began) {
+  private static Lsn expectNoFreeze(ScenarioRun run, QueueProxy.Cut cut, double began) {
     String trouble =
         run.awaitStatus("the channel's trouble", status -> troubleOf(status).contains("heartbeat"))
             .channels()
@@ -154,12 +156,12 @@ final class Quiet {
     return run.source().end();
   }
 
-  private static double cut(Run run, QueueProxy.Cut cut) {
+  private static double cut(ScenarioRun run, QueueProxy.Cut cut) {
     run.scene().proxy().cut(CHANNEL, cut);
     return run.event("empty channel " + CHANNEL + ": " + cut);
   }
 
-  private static void heal(Run run, QueueProxy.Cut cut) {
+  private static void heal(ScenarioRun run, QueueProxy.Cut cut) {
     QueueProxy proxy = run.scene().proxy();
     run.sheet().proof(cut + ": packets were stopped", proxy.withheld() > 0, "" + proxy.withheld());
     proxy.heal();

@@ -34,8 +34,8 @@ enum Scenario {
     return this == FAILOVER ? Failover.tours() : variants();
   }
 
-  Report play(Variant variant, Choices choices, PrintStream out) {
-    Needs needs = variant.needs().apply(new Needs(choices.scale()));
+  ScenarioReport play(Variant variant, Choices choices, PrintStream out) {
+    ScenarioRequirements needs = variant.needs().apply(new ScenarioRequirements(choices.scale()));
     out.printf(
         Locale.ROOT,
         "%n%s, variant %s: %s source, %,.0f transactions a second, %d channels, seed %d%n",
@@ -45,12 +45,12 @@ enum Scenario {
         needs.rate,
         choices.scale().channels(),
         choices.seed());
-    try (Scene scene = new Scene(needs, choices.source(), choices.seed());
-        Run run = new Run(scene, choices, out)) {
-      Report report = run.play(this + "/" + variant.name(), variant.script());
+    try (ScenarioServers servers = new ScenarioServers(needs, choices.source(), choices.seed());
+        ScenarioRun run = new ScenarioRun(servers, choices, out)) {
+      ScenarioReport report = run.play(this + "/" + variant.name(), variant.script());
       out.print(report.text());
       if (!report.passed()) {
-        out.println(scene.cluster().logTails());
+        out.println(servers.cluster().logTails());
       }
       return report;
     }

@@ -19,7 +19,12 @@ import tidemark.node.config.ConfigException;
     description = "Stages a failure under load, and checks the promises from outside.")
 public final class ScenarioCommand implements Callable<Integer> {
   private record Summary(
-      boolean passed, String source, Scale scale, long seed, int cores, List<Report> runs) {}
+      boolean passed,
+      String source,
+      Scale scale,
+      long seed,
+      int cores,
+      List<ScenarioReport> runs) {}
 
   @Parameters(paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
   private Scenario scenario;
@@ -92,11 +97,11 @@ public final class ScenarioCommand implements Callable<Integer> {
   }
 
   private int play(List<Variant> variants, Scenario.Choices choices) {
-    List<Report> reports = new ArrayList<>();
+    List<ScenarioReport> reports = new ArrayList<>();
     variants.forEach(each -> reports.add(scenario.play(each, choices, System.out)));
     System.out.println();
     reports.forEach(report -> System.out.println(report.verdict()));
-    boolean passed = reports.stream().allMatch(Report::passed);
+    boolean passed = reports.stream().allMatch(ScenarioReport::passed);
     if (json) {
       int cores = Runtime.getRuntime().availableProcessors();
       System.out.println(

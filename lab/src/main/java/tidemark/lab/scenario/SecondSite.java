@@ -7,12 +7,12 @@ import tidemark.lab.rig.Site;
 
 /** The second site is lost. The first must not notice, and the second must catch up. */
 final class SecondSite {
-  private final Run run;
+  private final ScenarioRun run;
   private final String name;
   private final Fault fault;
   private final Site site;
 
-  SecondSite(Run run, String name, Fault fault) {
+  SecondSite(ScenarioRun run, String name, Fault fault) {
     this.run = run;
     this.name = name;
     this.fault = fault;
@@ -20,10 +20,11 @@ final class SecondSite {
   }
 
   void play(double lagGoalSeconds) {
-    try (Checker remote = Checker.start(site.uri(), run.source().loaded().truth(), Run.FEW)) {
+    try (Checker remote =
+        Checker.start(site.uri(), run.source().loaded().truth(), ScenarioRun.FEW)) {
       catchUp(remote);
-      Episode.measure(run, name, lagGoalSeconds, () -> lose(remote));
-      remote.compareEverything(Run.PATIENCE);
+      FaultEpisode.measure(run, name, lagGoalSeconds, () -> lose(remote));
+      remote.compareEverything(ScenarioRun.PATIENCE);
       CheckReport checks = remote.stop();
       run.sheet()
           .promise(

@@ -11,7 +11,7 @@ import java.util.Properties;
 import tidemark.lab.rig.Site;
 
 /** The heads of the first site. The active one is the one that answers. */
-record SiteHeads(Run run) implements Crew {
+record SiteHeads(ScenarioRun run) implements RoleMachines {
   private static final String ANSWERED = "";
 
   @Override

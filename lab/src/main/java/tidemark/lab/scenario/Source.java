@@ -40,7 +40,7 @@ sealed interface Source extends AutoCloseable permits GeneratedSource, BankSourc
   /** Empty for the generator. */
   Optional<Database> database();
 
-  Victim victim();
+  FaultTarget victim();
 
   @Override
   void close();

@@ -17,10 +17,10 @@ final class Stall {
   static List<Variant> variants() {
     return List.of(
         new Variant("lock", needs -> needs, Stall::onLock),
-        new Variant("queue", Needs::proxied, Stall::onQueue));
+        new Variant("queue", ScenarioRequirements::proxied, Stall::onQueue));
   }
 
-  private static void onLock(Run run) {
+  private static void onLock(ScenarioRun run) {
     long account = run.source().hottestAccount();
     long rows = rowsSoFar(run);
     try (ReplicaLock lock = ReplicaLock.onRow(run.scene().replica(), "accounts", account)) {
@@ -39,12 +39,12 @@ final class Stall {
   }
 
   /** The channels that have not got past {@code bound}, by the replica's progress rows. */
-  private static List<Integer> behind(Run run, Lsn bound) {
+  private static List<Integer> behind(ScenarioRun run, Lsn bound) {
     String sql = "SELECT channel FROM tidemark.progress WHERE reach_lsn <= '%s'".formatted(bound);
     return run.scene().replica().rows(sql).stream().map(Integer::valueOf).toList();
   }
 
-  private static void onQueue(Run run) {
+  private static void onQueue(ScenarioRun run) {
     QueueProxy proxy = run.scene().proxy();
     int channel = new Random(run.seed()).nextInt(run.scale().channels());
     long rows = rowsSoFar(run);
@@ -59,7 +59,7 @@ final class Stall {
     recover(run, run.event("the queue takes writes again"));
   }
 
-  private static void endure(Run run, String fault, double began, int channel, Lsn bound) {
+  private static void endure(ScenarioRun run, String fault, double began, int channel, Lsn bound) {
     CheckReport before = run.checks();
 
     run.hold(began, run.scale().stall());
@@ -71,29 +71,29 @@ final class Stall {
             status.channels().stream()
                 .allMatch(each -> each.channel() == channel || Lsn.parse(each.mark()).covers(end)));
     run.await("reads to be answered", () -> run.checks().readsChecked() > before.readsChecked());
-    Sheet sheet = run.sheet();
+    FindingSheet findings = run.sheet();
     run.expectWaiting(fault, bound);
-    sheet.kept("the other channels keep reading into their queues", "to " + end);
-    sheet.promise(
+    findings.kept("the other channels keep reading into their queues", "to " + end);
+    findings.promise(
         "reads go on answering",
         run.checks().readsRefused() == before.readsRefused(),
         (run.checks().readsChecked() - before.readsChecked()) + " checked meanwhile");
-    sheet.figure("the stall lasted", run.now() - began, "s");
+    findings.figure("the stall lasted", run.now() - began, "s");
   }
 
-  private static long rowsSoFar(Run run) {
+  private static long rowsSoFar(ScenarioRun run) {
     return run.source().loaded().counts().rows();
   }
 
-  private static void reportPile(Run run, long rowsBefore) {
-    Sheet sheet = run.sheet();
+  private static void reportPile(ScenarioRun run, long rowsBefore) {
+    FindingSheet findings = run.sheet();
     double rows = (double) (rowsSoFar(run) - rowsBefore);
-    sheet.atLeast("changes held back", rows, run.scale().pick(3_000_000, 1), "");
+    findings.atLeast("changes held back", rows, run.scale().pick(3_000_000, 1), "");
     long queued = run.status().channels().stream().mapToLong(Status.Channel::queuedBytes).sum();
-    sheet.figure("of them in the queues, and not yet in the replica", queued / 1e6, "MB");
+    findings.figure("of them in the queues, and not yet in the replica", queued / 1e6, "MB");
   }
 
-  private static void recover(Run run, double released) {
+  private static void recover(ScenarioRun run, double released) {
     run.sheet().atMost("lag is under 1 s again after", run.recover(released), 15, "s");
   }
 }

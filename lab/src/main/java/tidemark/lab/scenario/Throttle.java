@@ -38,22 +38,22 @@ final class Throttle {
     return scale.pick(4096L << 20, 256L << 20);
   }
 
-  private static Needs capped(Needs needs) {
+  private static ScenarioRequirements capped(ScenarioRequirements needs) {
     return needs.set("queue.cap", capBytes(needs.scale) + "B");
   }
 
   /** A small load would take minutes to fill the memory that capture has for unanswered frames. */
-  private static Needs onSmallDisk(Needs needs) {
+  private static ScenarioRequirements onSmallDisk(ScenarioRequirements needs) {
     needs.smallDisk(needs.scale.pick(6L << 30, 1L << 30));
     return needs.scale.size() == Scale.Size.FULL ? needs : capped(needs);
   }
 
-  private static Needs withSlotLimit(Needs needs) {
+  private static ScenarioRequirements withSlotLimit(ScenarioRequirements needs) {
     return capped(needs)
         .setOnSource("max_slot_wal_keep_size", (slotLimitBytes(needs.scale) >> 20) + "MB");
   }
 
-  private static void cap(Run run) {
+  private static void cap(ScenarioRun run) {
     try (ReplicaLock unused = ReplicaLock.onTable(run.scene().replica(), "accounts")) {
       standStill(run, run.event("a session on the replica locks all accounts"), () -> {});
       long queued = run.status().channels().stream().mapToLong(Status.Channel::queuedBytes).sum();
@@ -66,7 +66,7 @@ final class Throttle {
     resume(run, run.event("the lock is released"));
   }
 
-  private static void disk(Run run) {
+  private static void disk(ScenarioRun run) {
     SmallDisk disk = run.scene().disk();
     disk.fill();
     // The queue nodes free what they can, which the ballast then takes too.
@@ -81,7 +81,7 @@ final class Throttle {
   }
 
   /** Waits until capture has been throttled, with its marks standing, for a whole standstill. */
-  private static void standStill(Run run, double began, Runnable upkeep) {
+  private static void standStill(ScenarioRun run, double began, Runnable upkeep) {
     Status first = run.awaitStatus("capture to be throttled", status -> status.throttled() != null);
     double since = run.event("status: capture is throttled: " + first.throttled());
     run.sheet().figure("throttled after", since - began, "s");
@@ -118,7 +118,7 @@ final class Throttle {
         .reduce(Lsn.ZERO, Lsn::max);
   }
 
-  private static void resume(Run run, double since) {
+  private static void resume(ScenarioRun run, double since) {
     run.sheet().figure("lag is under 1 s again after", run.recover(since), "s");
     long connections = connections(run);
     run.sheet()
@@ -126,14 +126,14 @@ final class Throttle {
   }
 
   /** How often capture has connected to the source's log. */
-  static long connections(Run run) {
+  static long connections(ScenarioRun run) {
     return run.scene().cluster().nodesWith("capture").stream()
         .flatMap(node -> node.log().lines())
         .filter(line -> line.contains("following the source's log"))
         .count();
   }
 
-  private static void large(Run run) {
+  private static void large(ScenarioRun run) {
     long cap = capBytes(run.scale());
     run.await("more than the cap to be staged", () -> run.scene().stagedBytes() > 2 * cap);
     run.event("more than twice the cap is staged");
@@ -145,7 +145,7 @@ final class Throttle {
     resume(run, committed);
   }
 
-  private static void slot(Run run) {
+  private static void slot(ScenarioRun run) {
     Database source = run.source().database().orElseThrow();
     long limit = slotLimitBytes(run.scale());
     try (ReplicaLock unused = ReplicaLock.onTable(run.scene().replica(), "accounts")) {

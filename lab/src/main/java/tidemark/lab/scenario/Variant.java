@@ -6,8 +6,11 @@ import java.util.function.UnaryOperator;
 
 /** One way to play a scenario: what it needs, and what then happens. */
 record Variant(
-    String name, Set<Source.Kind> sources, UnaryOperator<Needs> needs, Consumer<Run> script) {
-  Variant(String name, UnaryOperator<Needs> needs, Consumer<Run> script) {
+    String name,
+    Set<Source.Kind> sources,
+    UnaryOperator<ScenarioRequirements> needs,
+    Consumer<ScenarioRun> script) {
+  Variant(String name, UnaryOperator<ScenarioRequirements> needs, Consumer<ScenarioRun> script) {
     this(name, Set.of(Source.Kind.values()), needs, script);
   }
 }

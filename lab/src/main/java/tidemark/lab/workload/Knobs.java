@@ -5,13 +5,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import org.tomlj.TomlArray;
-import tidemark.node.config.Section;
+import tidemark.node.config.TomlSection;
 
 /**
  * The kinds of value that a workload has. A bad one is noted and replaced by its default, so that
  * reading goes on and finds the other mistakes too.
  */
-record Knobs(Section section) {
+record Knobs(TomlSection section) {
   private static final double LARGEST = 1e9;
 
   double number(String key, double otherwise) {

@@ -14,7 +14,7 @@ import tidemark.lab.workload.Rate.Shape;
 import tidemark.lab.workload.TableSpec.Column;
 import tidemark.lab.workload.TableSpec.ColumnType;
 import tidemark.lab.workload.TableSpec.Keys;
-import tidemark.node.config.Section;
+import tidemark.node.config.TomlSection;
 
 /** The keys of a workload file, their defaults, and what makes sense together. */
 final class WorkloadFile {
@@ -26,7 +26,7 @@ final class WorkloadFile {
   private WorkloadFile() {}
 
   static Workload parse(String origin, String toml) {
-    Knobs file = new Knobs(Section.parse(origin, toml, "docs/workloads.md"));
+    Knobs file = new Knobs(TomlSection.parse(origin, toml, "docs/workloads.md"));
     List<TableSpec> tables = tables(file);
     Workload workload =
         new Workload(

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.Read;
-import tidemark.lab.checker.Truth;
+import tidemark.lab.checker.ReadOracle;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.workload.ReadKind;
@@ -71,9 +71,9 @@ class BankTest {
 
       source.execute("DELETE FROM holds WHERE transfer_id > 80");
 
-      for (Truth truth : List.of(bank.truth(), bank.truthWithoutLsn())) {
+      for (ReadOracle oracle : List.of(bank.truth(), bank.truthWithoutLsn())) {
         for (ReadKind kind : List.of(ReadKind.CROSS_TABLE, ReadKind.WHOLE_TABLE)) {
-          assertThat(ask(source, reads(truth, kind, end)))
+          assertThat(ask(source, reads(oracle, kind, end)))
               .anyMatch(each -> each.verdictAt(end).isPresent());
         }
       }
@@ -94,24 +94,25 @@ class BankTest {
       long offered = bank.counts().offered();
       assertThat(bank.counts().committed()).isEqualTo(offered);
       assertThat(announced).hasValue(offered);
-      assertThat(Books.parse(source.value(Books.QUERY)).postings()).isEqualTo(2 * offered);
+      assertThat(LedgerTotals.parse(source.value(LedgerTotals.QUERY)).postings())
+          .isEqualTo(2 * offered);
       assertThat(ask(source, bank.truth().everything())).allMatch(r -> r.verdictAt(end).isEmpty());
     }
   }
 
-  private static List<Answered> everyKind(Database source, Truth truth, Lsn near) {
+  private static List<Answered> everyKind(Database source, ReadOracle oracle, Lsn near) {
     List<Read> reads = new ArrayList<>();
     for (ReadKind kind : ReadKind.values()) {
-      reads.addAll(reads(truth, kind, near));
+      reads.addAll(reads(oracle, kind, near));
     }
     return ask(source, reads);
   }
 
-  private static List<Read> reads(Truth truth, ReadKind kind, Lsn near) {
+  private static List<Read> reads(ReadOracle oracle, ReadKind kind, Lsn near) {
     Random random = new Random(1);
     List<Read> reads = new ArrayList<>();
     for (int i = 0; i < 5; i++) {
-      reads.add(truth.choose(kind, near, random));
+      reads.add(oracle.choose(kind, near, random));
     }
     return reads;
   }

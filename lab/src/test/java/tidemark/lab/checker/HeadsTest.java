@@ -18,7 +18,7 @@ class HeadsTest {
   void aReaderLeavesAHeadThatRefusesOrHangsAndNoticesThatTheNextIsBehind() {
     Findings findings = new Findings();
     try (Site site = Site.start(new Site.Layout(0, 0, 3, false), Site::smallServer);
-        Outsider reader = new Outsider(site.uri(), findings)) {
+        SqlClient reader = new SqlClient(site.uri(), findings)) {
       pretend(site.heads().get(0).database(), "RAISE 'no' USING ERRCODE = '40001'");
       pretend(site.heads().get(1).database(), "RETURN '0/20'");
       pretend(site.heads().get(2).database(), "RETURN '0/10'");
@@ -34,12 +34,12 @@ class HeadsTest {
     }
   }
 
-  private static void awaitAnswer(Outsider reader, String lsn) {
+  private static void awaitAnswer(SqlClient reader, String lsn) {
     Optional<Lsn> wanted = Optional.of(Lsn.parse(lsn));
     assertThat(
             Wait.until(
                 Duration.ofMinutes(2),
-                () -> reader.read(List.of(), false).map(Outsider.Answer::lsn).equals(wanted)))
+                () -> reader.read(List.of(), false).map(SqlClient.Answer::lsn).equals(wanted)))
         .isTrue();
   }
 

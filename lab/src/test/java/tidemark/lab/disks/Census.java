@@ -10,7 +10,7 @@ import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.net.BookieId;
-import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.ZooKeeperSession;
 import tidemark.node.config.Config;
 
 /** A cluster's ledgers, as any BookKeeper client sees them. */
@@ -19,7 +19,9 @@ final class Census implements AutoCloseable {
   final BookKeeper client;
 
   Census(Config config) throws Exception {
-    this(config, "zk+hierarchical://" + Coordinator.servers(config).replace(',', ';') + "/ledgers");
+    this(
+        config,
+        "zk+hierarchical://" + ZooKeeperSession.servers(config).replace(',', ';') + "/ledgers");
   }
 
   Census(Config config, String metadataUri) throws Exception {

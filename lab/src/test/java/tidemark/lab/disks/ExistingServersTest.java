@@ -12,15 +12,15 @@ import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
 import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.Test;
-import tidemark.lab.rig.Child;
-import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
 
 class ExistingServersTest {
-  private static final Shape SHAPE =
-      new Shape(
+  private static final ClusterShape SHAPE =
+      new ClusterShape(
           List.of(
-              new Shape.Node("capture1", List.of("capture")),
-              new Shape.Node("gate1", List.of("gate", "apply"))));
+              new ClusterShape.Node("capture1", List.of("capture")),
+              new ClusterShape.Node("gate1", List.of("gate", "apply"))));
 
   @Test
   @SuppressWarnings("try") // ZooKeeper's close can be interrupted.
@@ -46,7 +46,7 @@ class ExistingServersTest {
       assertThat(zooKeeper.exists("/apps/bank/tidemark/queues", false)).isNotNull();
 
       run.kill("capture1", "gate1");
-      Child destroy = run.cluster.command("destroy", "--yes");
+      ChildProcess destroy = run.cluster.command("destroy", "--yes");
       assertThat(destroy.awaitExit(LoadedCluster.PATIENCE)).as(destroy::log).isZero();
       assertThat(zooKeeper.exists("/apps/bank/tidemark", false)).isNull();
       assertThat(census.ledgers())

@@ -15,12 +15,12 @@ import org.apache.commons.io.file.PathUtils;
 import tidemark.lab.checker.CheckReport;
 import tidemark.lab.checker.Checker;
 import tidemark.lab.generator.GeneratorSource;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.GeneratorProcess;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Wait;
 import tidemark.lab.workload.Workload;
 import tidemark.node.config.Config;
@@ -32,16 +32,16 @@ final class LoadedCluster implements AutoCloseable {
   private static final int CHANNELS = 4;
 
   private final Scope scope = new Scope();
-  final Child generator;
+  final ChildProcess generator;
   final GeneratorSource source;
   final LocalCluster cluster;
   final Checker checker;
 
   LoadedCluster(String shape, String rollover) {
-    this(Shape.parse(shape), Map.of("queue.rollover", rollover));
+    this(ClusterShape.parse(shape), Map.of("queue.rollover", rollover));
   }
 
-  LoadedCluster(Shape shape, Map<String, String> settings) {
+  LoadedCluster(ClusterShape shape, Map<String, String> settings) {
     try {
       Workload workload = Workload.load("bank").withRate(300).withSize(0.002);
       Database replica = scope.own(Postgres.start()).createDatabase("replica");
@@ -67,7 +67,7 @@ final class LoadedCluster implements AutoCloseable {
     return cluster.config();
   }
 
-  Child node(String name) {
+  ChildProcess node(String name) {
     return cluster.node(name);
   }
 

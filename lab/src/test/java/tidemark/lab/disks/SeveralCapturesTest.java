@@ -9,7 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import tidemark.lab.rig.Shape;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.node.Json;
 import tidemark.node.monitor.Status;
 
@@ -17,7 +17,7 @@ import tidemark.node.monitor.Status;
 class SeveralCapturesTest {
   @Test
   void nothingIsLostWhenEitherIsKilledWhileTheOtherReadsOn() {
-    Shape shape = Shape.parse("coordination+queue+apply,gate,2xcapture");
+    ClusterShape shape = ClusterShape.parse("coordination+queue+apply,gate,2xcapture");
     try (LoadedCluster run = new LoadedCluster(shape, Map.of("captures", "2"))) {
       for (String capture : List.of("capture2", "capture1")) {
         run.kill(capture, "gate1");

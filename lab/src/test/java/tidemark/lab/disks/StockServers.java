@@ -12,10 +12,10 @@ import org.apache.bookkeeper.client.BookKeeperAdmin;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.server.Main;
 import org.apache.zookeeper.server.ZooKeeperServerMain;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Jvm;
 import tidemark.lab.rig.Scratch;
-import tidemark.node.security.Authority;
+import tidemark.node.security.CertificateAuthority;
 import tidemark.node.security.CertificateFolder;
 
 /**
@@ -28,12 +28,12 @@ final class StockServers implements AutoCloseable {
       new CertificateFolder(scratch.folder().resolve("certs"));
   private final int plainPort = scratch.reservePorts();
   private final int securePort = plainPort + 1;
-  final List<Child> bookies = new ArrayList<>();
-  final Child zooKeeper;
+  final List<ChildProcess> bookies = new ArrayList<>();
+  final ChildProcess zooKeeper;
 
   StockServers(int bookieCount) throws Exception {
     try {
-      Authority.complete(certificates, List.of());
+      CertificateAuthority.complete(certificates, List.of());
       zooKeeper = start("zookeeper", ZooKeeperServerMain.class, zooKeeperFile(), List.of());
       ServerConfiguration format = new ServerConfiguration();
       format.setMetadataServiceUri(plainUri());
@@ -123,12 +123,12 @@ final class StockServers implements AutoCloseable {
             certificates.trusted());
   }
 
-  private Child start(String name, Class<?> main, String settings, List<String> options)
+  private ChildProcess start(String name, Class<?> main, String settings, List<String> options)
       throws IOException {
     Path file = Files.writeString(scratch.folder().resolve(name + ".conf"), settings);
     List<String> arguments = new ArrayList<>(options);
     arguments.add(file.toString());
-    return Child.start(
+    return ChildProcess.start(
         scratch, name, Jvm.command(List.of("-XX:TieredStopAtLevel=1"), main.getName(), arguments));
   }
 

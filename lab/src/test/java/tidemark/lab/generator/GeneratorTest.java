@@ -19,14 +19,14 @@ import tidemark.core.schema.Table;
 import tidemark.lab.checker.LoadedSource;
 import tidemark.lab.generator.Client.Change;
 import tidemark.lab.generator.Client.Committed;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.workload.Workload;
 import tidemark.node.config.ConfigException;
 
 /** The generator's protocol, as a client sees it over a socket. */
 class GeneratorTest {
-  private static final long START = Layout.FIRST_LSN;
+  private static final long START = WorkloadLayout.FIRST_LSN;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   @TempDir Path folder;
@@ -97,8 +97,8 @@ class GeneratorTest {
     try (Scratch scratch = Scratch.create("generator")) {
       String address = "127.0.0.1:" + scratch.reservePorts();
       String options = "generator --workload batch --rate 1000 --size 0.002 --time 0.02 --listen ";
-      Child child =
-          Child.java(
+      ChildProcess child =
+          ChildProcess.java(
               scratch, "generator", "tidemark.lab.Lab", List.of((options + address).split(" ")));
       try (GeneratorSource source = GeneratorSource.connect("generator://" + address)) {
         String identity = Client.describe(source.uri()).identity();

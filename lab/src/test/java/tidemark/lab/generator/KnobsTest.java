@@ -167,7 +167,8 @@ class KnobsTest {
 
   @Test
   void textIsAsWideAsAsked() {
-    Rows rows = Layout.of(Workload.parse("test", TABLE + "width = [100, 103]")).rows().get(0);
+    Rows rows =
+        WorkloadLayout.of(Workload.parse("test", TABLE + "width = [100, 103]")).rows().get(0);
     List<Integer> widths = new ArrayList<>();
     for (int key = 0; key < 100; key++) {
       ByteWriter value = new ByteWriter(256);
@@ -198,7 +199,7 @@ class KnobsTest {
   }
 
   private static List<Transaction> play(Workload workload, double seconds) {
-    Cursor cursor = Cursor.atStart(Layout.of(workload));
+    Cursor cursor = Cursor.atStart(WorkloadLayout.of(workload));
     List<Transaction> log = new ArrayList<>();
     while (cursor.next().time() < seconds * 1e9) {
       Transaction transaction = new Transaction(cursor.next().time() / 1e9, new ArrayList<>());

@@ -8,12 +8,12 @@ import tidemark.lab.workload.Workload;
 class OracleTest {
   @Test
   void theOrderOfQuestionsDoesNotChangeTheAnswers() {
-    Layout layout = Layout.of(Workload.load("churn").withSize(0.1));
+    WorkloadLayout layout = WorkloadLayout.of(Workload.load("churn").withSize(0.1));
     Oracle oracle = new Oracle(layout);
     Query query = Query.range(layout, 0, 0, Long.MAX_VALUE);
-    Dice dice = new Dice(1, 1);
+    SeededRandom random = new SeededRandom(1, 1);
     for (int i = 0; i < 50; i++) {
-      long lsn = Layout.FIRST_LSN + dice.below(5_000_000);
+      long lsn = WorkloadLayout.FIRST_LSN + random.below(5_000_000);
       Model fresh = new Model(layout);
       fresh.advanceTo(lsn);
 

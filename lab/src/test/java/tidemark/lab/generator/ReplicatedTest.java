@@ -9,11 +9,11 @@ import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.CheckReport;
 import tidemark.lab.checker.Checker;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.GeneratorProcess;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Shape;
 import tidemark.lab.workload.Workload;
 
 /** Tidemark itself between the generator and the checker. */
@@ -53,7 +53,7 @@ class ReplicatedTest {
       Database replica = postgres.createDatabase("replica");
       try (LocalCluster cluster =
               LocalCluster.between(source.uri(), replica)
-                  .shape(Shape.RUN)
+                  .shape(ClusterShape.RUN)
                   .channels(8)
                   .plan(source.plan(8))
                   .start();

@@ -21,7 +21,7 @@ record Served(GeneratorServer server, GeneratorSource source) implements AutoClo
   /** Commits more transactions, and reads the log from its start. */
   List<Client.Committed> commit(long transactions) throws IOException {
     long end = source.buildBacklog(transactions).bits();
-    try (Client client = Client.stream(uri(), Layout.FIRST_LSN)) {
+    try (Client client = Client.stream(uri(), WorkloadLayout.FIRST_LSN)) {
       return client.readThrough(end);
     }
   }

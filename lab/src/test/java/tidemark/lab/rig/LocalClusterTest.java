@@ -30,7 +30,7 @@ class LocalClusterTest {
       Database copy = replica.createDatabase("shop");
       try (LocalCluster cluster =
           LocalCluster.between(shop.uri(), copy)
-              .shape(Shape.parse("coordination+queue,capture+gate+apply"))
+              .shape(ClusterShape.parse("coordination+queue,capture+gate+apply"))
               .channels(3)
               .plan(Map.of("public.items", "2"))
               .set("queue.cap", "64MB")
@@ -51,7 +51,7 @@ class LocalClusterTest {
     Database nowhere = new Database(1, "nowhere");
     try (LocalCluster cluster =
         LocalCluster.between(nowhere.uri(), nowhere)
-            .shape(Shape.parse("coordination+queue+capture+gate+apply"))
+            .shape(ClusterShape.parse("coordination+queue+capture+gate+apply"))
             .mainClass("queue1", Impostor.class)
             .start()) {
       assertThatThrownBy(() -> cluster.awaitReadable(PATIENCE))

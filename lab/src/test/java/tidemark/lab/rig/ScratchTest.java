@@ -22,7 +22,7 @@ class ScratchTest {
 
     public static void main(String[] arguments) {
       Scratch scratch = Scratch.create("careless");
-      Child.start(scratch, "sleeper", List.of("sleep", "600")).pause();
+      ChildProcess.start(scratch, "sleeper", List.of("sleep", "600")).pause();
       Path server = Postgres.start().dataFolder().getParent();
       System.out.println("folders\t" + scratch.folder() + "\t" + server + "\tend");
       while (true) {
@@ -35,7 +35,8 @@ class ScratchTest {
   @ValueSource(strings = {"TERM", "KILL"})
   void nothingOutlivesItsProgram(String signal) {
     try (Scratch scratch = Scratch.create("test")) {
-      Child program = Child.java(scratch, "careless", Careless.class.getName(), List.of());
+      ChildProcess program =
+          ChildProcess.java(scratch, "careless", Careless.class.getName(), List.of());
       await().atMost(PATIENCE).until(() -> program.log().contains("\tend"));
       String[] folders = program.log().split("\t");
       List<ProcessHandle> started =
@@ -45,7 +46,7 @@ class ScratchTest {
 
       program.signal(signal);
 
-      await().atMost(PATIENCE).until(() -> started.stream().allMatch(Child::holdsNothing));
+      await().atMost(PATIENCE).until(() -> started.stream().allMatch(ChildProcess::holdsNothing));
       assertThat(Files.exists(Path.of(folders[1])) || Files.exists(Path.of(folders[2]))).isFalse();
     }
   }

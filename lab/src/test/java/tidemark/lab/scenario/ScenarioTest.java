@@ -33,7 +33,7 @@ class ScenarioTest {
   private static final ExecutorService RUNS = Executors.newFixedThreadPool(AT_ONCE);
   private static final Semaphore ROOM = new Semaphore(AT_ONCE, true);
 
-  private record Played(Report report, String output) {}
+  private record Played(ScenarioReport report, String output) {}
 
   @AfterAll
   static void endRuns() {
@@ -84,7 +84,7 @@ class ScenarioTest {
               run.expectWaiting("no fault", before);
             });
 
-    Report report = play(Scenario.STALL, sabotage, Source.Kind.GENERATOR).report();
+    ScenarioReport report = play(Scenario.STALL, sabotage, Source.Kind.GENERATOR).report();
 
     assertThat(report.passed()).isFalse();
     assertThat(report.findings())
@@ -114,7 +114,7 @@ class ScenarioTest {
   private static Played play(Scenario scenario, Variant variant, Source.Kind source) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     Scenario.Choices choices = new Scenario.Choices(source, Scale.of(Scale.Size.SMALL), SEED);
-    Report report = scenario.play(variant, choices, new PrintStream(output, true, UTF_8));
+    ScenarioReport report = scenario.play(variant, choices, new PrintStream(output, true, UTF_8));
     return new Played(report, output.toString(UTF_8));
   }
 }

@@ -20,10 +20,10 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Scratch;
 import tidemark.node.cli.Tidemark;
-import tidemark.node.security.Authority;
+import tidemark.node.security.CertificateAuthority;
 import tidemark.node.security.CertificateFolder;
 
 /** Making certificates, and where a node will listen with and without them. */
@@ -87,8 +87,8 @@ class CertificatesTest {
     assertThat(finish(2, "node", "--name=a")).contains("node-a.pem", "tidemark certs");
 
     CertificateFolder other = new CertificateFolder(scratch.folder().resolve("other"));
-    Authority.complete(other, List.of());
-    Authority.complete(certs, List.of());
+    CertificateAuthority.complete(other, List.of());
+    CertificateAuthority.complete(certs, List.of());
     Files.copy(other.operator(), certs.node("a"), StandardCopyOption.COPY_ATTRIBUTES);
     assertThat(finish(2, "node", "--name=a")).contains("not from the authority");
 
@@ -141,14 +141,14 @@ class CertificatesTest {
             .formatted(nowhere.formatted("a"), nowhere.formatted("b"), rest));
   }
 
-  private Child start(String... arguments) {
+  private ChildProcess start(String... arguments) {
     List<String> all = new ArrayList<>(List.of(arguments));
     all.add("--config=" + file);
-    return Child.java(scratch, "command" + ++commands, Tidemark.class.getName(), all);
+    return ChildProcess.java(scratch, "command" + ++commands, Tidemark.class.getName(), all);
   }
 
   private String finish(int exitCode, String... arguments) {
-    Child command = start(arguments);
+    ChildProcess command = start(arguments);
     assertThat(command.awaitExit(PATIENCE)).as(command::log).isEqualTo(exitCode);
     return command.log();
   }

@@ -23,15 +23,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.core.log.Lsn;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
-import tidemark.lab.rig.Shape;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
-import tidemark.node.security.Authority;
+import tidemark.node.security.CertificateAuthority;
 import tidemark.node.security.CertificateFolder;
 import tidemark.node.task.Scope;
 
@@ -56,7 +56,7 @@ class ConnectionsTest {
     certs = tls.certs();
     server = tls.postgres();
     strangers = new CertificateFolder(scratch.folder().resolve("strangers"));
-    Authority.complete(strangers, List.of());
+    CertificateAuthority.complete(strangers, List.of());
     server.database("postgres").execute("CREATE ROLE ann LOGIN PASSWORD 'a:b c'");
     Stream.of("either", "tls", "plain", "certified").forEach(server::createDatabase);
     turnOnTls();
@@ -186,7 +186,7 @@ class ConnectionsTest {
         new Database("test", DatabaseUri.parse("host=/tmp user=postgres", environment("")));
     Database missing = new Database("test", DatabaseUri.parse("host=/nowhere", environment("")));
     try (Scope scope = new Scope()) {
-      Session session = there.open(scope, "test").impatient(Duration.ofMillis(50));
+      Session session = there.open(scope, "test").withNetworkTimeout(Duration.ofMillis(50));
       assertThatThrownBy(() -> session.execute("SELECT pg_sleep(60)"))
           .isInstanceOfSatisfying(SQLException.class, e -> assertThat(Database.isAway(e)).isTrue());
       assertThatThrownBy(() -> missing.open(scope, "test"))
@@ -206,7 +206,7 @@ class ConnectionsTest {
     try (LocalCluster cluster =
         LocalCluster.between(socket + "source", replica)
             .set("replica", socket + "replica")
-            .shape(Shape.RUN)
+            .shape(ClusterShape.RUN)
             .channels(2)
             .start()) {
       cluster.awaitReadable(PATIENCE);
@@ -242,7 +242,7 @@ class ConnectionsTest {
     List<String> command = new ArrayList<>(List.of("env", "-i", "LC_ALL=C"));
     environment.forEach((name, value) -> command.add(name + "=" + value));
     command.addAll(List.of("/usr/bin/psql", "-XwAt", "-d", text, "-c", HOW));
-    Child psql = Child.start(scratch, "psql" + command.hashCode(), command);
+    ChildProcess psql = ChildProcess.start(scratch, "psql" + command.hashCode(), command);
     return psql.awaitExit(PATIENCE) == 0 ? psql.log().strip() : "refused";
   }
 }

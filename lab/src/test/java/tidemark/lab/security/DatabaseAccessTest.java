@@ -26,19 +26,19 @@ import tidemark.lab.bank.Bank;
 import tidemark.lab.bank.BankLoad;
 import tidemark.lab.checker.CheckReport;
 import tidemark.lab.checker.Checker;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.workload.Workload;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.DatabaseUri;
-import tidemark.node.config.Selection;
+import tidemark.node.config.TableSelection;
 import tidemark.node.postgres.Session;
-import tidemark.node.security.Authority;
+import tidemark.node.security.CertificateAuthority;
 import tidemark.node.security.CertificateFolder;
 import tidemark.node.source.Source;
-import tidemark.node.source.footprint.Delegation;
+import tidemark.node.source.footprint.DelegatedInstall;
 import tidemark.node.task.Scope;
 
 /** The roles of {@code docs/security.md}, on a server that asks them for TLS and SCRAM. */
@@ -104,7 +104,8 @@ class DatabaseAccessTest {
       grantWhatARefusalAsksFor(tidemark, ledger, source, replica);
 
       bank.startLoad();
-      Child run = tidemark.start("run", "--source", source, "--replica=" + replica, "--channels=4");
+      ChildProcess run =
+          tidemark.start("run", "--source", source, "--replica=" + replica, "--channels=4");
       awaitReadable(run);
       runDocumented(2, server.database("replica"));
       Session reader = open(scope, uri("reader", "replica", verified));
@@ -130,7 +131,7 @@ class DatabaseAccessTest {
 
   private static void grantWhatARefusalAsksFor(
       Launcher tidemark, Database ledger, String source, String replica) {
-    Child early =
+    ChildProcess early =
         tidemark.start(
             "run", "--source", source, "--replica", replica + "&password=" + SECRET + "x");
     assertThat(finish(early, 2)).contains("tidemark grants", "right password");
@@ -144,7 +145,7 @@ class DatabaseAccessTest {
     assertThat(ledger.rows("SELECT FROM pg_class WHERE relreplident = 'f'")).isEmpty();
   }
 
-  private static void checkEveryRead(Bank bank, Child run) {
+  private static void checkEveryRead(Bank bank, ChildProcess run) {
     try (Checker checker =
         Checker.start(
             uri("reader", "replica", verified), bank.truth(), Workload.load("bank").readers())) {
@@ -183,7 +184,7 @@ class DatabaseAccessTest {
     finish(tidemark.start("status", "--json"), 0);
   }
 
-  private static void awaitReadable(Child run) {
+  private static void awaitReadable(ChildProcess run) {
     await()
         .atMost(PATIENCE)
         .failFast(() -> run.requireAlive())
@@ -209,7 +210,7 @@ class DatabaseAccessTest {
     Database either = server.createDatabase("either");
     either.execute(
         "CREATE TABLE t (id int PRIMARY KEY)",
-        Delegation.script("tidemark_source", new Selection(List.of(), List.of())));
+        DelegatedInstall.script("tidemark_source", new TableSelection(List.of(), List.of())));
     int attempt = 0;
     for (String mode : ENCRYPTED.keySet()) {
       Source source =
@@ -236,7 +237,7 @@ class DatabaseAccessTest {
   @Test
   void aServerThatCannotProveItselfIsRefused() throws Exception {
     CertificateFolder other = new CertificateFolder(scratch.folder().resolve("other"));
-    Authority.complete(other, List.of());
+    CertificateAuthority.complete(other, List.of());
     String right = uri("tidemark_source", "postgres", verified);
     String otherHost = right.replace("127.0.0.1", "127.0.0.2");
     try (Scope scope = new Scope()) {
@@ -300,7 +301,7 @@ class DatabaseAccessTest {
     return new tidemark.node.postgres.Database("test", DatabaseUri.parse(uri)).open(scope, "test");
   }
 
-  private static String finish(Child command, int exitCode) {
+  private static String finish(ChildProcess command, int exitCode) {
     assertThat(command.awaitExit(PATIENCE)).as(command::log).isEqualTo(exitCode);
     return command.log();
   }

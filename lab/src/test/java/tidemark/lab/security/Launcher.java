@@ -11,7 +11,7 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Scratch;
 
 /** The real {@code tidemark} script, beside a build that is only a pointer to this class path. */
@@ -20,7 +20,7 @@ final class Launcher {
 
   private final Scratch scratch;
   private final Path root;
-  private final List<Child> started = new ArrayList<>();
+  private final List<ChildProcess> started = new ArrayList<>();
 
   Launcher(Scratch scratch) throws IOException {
     this.scratch = scratch;
@@ -43,16 +43,16 @@ final class Launcher {
     Files.createFile(root.resolve(".build/stamp"));
   }
 
-  Child start(String... arguments) {
+  ChildProcess start(String... arguments) {
     List<String> command = new ArrayList<>(List.of("bash", root.resolve("tidemark").toString()));
     command.addAll(List.of(arguments));
-    Child child = Child.start(scratch, arguments[0] + started.size(), command);
+    ChildProcess child = ChildProcess.start(scratch, arguments[0] + started.size(), command);
     started.add(child);
     return child;
   }
 
   /** All that any command has printed. */
   String output() {
-    return started.stream().map(Child::log).collect(Collectors.joining("\n"));
+    return started.stream().map(ChildProcess::log).collect(Collectors.joining("\n"));
   }
 }

@@ -13,13 +13,13 @@ import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.config.DatabaseUri;
-import tidemark.node.config.Selection;
-import tidemark.node.postgres.Sandbox;
+import tidemark.node.config.TableSelection;
+import tidemark.node.postgres.RestrictedTableReader;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.TableAccess;
 import tidemark.node.promote.sequence.SequenceReader;
 import tidemark.node.promote.sequence.SequenceReading;
-import tidemark.node.source.footprint.Delegation;
+import tidemark.node.source.footprint.DelegatedInstall;
 import tidemark.node.task.Scope;
 
 /** Reading another role's table runs none of its code with our rights, and leaves no trace. */
@@ -51,7 +51,9 @@ class SandboxTest {
       Database source = server.createDatabase("source");
       source.execute(Schemas.script("hostile-owner.sql"));
       source.execute(
-          ROLES, Delegation.script("granted", new Selection(List.of(), List.of())), AUDIT);
+          ROLES,
+          DelegatedInstall.script("granted", new TableSelection(List.of(), List.of())),
+          AUDIT);
 
       for (String rowSecurity : List.of("DISABLE", "ENABLE ROW LEVEL SECURITY, FORCE")) {
         source.execute("ALTER TABLE raced " + rowSecurity + " ROW LEVEL SECURITY");
@@ -111,14 +113,15 @@ class SandboxTest {
   private static long sumWhileATrapIsAdded(Session session, Database source)
       throws IOException, SQLException {
     session.execute("BEGIN; LOCK public.raced IN ACCESS SHARE MODE");
-    Sandbox sandbox = Sandbox.enter(session, TableAccess.of(session, "public.raced"));
+    RestrictedTableReader tableReader =
+        RestrictedTableReader.enter(session, TableAccess.of(session, "public.raced"));
     source.execute("SET ROLE mallory; CREATE INDEX late ON raced (k) WHERE trap() OR k > 0");
     // A new lock makes the session take note of the index.
     session.execute("SELECT FROM pg_am, pg_language");
     long sum =
-        sandbox.run(
-            "SELECT sum(k) FROM ONLY " + sandbox.relation(), List.of("int8"), session::number);
-    sandbox.endTransaction();
+        tableReader.run(
+            "SELECT sum(k) FROM ONLY " + tableReader.relation(), List.of("int8"), session::number);
+    tableReader.endTransaction();
     source.execute("DROP INDEX late");
     return sum;
   }

@@ -21,24 +21,25 @@ import tidemark.lab.bank.Bank;
 import tidemark.lab.bank.BankLoad;
 import tidemark.lab.checker.CheckReport;
 import tidemark.lab.checker.Checker;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Shape;
 import tidemark.lab.workload.Workload;
 import tidemark.node.cluster.Message;
 import tidemark.node.cluster.ReplicatorIdentity;
 import tidemark.node.config.Config;
-import tidemark.node.config.Member;
-import tidemark.node.security.Authority;
+import tidemark.node.config.NodeConfig;
+import tidemark.node.security.CertificateAuthority;
 import tidemark.node.security.CertificateFolder;
 
 /** A cluster under the bank's load and the checker's eye, with strangers at every port. */
 @StartsEarly
 class StrangersTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
-  private static final Shape SHAPE = Shape.parse("3xcoordination,queue+capture+gate+apply");
+  private static final ClusterShape SHAPE =
+      ClusterShape.parse("3xcoordination,queue+capture+gate+apply");
   private static final byte[] SRVR = "srvr".getBytes(US_ASCII);
   private static final int NO_SUCH_LEDGER = 1;
   private static final int UNAUTHORIZED = 102;
@@ -47,7 +48,7 @@ class StrangersTest {
   @TempDir Path elsewhere;
 
   private Config config;
-  private Member worker;
+  private NodeConfig worker;
 
   private interface Trouble {
     void make(LocalCluster cluster) throws Exception;
@@ -60,9 +61,9 @@ class StrangersTest {
         cluster -> {
           CertificateFolder ours = new CertificateFolder(config.tls().orElseThrow());
           CertificateFolder theirs = new CertificateFolder(elsewhere);
-          Authority.complete(theirs, List.of());
+          CertificateAuthority.complete(theirs, List.of());
           Caller member = Caller.withTls("a member", ours, Optional.of(ours.operator()));
-          Member leader = leader(member);
+          NodeConfig leader = leader(member);
           knock(member, leader, true);
           knock(Caller.PLAIN, leader, false);
           knock(Caller.withTls("no certificate", ours, Optional.empty()), leader, false);
@@ -110,7 +111,7 @@ class StrangersTest {
         assertThat(report.details()).as(cluster::logTails).isEmpty();
         assertThat(report.readsChecked()).isPositive();
         assertThat(cluster.status().get("channels")).hasSize(4);
-        assertThat(cluster.nodes()).allMatch(Child::isAlive);
+        assertThat(cluster.nodes()).allMatch(ChildProcess::isAlive);
         if (tls) {
           destroy(cluster, bank.database());
         }
@@ -119,10 +120,10 @@ class StrangersTest {
   }
 
   private static void destroy(LocalCluster cluster, Database source) {
-    Child early = cluster.command("destroy", "--yes");
+    ChildProcess early = cluster.command("destroy", "--yes");
     assertThat(early.awaitExit(PATIENCE)).isOne();
     assertThat(early.log()).contains("Tidemark is running");
-    cluster.nodes().forEach(Child::kill);
+    cluster.nodes().forEach(ChildProcess::kill);
     await()
         .atMost(PATIENCE)
         .until(
@@ -131,13 +132,13 @@ class StrangersTest {
                     .rows(
                         "SELECT 1 FROM pg_stat_activity WHERE application_name = 'tidemark capture'")
                     .isEmpty());
-    Child destroy = cluster.command("destroy", "--yes");
+    ChildProcess destroy = cluster.command("destroy", "--yes");
     assertThat(destroy.awaitExit(PATIENCE)).as(destroy::log).isZero();
     assertThat(source.rows("TABLE pg_event_trigger")).isEmpty();
   }
 
-  private Member leader(Caller caller) {
-    List<Member> quorum = config.membersWith(Member.Role.COORDINATION);
+  private NodeConfig leader(Caller caller) {
+    List<NodeConfig> quorum = config.membersWith(NodeConfig.Role.COORDINATION);
     return await()
         .atMost(PATIENCE)
         .until(
@@ -146,7 +147,7 @@ class StrangersTest {
         .orElseThrow();
   }
 
-  private static boolean leads(Member peer, Caller caller) {
+  private static boolean leads(NodeConfig peer, Caller caller) {
     try {
       return caller.ask(peer.coordinationPort(), SRVR).contains("Mode: leader");
     } catch (IOException e) {
@@ -155,7 +156,7 @@ class StrangersTest {
   }
 
   /** Speaks each port's own protocol. A member shows that the words are right. */
-  private void knock(Caller caller, Member leader, boolean welcome) throws IOException {
+  private void knock(Caller caller, NodeConfig leader, boolean welcome) throws IOException {
     byte[] status =
         Bytes.concat(
             Caller.framed(ReplicatorIdentity.of(config).introduction().encode()),
@@ -210,7 +211,7 @@ class StrangersTest {
     }
   }
 
-  private void besiege(Siege siege, Member leader) {
+  private void besiege(Siege siege, NodeConfig leader) {
     for (int port :
         List.of(
             worker.port(),
@@ -228,7 +229,7 @@ class StrangersTest {
 
   /** Restarted members must hear from the third, whose election port has a queue of idlers. */
   private void electBehindIdlers(Siege siege, LocalCluster cluster, Caller member) {
-    assertThat(cluster.nodes()).allMatch(Child::isAlive);
+    assertThat(cluster.nodes()).allMatch(ChildProcess::isAlive);
     cluster.node("coordination2").kill();
     cluster.node("coordination3").kill();
     siege.idle(config.member("coordination1").electionPort(), 45);

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
-import tidemark.node.security.Authority;
+import tidemark.node.security.CertificateAuthority;
 import tidemark.node.security.CertificateFolder;
 
 /** A PostgreSQL server with a certificate from an authority of its own. */
@@ -18,7 +18,7 @@ record TlsServer(Scratch scratch, CertificateFolder certs, Postgres postgres)
   static TlsServer start() throws Exception {
     Scratch scratch = Scratch.create("tls");
     CertificateFolder certs = new CertificateFolder(scratch.folder().resolve("certs"));
-    Authority.complete(certs, List.of());
+    CertificateAuthority.complete(certs, List.of());
     return new TlsServer(scratch, certs, Postgres.start());
   }
 

@@ -4,13 +4,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.GateLinks;
-import tidemark.node.cluster.Link;
 import tidemark.node.cluster.Message;
+import tidemark.node.cluster.NodeLink;
+import tidemark.node.cluster.ZooKeeperSession;
 import tidemark.node.config.Config;
-import tidemark.node.config.Member;
-import tidemark.node.queue.Ledgers;
+import tidemark.node.config.NodeConfig;
+import tidemark.node.queue.LedgerClient;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -25,16 +25,17 @@ public final class ApplyRole {
   private static final Duration ORPHANED = Duration.ofSeconds(5);
 
   private final Config config;
-  private final Member self;
-  private final Coordinator coordinator;
-  private final Ledgers ledgers;
-  private final List<Shift> shifts = new CopyOnWriteArrayList<>();
+  private final NodeConfig self;
+  private final ZooKeeperSession zooKeeper;
+  private final LedgerClient ledgers;
+  private final List<ApplyAssignment> shifts = new CopyOnWriteArrayList<>();
   private volatile long clearedNanos = System.nanoTime();
 
-  public ApplyRole(Config config, Member self, Coordinator coordinator, Ledgers ledgers) {
+  public ApplyRole(
+      Config config, NodeConfig self, ZooKeeperSession zooKeeper, LedgerClient ledgers) {
     this.config = config;
     this.self = self;
-    this.coordinator = coordinator;
+    this.zooKeeper = zooKeeper;
     this.ledgers = ledgers;
   }
 
@@ -43,9 +44,9 @@ public final class ApplyRole {
   }
 
   private void follow(Scope role) throws Exception {
-    coordinator.awaitConnection();
-    Setup setup = Setup.await(coordinator).inForceFor(role, coordinator);
-    Shift.Means means = new Shift.Means(config, setup, ledgers, new Signal());
+    zooKeeper.awaitConnection();
+    Setup setup = Setup.await(zooKeeper).inForceFor(role, zooKeeper);
+    ApplyAssignment.Means means = new ApplyAssignment.Means(config, setup, ledgers, new Signal());
     ledgers.connect(); // Until then the channels are better off where they are.
     long queues = means.setup().queues();
     new GateLinks(
@@ -68,7 +69,8 @@ public final class ApplyRole {
     }
   }
 
-  private void obey(Scope role, Scope scope, Link link, Shift.Means means) throws IOException {
+  private void obey(Scope role, Scope scope, NodeLink link, ApplyAssignment.Means means)
+      throws IOException {
     scope.spawn("reaches", () -> link.keepSending(means.progressed(), this::reaches));
     while (true) {
       if (link.receive(Message.class) instanceof Message.Clearances clearances) {
@@ -79,14 +81,16 @@ public final class ApplyRole {
   }
 
   private Message reaches() {
-    return new Message.Reaches(shifts.stream().flatMap(shift -> shift.reached().stream()).toList());
+    return new Message.Reaches(
+        shifts.stream().flatMap(assignment -> assignment.reached().stream()).toList());
   }
 
-  private synchronized void take(Scope role, Shift.Means means, List<Message.Cleared> all) {
+  private synchronized void take(
+      Scope role, ApplyAssignment.Means means, List<Message.Cleared> all) {
     if (role.hasEnded()) {
       return;
     }
-    for (Shift old : List.copyOf(shifts)) {
+    for (ApplyAssignment old : List.copyOf(shifts)) {
       if (all.stream().map(Message.Cleared::placement).noneMatch(old::works)) {
         shifts.remove(old);
         role.spawn("ending a shift", old::close); // Its copy may be slow to let go.
@@ -94,15 +98,16 @@ public final class ApplyRole {
     }
     for (Message.Cleared cleared : all) {
       shifts.stream()
-          .filter(shift -> shift.works(cleared.placement()))
+          .filter(assignment -> assignment.works(cleared.placement()))
           .findAny()
           .ifPresentOrElse(
-              shift -> shift.clear(cleared), () -> shifts.add(new Shift(role, means, cleared)));
+              assignment -> assignment.clear(cleared),
+              () -> shifts.add(new ApplyAssignment(role, means, cleared)));
     }
   }
 
   private synchronized void endShifts() {
-    shifts.forEach(Shift::close);
+    shifts.forEach(ApplyAssignment::close);
     shifts.clear();
   }
 }

@@ -3,24 +3,24 @@ package tidemark.node.capture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import tidemark.node.Json;
-import tidemark.node.cluster.Candidate;
-import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.CaptureWarnings;
+import tidemark.node.cluster.ElectionId;
+import tidemark.node.cluster.LeaderElection;
 import tidemark.node.cluster.Leadership;
-import tidemark.node.cluster.Notes;
-import tidemark.node.cluster.Post;
-import tidemark.node.cluster.Switchboard;
+import tidemark.node.cluster.NodeLinkServer;
+import tidemark.node.cluster.ZooKeeperSession;
 import tidemark.node.config.Config;
-import tidemark.node.config.Member;
-import tidemark.node.config.Selection;
+import tidemark.node.config.NodeConfig;
+import tidemark.node.config.TableSelection;
 import tidemark.node.promote.definitions.DefinitionWatch;
 import tidemark.node.promote.definitions.UnreadDdl;
 import tidemark.node.promote.sequence.SequenceWatch;
-import tidemark.node.queue.Ledgers;
+import tidemark.node.queue.LedgerClient;
 import tidemark.node.queue.QueueReader;
-import tidemark.node.setup.Admission;
-import tidemark.node.setup.Archive;
-import tidemark.node.setup.Preparation;
+import tidemark.node.setup.ClusterBootstrap;
+import tidemark.node.setup.SchemaHistory;
 import tidemark.node.setup.Setup;
+import tidemark.node.setup.VerifiedSourceRecord;
 import tidemark.node.source.Source;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -33,30 +33,31 @@ public final class CaptureRole {
   private static final long SWEEP_MILLIS = 10_000;
 
   private final Config config;
-  private final Supplier<Selection> selection;
-  private final Member self;
-  private final Coordinator coordinator;
-  private final Ledgers ledgers;
-  private final Candidate candidate;
-  private final Feed feed;
-  private final Post post;
+  private final Supplier<TableSelection> selection;
+  private final NodeConfig self;
+  private final ZooKeeperSession zooKeeper;
+  private final LedgerClient ledgers;
+  private final LeaderElection election;
+  private final FramePush framePush;
+  private final ElectionId electionId;
 
   public CaptureRole(
       Config config,
-      Supplier<Selection> selection,
-      Member self,
-      Coordinator coordinator,
-      Ledgers ledgers,
-      Switchboard switchboard) {
+      Supplier<TableSelection> selection,
+      NodeConfig self,
+      ZooKeeperSession zooKeeper,
+      LedgerClient ledgers,
+      NodeLinkServer linkServer) {
     this.config = config;
     this.selection = selection;
     this.self = self;
-    this.coordinator = coordinator;
+    this.zooKeeper = zooKeeper;
     this.ledgers = ledgers;
-    feed = new Feed(switchboard);
-    post = Post.of(config, self, Member.Role.CAPTURE);
+    framePush = new FramePush(linkServer);
+    electionId = ElectionId.of(config, self, NodeConfig.Role.CAPTURE);
 
-    candidate = new Candidate(config, self, Member.Role.CAPTURE, coordinator).listen(switchboard);
+    election =
+        new LeaderElection(config, self, NodeConfig.Role.CAPTURE, zooKeeper).listen(linkServer);
   }
 
   public void run() throws InterruptedException {
@@ -65,55 +66,58 @@ public final class CaptureRole {
 
   private void lead(Scope term) throws Exception {
     AtomicBoolean leading = new AtomicBoolean();
-    term.keep(
+    term.spawnWithRetry(
         new Retry("getting ready to capture"),
         scope -> {
-          coordinator.awaitConnection();
+          zooKeeper.awaitConnection();
           ledgers.connect();
-          if (post.candidates(config).size() > 1) {
+          if (electionId.candidates(config).size() > 1) {
             rehearse(scope, leading);
           }
         });
-    Leadership leadership = candidate.lead(term);
+    Leadership leadership = election.lead(term);
     leading.set(true);
-    Notes notes = new Notes();
-    if (post.share() == 0) {
-      term.keep(new Retry("capture's notes"), scope -> notes.keepWriting(coordinator));
-      FullResyncWatch.start(term, config, selection, coordinator, leadership);
+    CaptureWarnings warnings = new CaptureWarnings();
+    if (electionId.share() == 0) {
+      term.spawnWithRetry(new Retry("capture's notes"), scope -> warnings.keepWriting(zooKeeper));
+      FullResyncWatch.start(term, config, selection, zooKeeper, leadership);
     }
     Source source = Source.of(config);
-    term.keep(
-        new Retry("capture", notes::obstacle), scope -> attempt(scope, leadership, source, notes));
+    term.spawnWithRetry(
+        new Retry("capture", warnings::obstacle),
+        scope -> attempt(scope, leadership, source, warnings));
     term.join();
   }
 
   /** One attempt, which runs until something in its scope fails. */
-  private void attempt(Scope scope, Leadership leadership, Source source, Notes notes)
+  private void attempt(Scope scope, Leadership leadership, Source source, CaptureWarnings warnings)
       throws Exception {
     Config selected = config.withSelection(selection.get());
     Setup setup =
-        post.share() == 0
-            ? new Preparation(selected, Source.of(selected), notes)
-                .prepare(scope, coordinator, leadership)
-            : Setup.await(coordinator).checkFits(config);
-    setup.inForceFor(scope, coordinator);
-    notes.copied();
+        electionId.share() == 0
+            ? new ClusterBootstrap(selected, Source.of(selected), warnings)
+                .prepare(scope, zooKeeper, leadership)
+            : Setup.await(zooKeeper).checkFits(config);
+    setup.inForceFor(scope, zooKeeper);
+    warnings.copied();
     SequenceWatch.start(scope, config, setup.queues());
     UnreadDdl unreadDdl = new UnreadDdl(setup.slot().name());
     DefinitionWatch.start(scope, config, setup.queues(), unreadDdl);
-    Attempt attempt =
-        new Attempt(
+    CaptureAttempt attempt =
+        new CaptureAttempt(
             scope,
-            new Attempt.Means(config, ledgers, self.dataDir(), feed, post.share()),
-            new Archive(coordinator, setup),
+            new CaptureAttempt.Means(
+                config, ledgers, self.dataDir(), framePush, electionId.share()),
+            new SchemaHistory(zooKeeper, setup),
             leadership.nextEpoch());
     attempt.report(scope, config, self);
-    Lineage lineage = new Lineage(config, setup, coordinator, leadership, attempt);
-    Source own = source.limitedTo(setup.plan(), setup.share(post.share()));
+    SourceDivergenceCheck divergenceCheck =
+        new SourceDivergenceCheck(config, setup, zooKeeper, leadership, attempt);
+    Source own = source.limitedTo(setup.plan(), setup.share(electionId.share()));
     // One capture of several knows only its own marks, and not the gate. So it releases the log
     // only
     // up to the consistent LSN, as it does when the queues have one copy.
-    new Reader(own, setup, attempt.pacer(), lineage, notes, unreadDdl)
+    new SourceReader(own, setup, attempt.pacer(), divergenceCheck, warnings, unreadDdl)
         .start(scope, config.queue().copies() > 1 && config.captures() == 1);
     // A leader that was replaced while it made a copy can wake up later, and still make its slot.
     scope.keepQuietly(
@@ -122,20 +126,22 @@ public final class CaptureRole {
           Thread.sleep(SWEEP_MILLIS);
           source.removeEarlierAttempts(sweep, setup.id(), setup.slot());
         });
-    Resync resync = new Resync(config, source, setup.slot(), attempt.pacer(), notes);
-    scope.keep(new Retry("copying tables again", notes::resync), unused -> resync.run());
+    TableResyncScheduler resyncs =
+        new TableResyncScheduler(config, source, setup.slot(), attempt.pacer(), warnings);
+    scope.spawnWithRetry(
+        new Retry("copying tables again", warnings::resync), unused -> resyncs.run());
     SchemaComparison comparison =
         new SchemaComparison(source, setup.slot(), attempt.pacer(), selection);
-    scope.keep(new Retry("comparing the schemas"), comparison::run);
+    scope.spawnWithRetry(new Retry("comparing the schemas"), comparison::run);
     scope.join();
   }
 
   /** Much of what a takeover costs a fresh JVM is loading the code for these steps. */
   private void rehearse(Scope scope, AtomicBoolean leading) throws Exception {
-    Setup setup = Setup.await(coordinator);
+    Setup setup = Setup.await(zooKeeper);
     Json.write(setup);
-    QueueReader.firstFrame(coordinator, 0);
-    Admission.read(coordinator);
+    QueueReader.firstFrame(zooKeeper, 0);
+    VerifiedSourceRecord.read(zooKeeper);
     Source.of(config).released(scope, setup.slot());
     ledgers.rehearse(() -> !leading.get());
   }

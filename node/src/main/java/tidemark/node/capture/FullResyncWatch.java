@@ -2,12 +2,12 @@ package tidemark.node.capture;
 
 import java.time.Duration;
 import java.util.function.Supplier;
-import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Leadership;
+import tidemark.node.cluster.ZooKeeperSession;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
-import tidemark.node.config.Selection;
-import tidemark.node.gate.Pause;
+import tidemark.node.config.TableSelection;
+import tidemark.node.gate.OperatorPause;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.setup.FullResync;
@@ -24,8 +24,8 @@ final class FullResyncWatch {
   static void start(
       Scope term,
       Config config,
-      Supplier<Selection> selection,
-      Coordinator coordinator,
+      Supplier<TableSelection> selection,
+      ZooKeeperSession zooKeeper,
       Leadership leadership) {
     if (!(config.source() instanceof DatabaseUri)) {
       return;
@@ -34,12 +34,12 @@ final class FullResyncWatch {
         "copying all tables again",
         scope -> {
           Session first =
-              Database.replica(config.replica()).open(scope, "resync").impatient(TIMEOUT);
+              Database.replica(config.replica()).open(scope, "resync").withNetworkTimeout(TIMEOUT);
           for (; ; Thread.sleep(POLL_MILLIS)) {
             // A pause promises readers one LSN until it ends.
-            if (FullResyncRequest.on(first).isPresent() && !Pause.isStored(coordinator)) {
+            if (FullResyncRequest.on(first).isPresent() && !OperatorPause.isStored(zooKeeper)) {
               new FullResync(config.withSelection(selection.get()))
-                  .discardSetup(first, coordinator, leadership);
+                  .discardSetup(first, zooKeeper, leadership);
             }
           }
         });

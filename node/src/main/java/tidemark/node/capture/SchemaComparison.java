@@ -12,10 +12,10 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
-import tidemark.core.revision.Revision;
+import tidemark.core.revision.SchemaChange;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Type;
-import tidemark.node.config.Selection;
+import tidemark.core.schema.UserType;
+import tidemark.node.config.TableSelection;
 import tidemark.node.source.SchemaProbe;
 import tidemark.node.source.Source;
 import tidemark.node.source.footprint.SourceCatalog;
@@ -48,8 +48,8 @@ final class SchemaComparison {
 
   private final Source source;
   private final Source.Slot slot;
-  private final Pacer pacer;
-  private final Supplier<Selection> configured;
+  private final CaptureLoop captureLoop;
+  private final Supplier<TableSelection> configured;
 
   /** The versions at which relations were found to be as capture has them. */
   private final Map<Integer, Long> agreed = new HashMap<>();
@@ -59,13 +59,17 @@ final class SchemaComparison {
 
   private long tidiedNanos = System.nanoTime();
   private long agreedSinceNanos = System.nanoTime();
-  private Optional<Selection> selected = Optional.empty();
-  private Selection lastConfigured;
+  private Optional<TableSelection> selected = Optional.empty();
+  private TableSelection lastConfigured;
 
-  SchemaComparison(Source source, Source.Slot slot, Pacer pacer, Supplier<Selection> configured) {
+  SchemaComparison(
+      Source source,
+      Source.Slot slot,
+      CaptureLoop captureLoop,
+      Supplier<TableSelection> configured) {
     this.source = source;
     this.slot = slot;
-    this.pacer = pacer;
+    this.captureLoop = captureLoop;
     this.configured = configured;
     lastConfigured = configured.get();
   }
@@ -93,7 +97,7 @@ final class SchemaComparison {
 
   /** A selection must be read twice, so that a file that is half written drops no table. */
   private void select(SchemaProbe probe) throws SQLException {
-    Selection now = configured.get();
+    TableSelection now = configured.get();
     if (now.equals(lastConfigured) && !selected.equals(Optional.of(now))) {
       if (probe.select(now)) {
         LOG.info("the selection of tables is now {}", now);
@@ -116,12 +120,12 @@ final class SchemaComparison {
       agreed.clear();
       agreedSinceNanos = System.nanoTime();
     }
-    Catalog known = pacer.catalog();
-    List<Integer> types = known.types().stream().map(Type::id).toList();
+    Catalog known = captureLoop.catalog();
+    List<Integer> types = known.types().stream().map(UserType::id).toList();
     long began = System.nanoTime();
     Map<Integer, Long> versions = probe.versions(types);
     Duration took = Duration.ofNanos(System.nanoTime() - began);
-    for (Revision renaming : probe.compareNames(known)) {
+    for (SchemaChange renaming : probe.compareNames(known)) {
       awaitRead(probe, probe.announce(renaming));
     }
 
@@ -144,13 +148,13 @@ final class SchemaComparison {
     boolean withTypes = relations.remove(SourceCatalog.TYPES_AND_SCHEMAS);
     if (withTypes) {
       // A table may be unsupported only for the name of a schema.
-      relations.addAll(pacer.catalog().closed().keySet());
+      relations.addAll(captureLoop.catalog().closed().keySet());
     }
     untidy.addAll(probe.tidy(relations.stream().filter(id -> !untidy.contains(id)).toList()));
-    Revision.Ddl present = probe.describe(relations, withTypes ? types : List.of());
+    SchemaChange.Ddl present = probe.describe(relations, withTypes ? types : List.of());
     awaitRead(probe, probe.flush());
-    Catalog catalog = pacer.catalog();
-    Optional<Revision.Ddl> news = present.newsFor(catalog);
+    Catalog catalog = captureLoop.catalog();
+    Optional<SchemaChange.Ddl> news = present.newsFor(catalog);
     if (news.isPresent()) {
       LOG.debug("the comparison of the catalogs found news of {}", news.get().examined());
       awaitRead(probe, probe.announce(news.get()));
@@ -159,7 +163,9 @@ final class SchemaComparison {
   }
 
   private void awaitRead(SchemaProbe probe, Lsn lsn) throws SQLException, InterruptedException {
-    for (long poll = 5; !pacer.read().covers(lsn); poll = Math.min(REQUEST_POLL_MILLIS, poll * 2)) {
+    for (long poll = 5;
+        !captureLoop.read().covers(lsn);
+        poll = Math.min(REQUEST_POLL_MILLIS, poll * 2)) {
       Thread.sleep(poll);
       probe.serveRequests();
     }

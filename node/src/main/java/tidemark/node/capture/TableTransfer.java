@@ -8,11 +8,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
-import tidemark.core.capture.Load;
+import tidemark.core.capture.ResyncPiece;
 import tidemark.core.log.Lsn;
-import tidemark.core.revision.Notice;
+import tidemark.core.revision.SourceMessage;
 import tidemark.core.schema.Table;
-import tidemark.node.source.Recopying;
+import tidemark.node.source.TableResyncSource;
 import tidemark.node.source.TableSnapshot;
 
 /**
@@ -50,8 +50,8 @@ final class TableTransfer {
     }
   }
 
-  private final Pacer pacer;
-  private final Recopying recopying;
+  private final CaptureLoop captureLoop;
+  private final TableResyncSource resyncSource;
   private final Table table;
   private final long token;
   private final Deque<Lsn> unapplied = new ArrayDeque<>();
@@ -62,16 +62,16 @@ final class TableTransfer {
   private final AtomicLong rows = new AtomicLong();
   private volatile int percent;
 
-  TableTransfer(Pacer pacer, Recopying recopying, Table table, long token) {
-    this.pacer = pacer;
-    this.recopying = recopying;
+  TableTransfer(CaptureLoop captureLoop, TableResyncSource resyncSource, Table table, long token) {
+    this.captureLoop = captureLoop;
+    this.resyncSource = resyncSource;
     this.table = table;
     this.token = token;
   }
 
   /** Returns an LSN that the last piece lies at or below. Capture may not have read it yet. */
   Lsn run(TableSnapshot snapshot) throws IOException, SQLException {
-    RowParser parser = new RowParser(table, PIECE_BYTES, piece -> send(piece, snapshot));
+    CopyRowParser parser = new CopyRowParser(table, PIECE_BYTES, piece -> send(piece, snapshot));
     for (int next = 0; next < snapshot.pieces(); next++) {
       percent = 100 * next / snapshot.pieces();
       snapshot.read(next, parser);
@@ -88,17 +88,17 @@ final class TableTransfer {
     return percent;
   }
 
-  private void send(Load piece, TableSnapshot snapshot) throws IOException {
+  private void send(ResyncPiece piece, TableSnapshot snapshot) throws IOException {
     try {
       if (unapplied.size() >= PIECES_UNAPPLIED) {
         awaitApplied(unapplied.removeFirst(), snapshot);
       }
       checkToken();
-      Notice.Piece notice = new Notice.Piece(table.id(), token, pieces++);
-      pacer.offer(notice, piece);
-      lastPiece = recopying.announce(notice);
+      SourceMessage.Piece notice = new SourceMessage.Piece(table.id(), token, pieces++);
+      captureLoop.offer(notice, piece);
+      lastPiece = resyncSource.announce(notice);
       unapplied.add(lastPiece);
-      rows.addAndGet(piece instanceof Load.Rows some ? some.rows().size() : 0);
+      rows.addAndGet(piece instanceof ResyncPiece.Rows some ? some.rows().size() : 0);
     } catch (SQLException e) {
       throw new IOException(e.getMessage(), e);
     } catch (InterruptedException e) {
@@ -111,13 +111,13 @@ final class TableTransfer {
       throws IOException, SQLException, InterruptedException {
     long began = System.nanoTime();
     lateSinceNanos = OptionalLong.of(lateSinceNanos.orElse(began));
-    while (!pacer.read().covers(piece)) {
+    while (!captureLoop.read().covers(piece)) {
       if (System.nanoTime() - began > STALL_NANOS) {
         throw new StalledException("capture is throttled, or far behind the source");
       }
       pause(snapshot);
     }
-    for (long read = System.nanoTime(); !pacer.durable().consistent().covers(piece); ) {
+    for (long read = System.nanoTime(); !captureLoop.durable().consistent().covers(piece); ) {
       if (System.nanoTime() - read > PIECE_TIMEOUT_NANOS) {
         return;
       }
@@ -144,7 +144,7 @@ final class TableTransfer {
   }
 
   private void checkToken() throws OvertakenException {
-    if (!pacer.catalog().isCopying(table.id(), token)) {
+    if (!captureLoop.catalog().isCopying(table.id(), token)) {
       throw new OvertakenException();
     }
   }

@@ -11,9 +11,9 @@ import picocli.CommandLine.Option;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.ConfigFile;
-import tidemark.node.config.Member;
+import tidemark.node.config.NodeConfig;
 import tidemark.node.member.DataDir;
-import tidemark.node.security.Authority;
+import tidemark.node.security.CertificateAuthority;
 import tidemark.node.security.CertificateFolder;
 
 @Command(
@@ -23,7 +23,7 @@ import tidemark.node.security.CertificateFolder;
 final class CertsCommand implements Callable<Integer> {
   @Option(
       names = {"-c", "--config"},
-      defaultValue = Location.USUAL_FILE,
+      defaultValue = LocationOptions.USUAL_FILE,
       paramLabel = "FILE",
       required = true,
       description = "The cluster file, with a [tls] section.")
@@ -47,10 +47,10 @@ final class CertsCommand implements Callable<Integer> {
                         file + " has no [tls] section",
                         "Its nodes would not use the certificates.",
                         "Add a line that says [tls]."));
-    List<Member> members =
+    List<NodeConfig> members =
         config.members().isEmpty() ? List.of(DataDir.member(folder, 0)) : config.members();
     try {
-      List<Path> written = Authority.complete(new CertificateFolder(folder), members);
+      List<Path> written = CertificateAuthority.complete(new CertificateFolder(folder), members);
       written.forEach(path -> System.out.println("wrote " + path));
       System.out.println(
           written.isEmpty()

@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidemark.node.Json;
-import tidemark.node.setup.Survey;
+import tidemark.node.setup.CheckFindings;
 
 @Command(
     name = "check",
@@ -20,40 +20,40 @@ import tidemark.node.setup.Survey;
       "%nThe exit code is 2 if there is an error, and 0 if there are only warnings."
     })
 final class CheckCommand implements Callable<Integer> {
-  @Mixin private Databases databases;
-  @Mixin private Location location;
+  @Mixin private DatabaseOptions databases;
+  @Mixin private LocationOptions location;
 
   @Option(names = "--json", description = "Print JSON.")
   private boolean json;
 
   @Override
   public Integer call() {
-    Survey survey = Survey.of(databases.readOrRecall(location));
-    System.out.print(json ? Json.write(survey) + "\n" : text(survey));
-    return survey.ok() ? 0 : 2;
+    CheckFindings findings = CheckFindings.of(databases.readOrRecall(location));
+    System.out.print(json ? Json.write(findings) + "\n" : text(findings));
+    return findings.ok() ? 0 : 2;
   }
 
-  private static String text(Survey survey) {
+  private static String text(CheckFindings findings) {
     StringBuilder text = new StringBuilder();
-    int width = survey.servers().stream().mapToInt(each -> each.role().length()).max().orElse(1);
-    for (Survey.Server server : survey.servers()) {
+    int width = findings.servers().stream().mapToInt(each -> each.role().length()).max().orElse(1);
+    for (CheckFindings.Server server : findings.servers()) {
       String found =
           server.version() == null
               ? "no connection"
               : "PostgreSQL " + server.version() + (server.tls() ? ", TLS" : "");
       text.append(("%-" + width + "s  %s  (%s)%n").formatted(server.role(), server.uri(), found));
     }
-    survey.warnings().forEach(warning -> text.append("\nWARNING: " + warning + "\n"));
-    survey.errors().forEach(error -> text.append("\nERROR: " + error + "\n"));
-    return text + "\n" + verdict(survey) + "\n";
+    findings.warnings().forEach(warning -> text.append("\nWARNING: " + warning + "\n"));
+    findings.errors().forEach(error -> text.append("\nERROR: " + error + "\n"));
+    return text + "\n" + verdict(findings) + "\n";
   }
 
-  private static String verdict(Survey survey) {
-    if (!survey.ok()) {
-      int count = survey.errors().size();
+  private static String verdict(CheckFindings findings) {
+    if (!findings.ok()) {
+      int count = findings.errors().size();
       return count == 1 ? "1 problem has to be mended." : count + " problems have to be mended.";
     }
-    return survey.setUp()
+    return findings.setUp()
         ? "All is in order. The replica is set up, and Tidemark can go on from where it is."
         : "Ready. \"tidemark plan\" shows what the first start would do.";
   }

@@ -14,22 +14,22 @@ import picocli.CommandLine.Option;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.node.Json;
-import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.ZooKeeperSession;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
-import tidemark.node.config.Existing;
-import tidemark.node.config.Member;
+import tidemark.node.config.ExternalServices;
+import tidemark.node.config.NodeConfig;
 import tidemark.node.member.DataDir;
 import tidemark.node.monitor.StatusClient;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
-import tidemark.node.queue.Ledgers;
+import tidemark.node.queue.LedgerClient;
 import tidemark.node.replica.Installation;
 import tidemark.node.source.Source;
-import tidemark.node.source.footprint.Footprint;
-import tidemark.node.source.footprint.Removal;
+import tidemark.node.source.footprint.SourceCleanup;
+import tidemark.node.source.footprint.SourceObjects;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
@@ -52,8 +52,8 @@ final class DestroyCommand implements Callable<Integer> {
       List<String> fromExisting,
       List<String> others) {}
 
-  @Mixin private Locator locator;
-  @Mixin private Consent consent;
+  @Mixin private ReplicatorOptions replicator;
+  @Mixin private ConfirmationPrompt confirmation;
 
   @Option(
       names = "--source",
@@ -71,7 +71,7 @@ final class DestroyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Config config = source.isPresent() ? sourceAlone() : locator.databases();
+    Config config = source.isPresent() ? sourceAlone() : replicator.databases();
     if (!config.members().isEmpty() && StatusClient.ask(config).isPresent()) {
       throw new ProblemException("Tidemark is running", "", "Stop it first.");
     }
@@ -89,18 +89,19 @@ final class DestroyCommand implements Callable<Integer> {
   private void destroy(Scope scope, Config config)
       throws IOException, SQLException, InterruptedException {
     List<Path> paths =
-        config.members().stream().map(Member::dataDir).filter(Files::isDirectory).toList();
+        config.members().stream().map(NodeConfig::dataDir).filter(Files::isDirectory).toList();
     List<DataDir> folders = paths.stream().map(path -> scope.own(new DataDir(path))).toList();
-    Optional<Removal> removal = plan(scope, config);
+    Optional<SourceCleanup> removal = plan(scope, config);
     Removed removed =
         new Removed(
-            removal.map(Removal::objects).orElse(List.of()),
+            removal.map(SourceCleanup::objects).orElse(List.of()),
             paths.stream().map(Path::toString).toList(),
             config.existing().map(DestroyCommand::describe).orElse(List.of()),
-            removal.map(Removal::others).orElse(List.of()));
+            removal.map(SourceCleanup::others).orElse(List.of()));
     boolean any = show(removed);
     if (any) {
-      consent.ask("Remove these? The replica cannot be resumed afterwards.", "nothing was removed");
+      confirmation.ask(
+          "Remove these? The replica cannot be resumed afterwards.", "nothing was removed");
     }
     if (removal.isPresent()) {
       removal.get().carryOut();
@@ -113,20 +114,20 @@ final class DestroyCommand implements Callable<Integer> {
       folder.clear();
     }
     System.out.println(
-        locator.json ? Json.write(removed) : any ? "Removed." : "Nothing to remove.");
+        replicator.json ? Json.write(removed) : any ? "Removed." : "Nothing to remove.");
   }
 
-  private static List<String> describe(Existing existing) {
+  private static List<String> describe(ExternalServices existing) {
     return List.of(
         "its ledgers in " + existing.bookKeeper(),
         "its state in " + existing.servers() + Path.of("/", existing.folder(), "tidemark"));
   }
 
   private static void eraseExisting(Scope scope, Config config) throws InterruptedException {
-    Coordinator coordinator = scope.own(new Coordinator(config));
+    ZooKeeperSession zooKeeper = scope.own(new ZooKeeperSession(config));
     try {
-      scope.own(new Ledgers(config, coordinator)).erase();
-      coordinator.erase();
+      scope.own(new LedgerClient(config, zooKeeper)).erase();
+      zooKeeper.erase();
     } catch (InterruptedException e) {
       throw e;
     } catch (Exception e) {
@@ -144,16 +145,16 @@ final class DestroyCommand implements Callable<Integer> {
         new ConfigFile.Flags(source, ConfigFile.Flags.ANY_REPLICA, Optional.empty()));
   }
 
-  private Optional<Removal> plan(Scope scope, Config config)
+  private Optional<SourceCleanup> plan(Scope scope, Config config)
       throws SQLException, InterruptedException {
     if (!(config.source() instanceof DatabaseUri uri)) {
       return Optional.empty();
     }
     Session session = Database.source(uri).open(scope, "destroy");
-    return Optional.of(Removal.plan(session, ours(scope, config), keepGrants));
+    return Optional.of(SourceCleanup.plan(session, ours(scope, config), keepGrants));
   }
 
-  private Predicate<Footprint.Found> ours(Scope scope, Config config) {
+  private Predicate<SourceObjects.Found> ours(Scope scope, Config config) {
     if (slot.isPresent()) {
       return found -> found.name().equals(slot.get());
     } else if (source.isPresent()) {

@@ -12,7 +12,7 @@ import tidemark.node.config.ConfigException;
 import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.member.LocalNodes;
-import tidemark.node.monitor.Arrival;
+import tidemark.node.monitor.LsnWaiter;
 import tidemark.node.monitor.Status;
 import tidemark.node.monitor.StatusClient;
 import tidemark.node.postgres.Database;
@@ -41,7 +41,7 @@ final class FullResyncRun {
     this.replicator = () -> runsHere.or(replicator);
   }
 
-  void request(Consent consent) throws IOException, InterruptedException {
+  void request(ConfirmationPrompt confirmation) throws IOException, InterruptedException {
     if (!(config.source() instanceof DatabaseUri)) {
       throw new ConfigException("only a PostgreSQL source can be copied again", "", "");
     }
@@ -58,7 +58,7 @@ final class FullResyncRun {
             "Start Tidemark. If that database is new, list a whole copy as the first of its shard.");
       }
       new FullResync(config).check(first);
-      consent.ask(
+      confirmation.ask(
           "Replace all the replica's rows with the source's? Readers are refused until that is done.",
           "nothing was changed");
       FullResyncRequest.make(first);
@@ -89,7 +89,7 @@ final class FullResyncRun {
           fulfilled().orElseThrow(() -> new IOException("the replica has just gone away")).start();
       scope.runAside(
           "resync",
-          () -> Arrival.at(config.sites().get(0), replicator).await(start, Optional.empty()));
+          () -> LsnWaiter.at(config.sites().get(0), replicator).await(start, Optional.empty()));
       return Optional.of(start);
     }
   }

@@ -10,7 +10,7 @@ import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.DatabaseUri;
-import tidemark.node.source.footprint.Delegation;
+import tidemark.node.source.footprint.DelegatedInstall;
 
 @Command(
     name = "grants",
@@ -22,7 +22,7 @@ final class GrantsCommand implements Callable<Integer> {
 
   @Option(
       names = {"-c", "--config"},
-      defaultValue = Location.USUAL_FILE,
+      defaultValue = LocationOptions.USUAL_FILE,
       paramLabel = "FILE",
       description = "For the source, and the tables.")
   private Optional<Path> file = Optional.empty();
@@ -37,7 +37,7 @@ final class GrantsCommand implements Callable<Integer> {
     if (!(config.source() instanceof DatabaseUri uri)) {
       throw new ConfigException("a generator has no roles", "", "Name a PostgreSQL source.");
     }
-    System.out.print(Delegation.script(uri.user(), config.selection()));
+    System.out.print(DelegatedInstall.script(uri.user(), config.selection()));
     return 0;
   }
 }

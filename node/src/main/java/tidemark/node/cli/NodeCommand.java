@@ -8,7 +8,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
-import tidemark.node.config.Member;
+import tidemark.node.config.NodeConfig;
 import tidemark.node.config.ReloadedSelection;
 import tidemark.node.member.DataDir;
 import tidemark.node.member.Node;
@@ -24,7 +24,7 @@ import tidemark.node.member.Node;
 final class NodeCommand implements Callable<Integer> {
   @Option(
       names = {"-c", "--config"},
-      defaultValue = Location.USUAL_FILE,
+      defaultValue = LocationOptions.USUAL_FILE,
       paramLabel = "FILE",
       required = true,
       description = "The cluster file.")
@@ -37,12 +37,12 @@ final class NodeCommand implements Callable<Integer> {
       description = "Which of its nodes this is.")
   private String name;
 
-  @Mixin private Listen listen;
+  @Mixin private ListenOptions listen;
 
   @Override
   public Integer call() throws Exception {
     Config config = read();
-    Member self = config.member(name);
+    NodeConfig self = config.member(name);
     listen.orAsIn(Optional.of(file));
     listen.secure(config, self);
     try (DataDir folder = new DataDir(self.dataDir())) {

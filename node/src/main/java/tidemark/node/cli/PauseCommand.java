@@ -8,7 +8,7 @@ import picocli.CommandLine.Mixin;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
 import tidemark.node.config.Config;
-import tidemark.node.monitor.Arrival;
+import tidemark.node.monitor.LsnWaiter;
 import tidemark.node.monitor.PauseClient;
 
 @Command(
@@ -28,17 +28,17 @@ final class PauseCommand implements Callable<Integer> {
   /** {@code reached} is whether the first site has come to rest there. */
   private record Result(boolean paused, String lsn, boolean reached) {}
 
-  @Mixin private Locator locator;
+  @Mixin private ReplicatorOptions replicator;
 
   @Override
   public Integer call() throws Exception {
-    Config config = locator.config();
+    Config config = replicator.config();
     Lsn at = PauseClient.pause(config);
     boolean reached =
-        Arrival.at(config.sites().get(0), () -> Optional.of(config))
+        LsnWaiter.at(config.sites().get(0), () -> Optional.of(config))
             .await(at, Optional.of(PATIENCE))
             .isPresent();
-    if (locator.json) {
+    if (replicator.json) {
       System.out.println(Json.write(new Result(true, at.toString(), reached)));
     } else {
       System.out.println(

@@ -9,10 +9,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidemark.core.routing.PartitionHash;
-import tidemark.core.routing.Plan;
+import tidemark.core.routing.RoutingPlan;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
-import tidemark.node.setup.Preview;
+import tidemark.node.setup.PlanPreview;
 
 @Command(
     name = "plan",
@@ -30,10 +30,14 @@ final class PlanCommand implements Callable<Integer> {
   private record Split(String table, List<Integer> channels, long writes) {}
 
   private record Result(
-      boolean inForce, int channels, int shards, List<Split> tables, List<Preview.Script> sql) {}
+      boolean inForce,
+      int channels,
+      int shards,
+      List<Split> tables,
+      List<PlanPreview.Script> sql) {}
 
-  @Mixin private Databases databases;
-  @Mixin private Location location;
+  @Mixin private DatabaseOptions databases;
+  @Mixin private LocationOptions location;
 
   @Option(names = "--sql", description = "Print the SQL for each database instead of the split.")
   private boolean sql;
@@ -43,8 +47,8 @@ final class PlanCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Preview preview = Preview.of(databases.readOrRecall(location));
-    Plan plan = preview.plan();
+    PlanPreview preview = PlanPreview.of(databases.readOrRecall(location));
+    RoutingPlan plan = preview.plan();
     List<Table> tables =
         preview.catalog().tables().stream()
             .sorted(Comparator.comparing(Table::qualifiedName))
@@ -65,17 +69,17 @@ final class PlanCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void printSql(Preview preview) {
+  private static void printSql(PlanPreview preview) {
     if (preview.inForce()) {
       System.out.println("-- The replica is set up, so nothing more would run.");
     }
-    for (Preview.Script script : preview.scripts()) {
+    for (PlanPreview.Script script : preview.scripts()) {
       System.out.printf("-- ======== On %s ========%n%n%s%n", script.on(), script.sql());
     }
   }
 
-  private static void printSplit(Preview preview, List<Table> tables) {
-    Plan plan = preview.plan();
+  private static void printSplit(PlanPreview preview, List<Table> tables) {
+    RoutingPlan plan = preview.plan();
     System.out.printf(
         "# %s%nchannels = %d%s%n%n[plan]%n",
         preview.inForce()
@@ -96,7 +100,7 @@ final class PlanCommand implements Callable<Integer> {
     }
     if (!preview.inForce()) {
       System.out.println("\n# To see the SQL that would run, add --sql:");
-      for (Preview.Script script : preview.scripts()) {
+      for (PlanPreview.Script script : preview.scripts()) {
         System.out.printf("#   %,d lines on %s%n", script.sql().lines().count(), script.on());
       }
     }

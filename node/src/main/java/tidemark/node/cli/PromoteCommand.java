@@ -18,10 +18,10 @@ import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Site;
 import tidemark.node.member.LocalNodes;
-import tidemark.node.promote.Basis;
-import tidemark.node.promote.Drain;
 import tidemark.node.promote.Promotion;
-import tidemark.node.promote.Report;
+import tidemark.node.promote.PromotionInputs;
+import tidemark.node.promote.PromotionReport;
+import tidemark.node.promote.ReplicationDrain;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Task;
 
@@ -37,7 +37,7 @@ import tidemark.node.task.Task;
       "  tidemark promote --source-lost   # after a disaster"
     })
 final class PromoteCommand implements Callable<Integer> {
-  @Mixin private Locator locator;
+  @Mixin private ReplicatorOptions replicator;
 
   @Option(
       names = "--source-lost",
@@ -53,16 +53,16 @@ final class PromoteCommand implements Callable<Integer> {
   @Option(names = "--site", paramLabel = "NAME", description = "Which, if there are several.")
   private Optional<String> site = Optional.empty();
 
-  @Mixin private Consent consent;
+  @Mixin private ConfirmationPrompt confirmation;
 
   @Override
   public Integer call() throws Exception {
     Optional<Config> config =
-        replica.isPresent() ? Optional.empty() : Optional.of(locator.databases());
+        replica.isPresent() ? Optional.empty() : Optional.of(replicator.databases());
     List<DatabaseUri> servers =
         config
             .map(this::servers)
-            .orElseGet(() -> Promotion.serversBehind(Arguments.replica(replica.get())));
+            .orElseGet(() -> Promotion.serversBehind(OptionConverters.replica(replica.get())));
     try (Scope scope = new Scope()) {
       scope.runAside("promote", () -> promote(scope, config, servers));
       return 0;
@@ -77,12 +77,13 @@ final class PromoteCommand implements Callable<Integer> {
   private void promote(Scope scope, Optional<Config> config, List<DatabaseUri> servers)
       throws Exception {
     Promotion promotion = new Promotion(scope, servers, System.err::println);
-    Optional<Basis> begun = promotion.begun();
-    Report report = promotion.run(begun.isPresent() ? begun.get() : drain(promotion, config));
-    System.out.println(locator.json ? Json.write(report) : report.text());
+    Optional<PromotionInputs> begun = promotion.begun();
+    PromotionReport report =
+        promotion.run(begun.isPresent() ? begun.get() : drain(promotion, config));
+    System.out.println(replicator.json ? Json.write(report) : report.text());
   }
 
-  private Basis drain(Promotion promotion, Optional<Config> given) throws Exception {
+  private PromotionInputs drain(Promotion promotion, Optional<Config> given) throws Exception {
     if (!sourceLost && given.filter(PromoteCommand::canBePlanned).isEmpty()) {
       throw new ConfigException(
           "a planned promotion needs the replicator, and a source that it can stop",
@@ -93,7 +94,7 @@ final class PromoteCommand implements Callable<Integer> {
     promotion.outlook(withQueues).forEach(System.err::println);
     if (!withQueues) {
       confirm("No queues are left: what has not reached the replica will be lost.");
-      return Basis.withoutQueues();
+      return PromotionInputs.withoutQueues();
     }
     confirm(
         sourceLost
@@ -105,8 +106,8 @@ final class PromoteCommand implements Callable<Integer> {
       local
           .names()
           .forEach(name -> System.err.println("running the stopped node " + name + " meanwhile"));
-      Drain drain = promotion.drain(config);
-      AtomicReference<Basis> basis = new AtomicReference<>();
+      ReplicationDrain drain = promotion.drain(config);
+      AtomicReference<PromotionInputs> basis = new AtomicReference<>();
       Task task =
           () ->
               basis.set(
@@ -124,7 +125,7 @@ final class PromoteCommand implements Callable<Integer> {
 
   private void confirm(String consequence) throws IOException {
     System.err.println(consequence);
-    consent.ask("Promote it? It cannot be made a replica again.", "nothing was changed");
+    confirmation.ask("Promote it? It cannot be made a replica again.", "nothing was changed");
   }
 
   private List<DatabaseUri> servers(Config config) {

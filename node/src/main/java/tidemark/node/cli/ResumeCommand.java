@@ -16,13 +16,13 @@ final class ResumeCommand implements Callable<Integer> {
   /** {@code lsn} is where it was paused; null if it was not. */
   private record Result(boolean paused, String lsn) {}
 
-  @Mixin private Locator locator;
+  @Mixin private ReplicatorOptions replicator;
 
   @Override
   public Integer call() throws InterruptedException {
-    Optional<String> from = PauseClient.resume(locator.config()).map(Lsn::toString);
+    Optional<String> from = PauseClient.resume(replicator.config()).map(Lsn::toString);
     System.out.println(
-        locator.json
+        replicator.json
             ? Json.write(new Result(false, from.orElse(null)))
             : from.map(lsn -> "Resumed from " + lsn + ".").orElse("It was not paused."));
     return 0;

@@ -15,9 +15,9 @@ import picocli.CommandLine.Parameters;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
-import tidemark.core.revision.Revision;
+import tidemark.core.revision.SchemaChange;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure;
+import tidemark.core.schema.ClosureReason;
 import tidemark.node.Json;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
@@ -26,10 +26,10 @@ import tidemark.node.monitor.StatusClient;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.Installation;
-import tidemark.node.replica.revision.Revisions;
+import tidemark.node.replica.revision.CatalogVersions;
 import tidemark.node.setup.Setup;
-import tidemark.node.source.Recopying;
 import tidemark.node.source.Source;
+import tidemark.node.source.TableResyncSource;
 import tidemark.node.task.Scope;
 import tidemark.node.terminal.ProgressBar;
 
@@ -46,10 +46,13 @@ import tidemark.node.terminal.ProgressBar;
     })
 final class ResyncCommand implements Callable<Integer> {
   private static final long LOOK_MILLIS = 500;
-  private static final Set<Closure.Cause> LASTING =
-      Set.of(Closure.Cause.COPY_FAILED, Closure.Cause.UNSUPPORTED, Closure.Cause.REPLICA_FAILED);
+  private static final Set<ClosureReason.Cause> LASTING =
+      Set.of(
+          ClosureReason.Cause.COPY_FAILED,
+          ClosureReason.Cause.UNSUPPORTED,
+          ClosureReason.Cause.REPLICA_FAILED);
 
-  @Mixin private Locator locator;
+  @Mixin private ReplicatorOptions replicator;
 
   @Parameters(
       arity = "0..*",
@@ -63,7 +66,7 @@ final class ResyncCommand implements Callable<Integer> {
           "Copy all tables, with a new slot: after the slot was lost, or Tidemark's objects on the source were damaged. It asks first.")
   private boolean all;
 
-  @Mixin private Consent consent;
+  @Mixin private ConfirmationPrompt confirmation;
 
   @Option(names = "--no-wait", description = "Return as soon as it has been asked for.")
   private boolean noWait;
@@ -83,12 +86,12 @@ final class ResyncCommand implements Callable<Integer> {
   }
 
   private int copyAll() throws Exception {
-    Config config = locator.databases();
-    FullResyncRun run = new FullResyncRun(config, () -> locator.anew(config));
-    run.request(consent);
+    Config config = replicator.databases();
+    FullResyncRun run = new FullResyncRun(config, () -> replicator.anew(config));
+    run.request(confirmation);
     System.err.println("Asked for a new copy of all tables.");
     Optional<Lsn> copied = noWait ? Optional.empty() : run.await();
-    if (locator.json) {
+    if (replicator.json) {
       System.out.println(
           Json.write(
               new ResultOfAll(true, copied.isPresent(), copied.map(Lsn::toString).orElse(null))));
@@ -103,18 +106,18 @@ final class ResyncCommand implements Callable<Integer> {
   }
 
   private int copyNamed() throws InterruptedException {
-    Config config = locator.config();
+    Config config = replicator.config();
     List<Integer> tables = new ArrayList<>();
     try (Scope scope = new Scope()) {
       Lsn asked =
           ask(scope, config, onAnyCopy(config, copy -> Setup.on(new Installation(copy))), tables);
-      if (!locator.json) {
+      if (!replicator.json) {
         System.out.println("Asked for a new copy of " + String.join(", ", names) + ".");
       }
       if (!noWait) {
         await(config, asked, tables);
       }
-      if (locator.json) {
+      if (replicator.json) {
         System.out.println(Json.write(new Result(names, asked.toString(), !noWait)));
       } else {
         System.out.println(noWait ? "\"tidemark status\" shows how far it is." : "Done.");
@@ -151,14 +154,14 @@ final class ResyncCommand implements Callable<Integer> {
   private Lsn ask(Scope scope, Config config, Setup setup, List<Integer> tables) {
     Source source = Source.of(config);
     try {
-      Recopying recopying =
+      TableResyncSource resyncSource =
           source
               .recopying(scope, setup.slot())
               .orElseThrow(
                   () ->
                       new ConfigException("only a PostgreSQL source can be copied again", "", ""));
       for (String name : names) {
-        List<Integer> found = recopying.tablesUnder(name);
+        List<Integer> found = resyncSource.tablesUnder(name);
         if (found.isEmpty()) {
           throw new ConfigException(
               "no replicated table is named " + name,
@@ -167,7 +170,8 @@ final class ResyncCommand implements Callable<Integer> {
         }
         tables.addAll(found);
       }
-      return recopying.announce(new Revision.Close(tables, Closure.Cause.REQUESTED, ""));
+      return resyncSource.announce(
+          new SchemaChange.Close(tables, ClosureReason.Cause.REQUESTED, ""));
     } catch (SQLException e) {
       throw new ProblemException(List.of(source.cannotUse(e)));
     }
@@ -207,10 +211,10 @@ final class ResyncCommand implements Callable<Integer> {
     if (consistent.isEmpty() || !consistent.get().covers(asked)) {
       return consistent.map(early -> 0L);
     }
-    Catalog catalog = new Revisions(copy).readableAt(consistent.get());
+    Catalog catalog = new CatalogVersions(copy).readableAt(consistent.get());
     List<Problem> failures = new ArrayList<>();
     for (int table : tables) {
-      Closure closure = catalog.closed().get(table);
+      ClosureReason closure = catalog.closed().get(table);
       if (catalog.isStale(table) && LASTING.contains(closure.cause())) {
         failures.add(
             new Problem(

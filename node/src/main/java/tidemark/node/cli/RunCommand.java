@@ -9,12 +9,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
-import tidemark.node.config.Member;
+import tidemark.node.config.NodeConfig;
 import tidemark.node.config.ReloadedSelection;
 import tidemark.node.member.DataDir;
 import tidemark.node.member.Node;
 import tidemark.node.setup.Preflight;
-import tidemark.node.setup.Reservation;
+import tidemark.node.setup.ReplicaAdvisoryLock;
 import tidemark.node.task.Scope;
 
 @Command(
@@ -30,9 +30,9 @@ import tidemark.node.task.Scope;
       "%nWhile it is stopped the source keeps its log, so end with \"tidemark destroy\"."
     })
 final class RunCommand implements Callable<Integer> {
-  @Mixin private Databases databases;
-  @Mixin private Location location;
-  @Mixin private Listen listen;
+  @Mixin private DatabaseOptions databases;
+  @Mixin private LocationOptions location;
+  @Mixin private ListenOptions listen;
 
   @Override
   public Integer call() throws Exception {
@@ -52,7 +52,7 @@ final class RunCommand implements Callable<Integer> {
       Preflight.check(given, false);
     }
     try (Scope scope = new Scope()) {
-      Reservation.take(scope, given.replica(), resuming);
+      ReplicaAdvisoryLock.take(scope, given.replica(), resuming);
       run(scope, given, resuming, address);
     }
     return 0;
@@ -70,7 +70,7 @@ final class RunCommand implements Callable<Integer> {
             .forEach(outage -> LoggerFactory.getLogger(getClass()).warn("{}", outage));
       }
       Config config = folder.assignPorts(scope, given);
-      Member self = config.members().get(0);
+      NodeConfig self = config.members().get(0);
       Node.run(config, self, address, new ReloadedSelection(given, () -> databases.read(location)));
     }
   }

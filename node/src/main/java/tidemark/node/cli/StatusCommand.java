@@ -39,8 +39,8 @@ final class StatusCommand implements Callable<Integer> {
   /** Unlike a newline it never scrolls, so a small terminal loses the end and not the answer. */
   private static final String NEXT_LINE = "\033[K\033[E";
 
-  @Mixin private Locator locator;
-  @Mixin private Listen listen;
+  @Mixin private ReplicatorOptions replicator;
+  @Mixin private ListenOptions listen;
 
   @Option(
       names = {"-w", "--watch"},
@@ -57,7 +57,7 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    latest = locator.config();
+    latest = replicator.config();
     Optional<InetSocketAddress> address = listen.plainAddress();
     if (address.isPresent()) {
       serve(address.get());
@@ -71,7 +71,7 @@ final class StatusCommand implements Callable<Integer> {
 
   private int once() throws InterruptedException {
     Status status = StatusClient.report(latest).status();
-    System.out.print(locator.json ? Json.write(status) + "\n" : text(status));
+    System.out.print(replicator.json ? Json.write(status) + "\n" : text(status));
     // With a gate, a promoted site is only one of several.
     boolean promoted = status.state() == Status.State.PROMOTED && status.sites().isEmpty();
     return status.state() == Status.State.DOWN || promoted ? 1 : 0;
@@ -92,7 +92,7 @@ final class StatusCommand implements Callable<Integer> {
   private synchronized Config config() {
     if (latest.isAlone()) {
       try {
-        latest = locator.config();
+        latest = replicator.config();
       } catch (ConfigException e) {
         // What was read before will do.
       }
@@ -109,7 +109,7 @@ final class StatusCommand implements Callable<Integer> {
       Status status = StatusClient.report(config()).status();
       String time =
           LocalTime.now(ZoneId.systemDefault()).format(DateTimeFormatter.ofPattern("HH:mm:ss"));
-      if (locator.json) {
+      if (replicator.json) {
         System.out.println(Json.write(status));
       } else if (Ansi.AUTO.enabled()) {
         String screen = text(status).replaceFirst("\n\n", "\n\n" + NO_WRAP) + "\n";

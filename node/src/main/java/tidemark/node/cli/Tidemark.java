@@ -18,7 +18,7 @@ import tidemark.node.config.ConfigException;
 /** The {@code tidemark} command. */
 @Command(
     name = "tidemark",
-    versionProvider = Version.class,
+    versionProvider = VersionProvider.class,
     description = "Copies a PostgreSQL database over many channels, whole transactions only.",
     subcommands = {
       CheckCommand.class,
@@ -73,8 +73,8 @@ public final class Tidemark {
     // Not in the annotation, from which the subcommands would inherit it.
     line.getCommandSpec().usageMessage().footer(EXAMPLES);
     return line.setCaseInsensitiveEnumValuesAllowed(true)
-        .registerConverter(Lsn.class, Arguments::lsn)
-        .registerConverter(Duration.class, Arguments::duration)
+        .registerConverter(Lsn.class, OptionConverters::lsn)
+        .registerConverter(Duration.class, OptionConverters::duration)
         .setParameterExceptionHandler((mistake, given) -> explain(mistake))
         .setExecutionExceptionHandler(
             (failure, command, parsed) -> {
@@ -84,7 +84,7 @@ public final class Tidemark {
               known.problems().forEach(problem -> command.getErr().println("ERROR: " + problem));
               return failure instanceof ConfigException ? 2 : 1;
             })
-        .execute(Secrets.restore(arguments));
+        .execute(PasswordArguments.restore(arguments));
   }
 
   private static int explain(ParameterException mistake) {

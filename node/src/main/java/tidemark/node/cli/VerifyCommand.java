@@ -9,10 +9,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidemark.node.Json;
 import tidemark.node.config.ConfigException;
-import tidemark.node.verify.Report;
-import tidemark.node.verify.ReportText;
-import tidemark.node.verify.Request;
 import tidemark.node.verify.Verification;
+import tidemark.node.verify.VerifyReport;
+import tidemark.node.verify.VerifyReportText;
+import tidemark.node.verify.VerifyRequest;
 
 @Command(
     name = "verify",
@@ -26,7 +26,7 @@ import tidemark.node.verify.Verification;
 final class VerifyCommand implements Callable<Integer> {
   private static final int MOST_ROWS = 1000;
 
-  @Mixin private Locator locator;
+  @Mixin private ReplicatorOptions replicator;
 
   @Option(names = "--table", arity = "1..*", paramLabel = "NAME", description = "Only these.")
   private List<String> tables = new ArrayList<>();
@@ -65,12 +65,13 @@ final class VerifyCommand implements Callable<Integer> {
       throw new ConfigException(
           "--jobs and --patience must be at least 1, and --limit from 1 to " + MOST_ROWS, "", "");
     }
-    Request request = new Request(tables, copies, jobs, limit, Duration.ofSeconds(patience));
-    Report report =
+    VerifyRequest request =
+        new VerifyRequest(tables, copies, jobs, limit, Duration.ofSeconds(patience));
+    VerifyReport report =
         new Verification(
-                locator.databases(), request, locator.json ? step -> {} : System.err::println)
+                replicator.databases(), request, replicator.json ? step -> {} : System.err::println)
             .run();
-    System.out.print(locator.json ? Json.write(report) + "\n" : ReportText.of(report));
-    return report.verdict() == Report.Verdict.SAME ? 0 : 1;
+    System.out.print(replicator.json ? Json.write(report) + "\n" : VerifyReportText.of(report));
+    return report.verdict() == VerifyReport.Verdict.SAME ? 0 : 1;
   }
 }

@@ -15,8 +15,8 @@ import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Site;
-import tidemark.node.monitor.Arrival;
 import tidemark.node.monitor.ClosedTables;
+import tidemark.node.monitor.LsnWaiter;
 import tidemark.node.monitor.StatusText;
 import tidemark.node.postgres.Database;
 import tidemark.node.task.Scope;
@@ -40,7 +40,7 @@ final class WaitCommand implements Callable<Integer> {
 
   private record Result(String lsn, String consistentLsn, ClosedTables closed) {}
 
-  @Mixin private Locator locator;
+  @Mixin private ReplicatorOptions replicator;
 
   @Option(names = "--lsn", paramLabel = "LSN", description = "Such as 16/B374D848.")
   private Optional<Lsn> lsn = Optional.empty();
@@ -69,24 +69,25 @@ final class WaitCommand implements Callable<Integer> {
       throw new ConfigException("--replica needs --lsn", "", "");
     }
     Optional<Config> config =
-        replica.isPresent() ? Optional.empty() : Optional.of(locator.databases());
+        replica.isPresent() ? Optional.empty() : Optional.of(replicator.databases());
     Site chosen =
         config
             .map(known -> site.map(known::site).orElse(known.sites().get(0)))
-            .orElseGet(() -> Site.ofOneServer(Site.DEFAULT, Arguments.replica(replica.get())));
+            .orElseGet(
+                () -> Site.ofOneServer(Site.DEFAULT, OptionConverters.replica(replica.get())));
     Lsn target = lsn.orElseGet(() -> endOfLog(config.orElseThrow()));
-    Arrival arrival = Arrival.at(chosen, () -> config.flatMap(locator::anew));
+    LsnWaiter waiter = LsnWaiter.at(chosen, () -> config.flatMap(replicator::anew));
     long began = System.nanoTime();
     Lsn reached =
-        arrival
+        waiter
             .await(target, timeout)
             .orElseThrow(
                 () ->
                     new ProblemException(
                         "the replica has not reached %s in time".formatted(target),
-                        arrival.explain(target),
+                        waiter.explain(target),
                         "See \"tidemark status\"."));
-    Optional<ClosedTables> closed = arrival.closedSince(reached);
+    Optional<ClosedTables> closed = waiter.closedSince(reached);
     while (whole && closed.isPresent()) {
       if (timeout.filter(time -> System.nanoTime() - began > time.toNanos()).isPresent()) {
         throw new ProblemException(
@@ -95,9 +96,9 @@ final class WaitCommand implements Callable<Integer> {
             "See \"tidemark status\".");
       }
       Thread.sleep(CLOSED_POLL_MILLIS);
-      closed = arrival.closedSince(reached);
+      closed = waiter.closedSince(reached);
     }
-    if (locator.json) {
+    if (replicator.json) {
       System.out.println(
           Json.write(new Result(target.toString(), reached.toString(), closed.orElse(null))));
     } else {

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import tidemark.node.config.Config;
-import tidemark.node.config.Member;
+import tidemark.node.config.NodeConfig;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
@@ -16,7 +16,7 @@ public final class GateLinks {
   /** What is said on the link to the gate of the latest term, until that link fails. */
   @FunctionalInterface
   public interface Talk {
-    void run(Scope scope, Link link, Message.Welcome welcome) throws Exception;
+    void run(Scope scope, NodeLink link, Message.Welcome welcome) throws Exception;
   }
 
   private record Chosen(Scope scope, int term) {}
@@ -34,15 +34,15 @@ public final class GateLinks {
 
   /** {@code who} opens each line in the log. */
   public void keep(Scope scope, Config config, String who) {
-    for (Member gate : config.membersWith(Member.Role.GATE)) {
-      scope.keep(
+    for (NodeConfig gate : config.membersWith(NodeConfig.Role.GATE)) {
+      scope.spawnWithRetry(
           new Retry("%s's link to gate %s".formatted(who, gate.name())),
           link -> call(link, config, gate));
     }
   }
 
-  private void call(Scope scope, Config config, Member gate) throws Exception {
-    Link link = Link.connect(scope, config, gate);
+  private void call(Scope scope, Config config, NodeConfig gate) throws Exception {
+    NodeLink link = NodeLink.connect(scope, config, gate);
     link.send(hello);
     link.expectRegularly(false); // A new gate speaks up by itself.
     Message answer = link.receive(Message.class);

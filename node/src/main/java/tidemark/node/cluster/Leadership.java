@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.curator.framework.CuratorFramework;
 import tidemark.node.config.Config;
-import tidemark.node.config.Member;
+import tidemark.node.config.NodeConfig;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
@@ -22,38 +22,39 @@ public final class Leadership {
   private static final long CONFIRM_MILLIS = 1000;
   private static final long PULSE_MILLIS = 100;
 
-  private final Coordinator coordinator;
+  private final ZooKeeperSession zooKeeper;
   private final CuratorFramework client;
-  private final Post post;
-  private final Office office;
-  private final Office.Term term;
+  private final ElectionId electionId;
+  private final LeaderRecord leaderRecord;
+  private final LeaderRecord.Term term;
   private final long predecessorsAssuredNanos;
 
   /** For each rival, when the last pulse was sent that it has confirmed. */
-  private final Map<Member, Long> confirmedNanos = new HashMap<>();
+  private final Map<NodeConfig, Long> confirmedNanos = new HashMap<>();
 
   private long beatNanos;
   private boolean over;
 
-  Leadership(Coordinator coordinator, Post post, Office.Term term, long heardNanos) {
-    this.coordinator = coordinator;
-    this.post = post;
+  Leadership(
+      ZooKeeperSession zooKeeper, ElectionId electionId, LeaderRecord.Term term, long heardNanos) {
+    this.zooKeeper = zooKeeper;
+    this.electionId = electionId;
     this.term = term;
-    client = coordinator.client();
-    office = new Office(client, post);
+    client = zooKeeper.client();
+    leaderRecord = new LeaderRecord(client, electionId);
     predecessorsAssuredNanos = heardNanos;
     beatNanos = heardNanos;
   }
 
   /** Shows the rivals that this node lives, for as long as the scope does. */
-  void hold(Scope scope, Config config, List<Member> rivals) {
+  void hold(Scope scope, Config config, List<NodeConfig> rivals) {
     rivals.forEach(rival -> confirmedNanos.put(rival, beatNanos));
     scope.own(this::resign);
-    keep(scope, "holding the lead of " + post, unused -> keepBeating(!rivals.isEmpty()));
-    for (Member rival : rivals) {
+    keep(scope, "holding the lead of " + electionId, unused -> keepBeating(!rivals.isEmpty()));
+    for (NodeConfig rival : rivals) {
       keep(
           scope,
-          "the spare %s %s".formatted(post, rival.name()),
+          "the spare %s %s".formatted(electionId, rival.name()),
           link -> pulse(link, config, rival));
     }
   }
@@ -76,7 +77,7 @@ public final class Leadership {
 
   /** Whether a rival could have taken over by now. */
   public boolean isInDoubt() {
-    return System.nanoTime() - assuredNanos() > Candidate.SILENCE_NANOS;
+    return System.nanoTime() - assuredNanos() > LeaderElection.SILENCE_NANOS;
   }
 
   /** No earlier leader's {@link #assuredNanos} can ever pass this time. */
@@ -86,19 +87,19 @@ public final class Leadership {
 
   /** A number higher than any that a leader of this post has had. */
   public long nextEpoch() throws Exception {
-    synchronized (office) {
-      String path = epochPath(post);
-      Coordinator.Versioned<Long> last = coordinator.readOrCreate(path, 0L, Long.class);
+    synchronized (leaderRecord) {
+      String path = epochPath(electionId);
+      ZooKeeperSession.Versioned<Long> last = zooKeeper.readOrCreate(path, 0L, Long.class);
       replace(path, last.version(), last.value() + 1);
       return last.value() + 1;
     }
   }
 
   /** The latest epochs of any posts, read at a time when this term still lasted. */
-  public List<Long> latestEpochs(List<Post> posts) throws Exception {
+  public List<Long> latestEpochs(List<ElectionId> posts) throws Exception {
     List<Long> latest = new ArrayList<>();
-    for (Post other : posts) {
-      latest.add(coordinator.read(epochPath(other), Long.class).orElse(0L));
+    for (ElectionId other : posts) {
+      latest.add(zooKeeper.read(epochPath(other), Long.class).orElse(0L));
     }
     confirm();
     return latest;
@@ -106,21 +107,21 @@ public final class Leadership {
 
   /** Fails if the term is over, also when this node has not noticed yet. */
   public void confirm() throws Exception {
-    office.confirm(term);
+    leaderRecord.confirm(term);
   }
 
   public void create(String path, Object value) throws Exception {
-    office.during(
+    leaderRecord.during(
         term,
         client
             .transactionOp()
             .create()
             .compressed()
-            .forPath(Coordinator.ROOT + path, Coordinator.encode(value)));
+            .forPath(ZooKeeperSession.ROOT + path, ZooKeeperSession.encode(value)));
   }
 
   public void write(String path, Object value) throws Exception {
-    if (coordinator.hasPath(Coordinator.ROOT + path)) {
+    if (zooKeeper.hasPath(ZooKeeperSession.ROOT + path)) {
       replace(path, ANY_VERSION, value);
     } else {
       create(path, value);
@@ -128,35 +129,36 @@ public final class Leadership {
   }
 
   public void delete(String path) throws Exception {
-    if (coordinator.hasPath(Coordinator.ROOT + path)) {
-      office.during(term, client.transactionOp().delete().forPath(Coordinator.ROOT + path));
+    if (zooKeeper.hasPath(ZooKeeperSession.ROOT + path)) {
+      leaderRecord.during(
+          term, client.transactionOp().delete().forPath(ZooKeeperSession.ROOT + path));
     }
   }
 
   /** Fails if the value has changed since it was read. */
   public void replace(String path, int version, Object value) throws Exception {
-    office.during(
+    leaderRecord.during(
         term,
         client
             .transactionOp()
             .setData()
             .compressed()
             .withVersion(version)
-            .forPath(Coordinator.ROOT + path, Coordinator.encode(value)));
+            .forPath(ZooKeeperSession.ROOT + path, ZooKeeperSession.encode(value)));
   }
 
-  private static String epochPath(Post post) {
-    return "/epoch/" + post;
+  private static String epochPath(ElectionId electionId) {
+    return "/epoch/" + electionId;
   }
 
   /** Tries again after any failure but the end of the term. */
   private static void keep(Scope scope, String subject, Retry.Work work) {
-    scope.keep(
+    scope.spawnWithRetry(
         new Retry(subject),
         inner -> {
           try {
             work.run(inner);
-          } catch (DeposedException e) {
+          } catch (LeadershipLostException e) {
             scope.fail(e);
           }
         });
@@ -167,7 +169,7 @@ public final class Leadership {
     for (; ; Thread.sleep(watched ? BEAT_MILLIS : CONFIRM_MILLIS)) {
       long sentNanos = System.nanoTime();
       if (watched) {
-        office.beat(term);
+        leaderRecord.beat(term);
         synchronized (this) {
           beatNanos = sentNanos;
         }
@@ -178,15 +180,15 @@ public final class Leadership {
   }
 
   /** Each pulse waits for its answer, so a leader that can only send falls silent too. */
-  private void pulse(Scope scope, Config config, Member rival)
+  private void pulse(Scope scope, Config config, NodeConfig rival)
       throws IOException, InterruptedException {
-    Link link = Link.connect(scope, config, rival);
-    Message.Pulse pulse = new Message.Pulse(post.toString(), term.number());
+    NodeLink link = NodeLink.connect(scope, config, rival);
+    Message.Pulse pulse = new Message.Pulse(electionId.toString(), term.number());
     for (; ; Thread.sleep(PULSE_MILLIS)) {
       long sentNanos = System.nanoTime();
       link.send(pulse);
       if (!link.receive(Message.Pulse.class).equals(pulse)) {
-        throw new DeposedException(post.toString());
+        throw new LeadershipLostException(electionId.toString());
       }
       synchronized (this) {
         confirmedNanos.put(rival, sentNanos);
@@ -198,6 +200,6 @@ public final class Leadership {
     synchronized (this) {
       over = true;
     }
-    office.vacate(term);
+    leaderRecord.vacate(term);
   }
 }

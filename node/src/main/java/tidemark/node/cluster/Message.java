@@ -4,10 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
-import tidemark.core.publish.Reach;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.publish.ResolvedLsn;
 
-/** What travels on a {@link Link}. */
+/** What travels on a {@link NodeLink}. */
 public sealed interface Message {
   /** Why a channel is not moving. */
   record Trouble(int channel, String reason) {
@@ -78,13 +78,13 @@ public sealed interface Message {
    *     should not apply it; otherwise zero
    */
   record Marks(
-      Moment read,
-      Moment vouched,
+      TimedLsn read,
+      TimedLsn vouched,
       List<End> ends,
       List<Trouble> troubles,
       String throttle,
       long trimmedBytes,
-      Moment holdBefore)
+      TimedLsn holdBefore)
       implements Message {
     public static final String QUEUES_FULL = "the queues have reached their cap";
   }
@@ -102,7 +102,7 @@ public sealed interface Message {
   record Placement(String copy, long epoch, List<Integer> channels, int connections) {}
 
   /** What may be applied under a placement, with the end of each of its channels' queues. */
-  record Cleared(Placement placement, Moment gate, Moment limit, List<QueueEnd> ends) {}
+  record Cleared(Placement placement, TimedLsn gate, TimedLsn limit, List<QueueEnd> ends) {}
 
   /** From the gate to an apply node: all its placements. */
   record Clearances(List<Cleared> shifts) implements Message {}
@@ -113,7 +113,7 @@ public sealed interface Message {
    * @param commits changes whenever any cursor has moved
    */
   record Reached(
-      String copy, long epoch, long commits, List<Reach> reaches, List<Trouble> troubles) {}
+      String copy, long epoch, long commits, List<ResolvedLsn> reaches, List<Trouble> troubles) {}
 
   /** From an apply node to the gate. */
   record Reaches(List<Reached> shifts) implements Message {}

@@ -3,18 +3,18 @@ package tidemark.node.cluster;
 import java.util.List;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.ByteWriter;
-import tidemark.core.log.Format;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
-import tidemark.core.publish.Reach;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.log.VersionedFormat;
+import tidemark.core.publish.ResolvedLsn;
 
 /** A message's bytes: the protocol's version, a tag, the fields, and a checksum. */
 final class MessageCodec {
   private MessageCodec() {}
 
   static byte[] encode(Message message) {
-    ByteWriter out = new ByteWriter(2048).int8(Format.MESSAGE.written());
+    ByteWriter out = new ByteWriter(2048).int8(VersionedFormat.MESSAGE.written());
     if (message instanceof Message.Introduction introduction) {
       out.int8('i').list(introduction.databases(), (database, to) -> to.int64(database));
     } else if (message instanceof Message.OtherReplicator) {
@@ -58,7 +58,7 @@ final class MessageCodec {
 
   static Message decode(byte[] bytes) {
     ByteReader in = new ByteReader("a message from another node", bytes);
-    in.version(Format.MESSAGE);
+    in.version(VersionedFormat.MESSAGE);
     int tag = in.int8();
     Message message =
         switch (tag) {
@@ -97,13 +97,13 @@ final class MessageCodec {
 
   private static Message.Marks marks(ByteReader in) {
     return new Message.Marks(
-        Moment.read(in),
-        Moment.read(in),
+        TimedLsn.read(in),
+        TimedLsn.read(in),
         in.list(MessageCodec::end),
         troubles(in),
         in.text(),
         in.varint(),
-        Moment.read(in));
+        TimedLsn.read(in));
   }
 
   private static void write(Message.End end, ByteWriter out) {
@@ -129,20 +129,20 @@ final class MessageCodec {
 
   private static void write(Message.Reached reached, ByteWriter out) {
     out.text(reached.copy()).varint(reached.epoch()).varint(reached.commits());
-    out.list(reached.reaches(), Reach::writeTo).list(reached.troubles(), MessageCodec::write);
+    out.list(reached.reaches(), ResolvedLsn::writeTo).list(reached.troubles(), MessageCodec::write);
   }
 
   private static Message.Cleared cleared(ByteReader in) {
     return new Message.Cleared(
         new Message.Placement(in.text(), in.varint(), in.list(ByteReader::int16), in.int16()),
-        Moment.read(in),
-        Moment.read(in),
+        TimedLsn.read(in),
+        TimedLsn.read(in),
         in.list(QueueEnd::read));
   }
 
   private static Message.Reached reached(ByteReader in) {
     return new Message.Reached(
-        in.text(), in.varint(), in.varint(), in.list(Reach::read), troubles(in));
+        in.text(), in.varint(), in.varint(), in.list(ResolvedLsn::read), troubles(in));
   }
 
   private static List<Message.Trouble> troubles(ByteReader in) {

@@ -2,17 +2,17 @@ package tidemark.node.cluster;
 
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.ByteWriter;
-import tidemark.core.log.Tail;
+import tidemark.core.log.DurableWatermark;
 
 /**
  * What a reader needs to know of a queue's end. With it, one that keeps up never asks coordination.
  *
  * @param segment the writer's ledger, which has every frame from its first up to the tail
  */
-public record QueueEnd(Tail tail, Segment segment) {
-  public static final QueueEnd UNKNOWN = new QueueEnd(Tail.UNKNOWN, Segment.NONE);
+public record QueueEnd(DurableWatermark tail, Segment segment) {
+  public static final QueueEnd UNKNOWN = new QueueEnd(DurableWatermark.UNKNOWN, Segment.NONE);
 
-  /** A {@code Chain.Segment}, in brief. */
+  /** A {@code LedgerChain.Segment}, in brief. */
   public record Segment(long number, long ledger, long firstFrame) {
     public static final Segment NONE = new Segment(0, 0, 0);
 
@@ -27,6 +27,7 @@ public record QueueEnd(Tail tail, Segment segment) {
   }
 
   public static QueueEnd read(ByteReader in) {
-    return new QueueEnd(Tail.read(in), new Segment(in.varint(), in.varint(), in.varint()));
+    return new QueueEnd(
+        DurableWatermark.read(in), new Segment(in.varint(), in.varint(), in.varint()));
   }
 }

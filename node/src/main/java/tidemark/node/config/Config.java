@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import tidemark.core.ProblemException;
-import tidemark.core.gate.Skew;
+import tidemark.core.gate.MaxSkew;
 
 /**
  * A whole replicator's settings. {@code docs/reference.md} explains each.
@@ -26,14 +26,14 @@ public record Config(
     OptionalInt channels,
     int captures,
     Map<String, List<Integer>> plan,
-    Selection selection,
+    TableSelection selection,
     Duration tick,
     int decoders,
     Queue queue,
     Apply apply,
     Optional<Path> tls,
-    Optional<Existing> existing,
-    List<Member> members) {
+    Optional<ExternalServices> existing,
+    List<NodeConfig> members) {
   public static final int DEFAULT_CHANNELS = 40;
 
   /** The gate's time for one copy or one apply node in a round, with room. */
@@ -60,7 +60,7 @@ public record Config(
    */
   public record Apply(
       int connections,
-      Skew skew,
+      MaxSkew skew,
       Duration giveUp,
       Duration retention,
       Duration evictAfter,
@@ -104,13 +104,13 @@ public record Config(
     return sites.stream().mapToInt(Site::shards).max().orElseThrow();
   }
 
-  public List<Member> membersWith(Member.Role role) {
+  public List<NodeConfig> membersWith(NodeConfig.Role role) {
     return members.stream().filter(member -> member.roles().contains(role)).toList();
   }
 
   /** The capture nodes are dealt out to the shares in turn, in the order of their names. */
-  public int shareOf(Member capture) {
-    return membersWith(Member.Role.CAPTURE).indexOf(capture) % captures;
+  public int shareOf(NodeConfig capture) {
+    return membersWith(NodeConfig.Role.CAPTURE).indexOf(capture) % captures;
   }
 
   /**
@@ -120,7 +120,7 @@ public record Config(
    */
   public Duration round() {
     return TURN.multipliedBy(
-        Math.max(0, copies().size() + membersWith(Member.Role.APPLY).size() - 2));
+        Math.max(0, copies().size() + membersWith(NodeConfig.Role.APPLY).size() - 2));
   }
 
   /** Whether one process is the whole cluster. Then nothing can fail over, so nothing hurries. */
@@ -128,7 +128,7 @@ public record Config(
     return members.size() == 1;
   }
 
-  public Member member(String name) {
+  public NodeConfig member(String name) {
     return members.stream()
         .filter(member -> member.name().equals(name))
         .findAny()
@@ -136,11 +136,11 @@ public record Config(
             () ->
                 new ConfigException(
                     "the cluster has no node named \"%s\"".formatted(name),
-                    "Its nodes are: " + members.stream().map(Member::name).toList() + ".",
+                    "Its nodes are: " + members.stream().map(NodeConfig::name).toList() + ".",
                     "Give --name one of those, and every node the same file."));
   }
 
-  public Config withMembers(List<Member> others) {
+  public Config withMembers(List<NodeConfig> others) {
     return new Config(
         source, sites, channels, captures, plan, selection, tick, decoders, queue, apply, tls,
         existing, others);
@@ -152,7 +152,7 @@ public record Config(
         existing, members);
   }
 
-  public Config withSelection(Selection other) {
+  public Config withSelection(TableSelection other) {
     return new Config(
         source, sites, channels, captures, plan, other, tick, decoders, queue, apply, tls, existing,
         members);

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
-import tidemark.core.log.Format;
+import tidemark.core.log.VersionedFormat;
 
 /** Something that only a change of options or settings can mend. The exit code is 2. */
 public final class ConfigException extends ProblemException {
@@ -17,7 +17,7 @@ public final class ConfigException extends ProblemException {
   }
 
   /** Fails unless this release reads what it has found stored. */
-  public static void requireReadable(Format format, String what, int version) {
+  public static void requireReadable(VersionedFormat format, String what, int version) {
     Optional<Problem> refusal = format.refusal(what, version);
     if (refusal.isPresent()) {
       throw new ConfigException(List.of(refusal.get()));

@@ -16,8 +16,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tomlj.TomlArray;
 import tidemark.core.Problem;
-import tidemark.core.gate.Skew;
-import tidemark.core.routing.Plan;
+import tidemark.core.gate.MaxSkew;
+import tidemark.core.routing.RoutingPlan;
 
 /** Reads a {@link Config} from TOML and flags, and reports all its mistakes at once. */
 public final class ConfigFile {
@@ -44,12 +44,12 @@ public final class ConfigFile {
 
   private static final int MOST_EXISTING_COPIES = 9;
 
-  private final Section root;
+  private final TomlSection root;
   private final Path folder;
 
   private ConfigFile(Optional<Path> file) {
     String name = file.map(Path::toString).orElse("the command line");
-    root = Section.parse(name, file.map(ConfigFile::text).orElse(""), "docs/reference.md");
+    root = TomlSection.parse(name, file.map(ConfigFile::text).orElse(""), "docs/reference.md");
     folder = file.map(path -> path.toAbsolutePath().getParent()).orElse(Path.of(""));
   }
 
@@ -63,9 +63,9 @@ public final class ConfigFile {
   }
 
   /** Its mistakes are reported by {@link #read}. */
-  public static Local local(Optional<Path> file) {
+  public static LocalSettings local(Optional<Path> file) {
     ConfigFile reader = new ConfigFile(file);
-    return Local.read(reader.root, reader.folder);
+    return LocalSettings.read(reader.root, reader.folder);
   }
 
   /** Two databases, and nothing else chosen. */
@@ -83,25 +83,27 @@ public final class ConfigFile {
   }
 
   private Config config(Optional<SourceUri> source, Optional<DatabaseUri> replica, Flags flags) {
-    Optional<Integer> inFile = root.get("channels", Section.number(1, Plan.MAX_CHANNELS));
+    Optional<Integer> inFile =
+        root.get("channels", TomlSection.number(1, RoutingPlan.MAX_CHANNELS));
     Optional<Integer> channels = flags.channels().or(() -> inFile);
-    if (channels.filter(count -> count < 1 || count > Plan.MAX_CHANNELS).isPresent()) {
+    if (channels.filter(count -> count < 1 || count > RoutingPlan.MAX_CHANNELS).isPresent()) {
       root.complain(new Problem("--channels is out of range", "", "Give a number from 1 to 1000."));
     }
-    List<Member> members = members(root.section("nodes"));
+    List<NodeConfig> members = members(root.section("nodes"));
     Map<String, List<Integer>> plan = plan(channels.orElse(Config.DEFAULT_CHANNELS));
-    Selection selection =
-        new Selection(patterns("include", flags.include()), patterns("exclude", flags.exclude()));
-    int decoders = root.get("decoders", Section.number(0, 16)).orElse(4);
+    TableSelection selection =
+        new TableSelection(
+            patterns("include", flags.include()), patterns("exclude", flags.exclude()));
+    int decoders = root.get("decoders", TomlSection.number(0, 16)).orElse(4);
     Duration tick = root.get("tick", ConfigFile::duration).orElse(Duration.ofMillis(3));
     int captures = captures(source, members, channels.orElse(Config.DEFAULT_CHANNELS));
     List<Site> sites = SitesReader.read(root, replica);
     checkSites(members, sites);
     Config.Queue queue = queue(root.section("queue"), members);
-    Optional<Existing> existing = Existing.read(root, folder);
+    Optional<ExternalServices> existing = ExternalServices.read(root, folder);
     Config.Apply apply = apply(root.section("apply"));
     Optional<Path> tls = tls(root.section("tls"));
-    Local.read(root, folder);
+    LocalSettings.read(root, folder);
     root.finish();
     OptionalInt chosen = channels.map(OptionalInt::of).orElse(OptionalInt.empty());
     return new Config(
@@ -120,10 +122,10 @@ public final class ConfigFile {
         members);
   }
 
-  private int captures(Optional<SourceUri> source, List<Member> members, int channels) {
-    long nodes = members.stream().filter(m -> m.roles().contains(Member.Role.CAPTURE)).count();
+  private int captures(Optional<SourceUri> source, List<NodeConfig> members, int channels) {
+    long nodes = members.stream().filter(m -> m.roles().contains(NodeConfig.Role.CAPTURE)).count();
     int most = (int) Math.max(1, Math.min(nodes, channels));
-    int captures = root.get("captures", Section.number(1, most)).orElse(1);
+    int captures = root.get("captures", TomlSection.number(1, most)).orElse(1);
     if (captures > 1 && source.filter(DatabaseUri.class::isInstance).isPresent()) {
       root.complain(
           "captures",
@@ -135,18 +137,18 @@ public final class ConfigFile {
 
   private List<String> patterns(String key, List<String> flag) {
     List<String> inFile =
-        root.get(key, value -> Section.list(value).stream().map(Section::text).toList())
+        root.get(key, value -> TomlSection.list(value).stream().map(TomlSection::text).toList())
             .orElse(List.of());
     return flag.isEmpty() ? inFile : flag;
   }
 
-  private Optional<Path> tls(Section section) {
-    Path certificates = folder.resolve(section.get("dir", Section::text).orElse("certs"));
+  private Optional<Path> tls(TomlSection section) {
+    Path certificates = folder.resolve(section.get("dir", TomlSection::text).orElse("certs"));
     return root.has("tls") ? Optional.of(certificates) : Optional.empty();
   }
 
   private <T> Optional<T> uri(String key, Optional<String> flag, Function<String, T> parser) {
-    Optional<T> inFile = root.get(key, value -> parser.apply(Section.text(value)));
+    Optional<T> inFile = root.get(key, value -> parser.apply(TomlSection.text(value)));
     String hint = "Give --%s postgresql://user@host:5432/database.".formatted(key);
     if (flag.isEmpty() && !root.has(key) && !(key.equals("replica") && hasSites())) {
       root.complain(new Problem("no " + key + " is given", "", hint));
@@ -164,7 +166,7 @@ public final class ConfigFile {
   }
 
   private Map<String, List<Integer>> plan(int channels) {
-    Section section = root.section("plan");
+    TomlSection section = root.section("plan");
     Map<String, List<Integer>> plan = new TreeMap<>();
     for (String table : section.keys()) {
       section.get(table, value -> channelList(value, channels)).ifPresent(c -> plan.put(table, c));
@@ -173,7 +175,7 @@ public final class ConfigFile {
   }
 
   private static List<Integer> channelList(Object value, int channels) {
-    Function<Object, Integer> channel = Section.number(0, channels - 1);
+    Function<Object, Integer> channel = TomlSection.number(0, channels - 1);
     List<Integer> list = List.of();
     if (value instanceof Long) {
       list = List.of(channel.apply(value));
@@ -192,25 +194,27 @@ public final class ConfigFile {
     return list;
   }
 
-  private Config.Queue queue(Section section, List<Member> members) {
+  private Config.Queue queue(TomlSection section, List<NodeConfig> members) {
     int nodes =
         root.has("existing")
             ? MOST_EXISTING_COPIES
-            : (int) members.stream().filter(m -> m.roles().contains(Member.Role.QUEUE)).count();
-    Function<Object, Long> size = value -> Quantity.bytes(Section.text(value));
+            : (int) members.stream().filter(m -> m.roles().contains(NodeConfig.Role.QUEUE)).count();
+    Function<Object, Long> size = value -> Quantity.bytes(TomlSection.text(value));
     return new Config.Queue(
-        section.get("copies", Section.number(1, Math.max(1, nodes))).orElse(nodes >= 3 ? 3 : 1),
+        section.get("copies", TomlSection.number(1, Math.max(1, nodes))).orElse(nodes >= 3 ? 3 : 1),
         section.get("cap", size).orElse(16L << 30),
         section.get("rollover", size).orElse(32L << 20),
         section.get("reserve", size).orElse(256L << 20),
-        section.get("manifests", Section::flag).orElse(true));
+        section.get("manifests", TomlSection::flag).orElse(true));
   }
 
-  private static Config.Apply apply(Section section) {
+  private static Config.Apply apply(TomlSection section) {
     Config.Apply apply =
         new Config.Apply(
-            section.get("connections", Section.number(1, 1000)).orElse(24),
-            section.get("skew", value -> Quantity.skew(Section.text(value))).orElse(Skew.UNLIMITED),
+            section.get("connections", TomlSection.number(1, 1000)).orElse(24),
+            section
+                .get("skew", value -> Quantity.skew(TomlSection.text(value)))
+                .orElse(MaxSkew.UNLIMITED),
             section.get("give-up", ConfigFile::duration).orElse(Duration.ofMinutes(1)),
             section.get("retention", ConfigFile::duration).orElse(Duration.ofSeconds(10)),
             section.get("evict-after", ConfigFile::duration).orElse(Duration.ofSeconds(5)),
@@ -218,38 +222,39 @@ public final class ConfigFile {
     return apply;
   }
 
-  private List<Member> members(Section nodes) {
-    List<Member> members = new ArrayList<>();
+  private List<NodeConfig> members(TomlSection nodes) {
+    List<NodeConfig> members = new ArrayList<>();
     for (String name : nodes.keys()) {
-      Section node = nodes.section(name);
+      TomlSection node = nodes.section(name);
       if (!node.has("port") || !node.has("roles")) {
         nodes.complain(name, "node " + name + " is incomplete", "It needs a port and roles.");
       }
       members.add(
-          new Member(
+          new NodeConfig(
               name,
-              node.get("host", Section::text).orElse("127.0.0.1"),
-              node.get("port", Section.number(1, 65536 - Member.PORTS)).orElse(0),
-              node.get("queue-address", Section::text),
-              node.get("site", Section::text),
+              node.get("host", TomlSection::text).orElse("127.0.0.1"),
+              node.get("port", TomlSection.number(1, 65536 - NodeConfig.PORTS)).orElse(0),
+              node.get("queue-address", TomlSection::text),
+              node.get("site", TomlSection::text),
               node.get("roles", ConfigFile::roles).orElse(Set.of()),
-              folder.resolve(node.get("data-dir", Section::text).orElse(name))));
+              folder.resolve(node.get("data-dir", TomlSection::text).orElse(name))));
     }
     checkRoles(members);
     return members;
   }
 
-  private void checkRoles(List<Member> members) {
+  private void checkRoles(List<NodeConfig> members) {
     if (members.isEmpty()) {
       if (root.has("existing")) {
         root.complain("existing", "[existing] is for a cluster", "Add [nodes]; one will do.");
       }
       return;
     }
-    for (Member.Role role : Member.Role.values()) {
+    for (NodeConfig.Role role : NodeConfig.Role.values()) {
       boolean taken = members.stream().anyMatch(member -> member.roles().contains(role));
       boolean replaced =
-          root.has("existing") && (role == Member.Role.COORDINATION || role == Member.Role.QUEUE);
+          root.has("existing")
+              && (role == NodeConfig.Role.COORDINATION || role == NodeConfig.Role.QUEUE);
       if (taken && replaced) {
         root.complain("nodes", "a node has the role " + role, "[existing] stands in for it.");
       } else if (!taken && !replaced) {
@@ -258,7 +263,7 @@ public final class ConfigFile {
     }
   }
 
-  private void checkSites(List<Member> members, List<Site> sites) {
+  private void checkSites(List<NodeConfig> members, List<Site> sites) {
     List<String> names = sites.stream().map(Site::name).toList();
     if (members.stream()
         .flatMap(member -> member.site().stream())
@@ -268,7 +273,9 @@ public final class ConfigFile {
     for (String site : members.isEmpty() ? List.<String>of() : names) {
       if (members.stream()
           .noneMatch(
-              m -> m.roles().contains(Member.Role.APPLY) && m.site().orElse(site).equals(site))) {
+              m ->
+                  m.roles().contains(NodeConfig.Role.APPLY)
+                      && m.site().orElse(site).equals(site))) {
         root.complain(
             "nodes", "no apply node works for site " + site, "Give one that site, or none.");
       }
@@ -276,13 +283,13 @@ public final class ConfigFile {
   }
 
   private static Duration duration(Object value) {
-    return Quantity.duration(Section.text(value));
+    return Quantity.duration(TomlSection.text(value));
   }
 
-  private static Set<Member.Role> roles(Object value) {
-    List<Member.Role> all = List.of(Member.Role.values());
-    Set<Member.Role> roles = EnumSet.noneOf(Member.Role.class);
-    for (Object name : Section.list(value)) {
+  private static Set<NodeConfig.Role> roles(Object value) {
+    List<NodeConfig.Role> all = List.of(NodeConfig.Role.values());
+    Set<NodeConfig.Role> roles = EnumSet.noneOf(NodeConfig.Role.class);
+    for (Object name : TomlSection.list(value)) {
       roles.add(
           all.stream()
               .filter(role -> role.toString().equals(name))

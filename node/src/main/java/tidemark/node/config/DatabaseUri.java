@@ -39,7 +39,7 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
   /** It may list several hosts, of which the one that is a primary is meant. */
   static DatabaseUri parseWithHosts(String text, Map<String, String> environment) {
     DatabaseUri parsed =
-        new DatabaseUri(new Keywords(environment).complete(ConnectionString.parse(text)));
+        new DatabaseUri(new LibpqKeywords(environment).complete(ConnectionString.parse(text)));
     parsed.checkServers();
     parsed.checkChoices();
     return parsed;
@@ -117,7 +117,7 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
         .map(Path::of)
         .or(
             () ->
-                Optional.ofNullable(keywords.get(Keywords.SSL_FOLDER))
+                Optional.ofNullable(keywords.get(LibpqKeywords.SSL_FOLDER))
                     .map(folder -> Path.of(folder, usualName))
                     .filter(Files::exists));
   }
@@ -129,7 +129,7 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
       return Optional.of(Path.of(keywords.get("host"), name));
     }
     return SOCKET_FOLDERS.stream()
-        .filter(folder -> keywords.containsKey(Keywords.ANY_SOCKET))
+        .filter(folder -> keywords.containsKey(LibpqKeywords.ANY_SOCKET))
         .map(folder -> Path.of(folder, name))
         .filter(Files::exists)
         .findFirst();

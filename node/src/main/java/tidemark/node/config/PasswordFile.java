@@ -9,14 +9,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
-import tidemark.node.Complaint;
+import tidemark.node.RateLimitedLog;
 
 /**
  * libpq's {@code .pgpass}. It is read for each connection, so a password can change at any time.
  */
 final class PasswordFile {
-  private static final Complaint IGNORED =
-      new Complaint(LoggerFactory.getLogger(PasswordFile.class));
+  private static final RateLimitedLog IGNORED =
+      new RateLimitedLog(LoggerFactory.getLogger(PasswordFile.class));
   private static final String FIELD = "((?:[^:\\\\]++|\\\\.)*+)";
   private static final Pattern LINE = Pattern.compile("(?!#)" + (FIELD + ":").repeat(4) + FIELD);
 

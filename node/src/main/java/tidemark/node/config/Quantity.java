@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import tidemark.core.gate.Skew;
+import tidemark.core.gate.MaxSkew;
 
 /** Sizes and times with PostgreSQL's units: {@code 16MB}, {@code 250ms}. */
 public final class Quantity {
@@ -31,10 +31,10 @@ public final class Quantity {
         .orElseThrow(() -> new IllegalArgumentException("It must be a time such as \"5ms\"."));
   }
 
-  static Skew skew(String text) {
+  static MaxSkew skew(String text) {
     return parse(text, MICROS)
-        .map(Skew::ofMicros)
-        .or(() -> parse(text, BYTES).filter(bytes -> bytes > 0).map(Skew::ofBytes))
+        .map(MaxSkew::ofMicros)
+        .or(() -> parse(text, BYTES).filter(bytes -> bytes > 0).map(MaxSkew::ofBytes))
         .orElseThrow(
             () ->
                 new IllegalArgumentException(

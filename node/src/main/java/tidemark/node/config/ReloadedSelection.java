@@ -2,13 +2,13 @@ package tidemark.node.config;
 
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
-import tidemark.node.Complaint;
+import tidemark.node.RateLimitedLog;
 
 /** {@code include} and {@code exclude} as the configuration file has them now. */
-public final class ReloadedSelection implements Supplier<Selection> {
-  private final Complaint complaint = new Complaint(LoggerFactory.getLogger(getClass()));
+public final class ReloadedSelection implements Supplier<TableSelection> {
+  private final RateLimitedLog problemLog = new RateLimitedLog(LoggerFactory.getLogger(getClass()));
   private final Supplier<Config> reader;
-  private Selection last;
+  private TableSelection last;
 
   /** {@code reader} reads the configuration again, as it was read for {@code first}. */
   public ReloadedSelection(Config first, Supplier<Config> reader) {
@@ -17,11 +17,11 @@ public final class ReloadedSelection implements Supplier<Selection> {
   }
 
   @Override
-  public synchronized Selection get() {
+  public synchronized TableSelection get() {
     try {
       last = reader.get().selection();
     } catch (ConfigException e) {
-      complaint.warn(
+      problemLog.warn(
           "the configuration has an error now, so the selection of tables stays as it is: "
               + e.problems().get(0).message());
     }

@@ -12,12 +12,12 @@ final class SitesReader {
   private SitesReader() {}
 
   /** {@code replica} is the top-level setting, which makes the first site. */
-  static List<Site> read(Section root, Optional<DatabaseUri> replica) {
+  static List<Site> read(TomlSection root, Optional<DatabaseUri> replica) {
     List<Site> sites = new ArrayList<>();
     boolean waits = waitsForClosedTables(root).orElse(false);
     replica.ifPresent(
         uri -> sites.add(Site.ofOneServer(Site.DEFAULT, uri).waitingForClosedTables(waits)));
-    Section all = root.section("sites");
+    TomlSection all = root.section("sites");
     for (String name : all.keys()) {
       boolean thisWaits = waitsForClosedTables(all.section(name)).orElse(waits);
       site(all, name).ifPresent(site -> sites.add(site.waitingForClosedTables(thisWaits)));
@@ -40,8 +40,8 @@ final class SitesReader {
     return sites;
   }
 
-  private static Optional<Site> site(Section all, String name) {
-    Section site = all.section(name);
+  private static Optional<Site> site(TomlSection all, String name) {
+    TomlSection site = all.section(name);
     Optional<DatabaseUri> replica = site.get("replica", SitesReader::uri);
     Optional<List<DatabaseUri>> heads = site.get("heads", value -> some(value, SitesReader::uri));
     Optional<List<List<DatabaseUri>>> shards =
@@ -57,11 +57,11 @@ final class SitesReader {
         .or(() -> heads.flatMap(front -> shards.map(back -> Site.ofShards(name, front, back))));
   }
 
-  private static Optional<Boolean> waitsForClosedTables(Section section) {
+  private static Optional<Boolean> waitsForClosedTables(TomlSection section) {
     return section.get(
         "on-closed-table",
         value ->
-            switch (Section.text(value)) {
+            switch (TomlSection.text(value)) {
               case "wait" -> true;
               case "continue" -> false;
               default -> throw new IllegalArgumentException("It must be \"continue\" or \"wait\".");
@@ -69,13 +69,13 @@ final class SitesReader {
   }
 
   private static DatabaseUri uri(Object value) {
-    return DatabaseUri.parse(Section.text(value));
+    return DatabaseUri.parse(TomlSection.text(value));
   }
 
   private static <T> List<T> some(Object value, Function<Object, T> element) {
-    if (Section.list(value).isEmpty()) {
+    if (TomlSection.list(value).isEmpty()) {
       throw new IllegalArgumentException("A list is empty.");
     }
-    return Section.list(value).stream().map(element).toList();
+    return TomlSection.list(value).stream().map(element).toList();
   }
 }

@@ -7,7 +7,7 @@ import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Site;
 import tidemark.node.monitor.Status;
-import tidemark.node.monitor.StatusBoard;
+import tidemark.node.monitor.StatusTable;
 import tidemark.node.task.Scope;
 
 /** Posts the status to one server of a site, for the SQL views there. */
@@ -43,18 +43,18 @@ public final class StatusPoster {
         StatusPoster poster = new StatusPoster(informant, number);
         term.keepQuietly(
             "posting the status",
-            scope -> poster.keepPosting(new StatusBoard(scope, site, server)));
+            scope -> poster.keepPosting(new StatusTable(scope, site, server)));
       }
     }
   }
 
-  private void keepPosting(StatusBoard board) throws SQLException, InterruptedException {
+  private void keepPosting(StatusTable board) throws SQLException, InterruptedException {
     for (postsUntilChannels = 0; ; Thread.sleep(POST_MILLIS)) {
       post(board);
     }
   }
 
-  private void post(StatusBoard board) throws SQLException {
+  private void post(StatusTable board) throws SQLException {
     boolean withChannels = postsUntilChannels-- <= 0;
     Optional<News> news = informant.ask(number, withChannels);
     if (news.isEmpty()) {

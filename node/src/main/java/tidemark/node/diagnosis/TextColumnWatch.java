@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.TextColumns;
-import tidemark.core.schema.Type;
+import tidemark.core.schema.UserType;
 import tidemark.node.gate.SiteState;
 import tidemark.node.postgres.Database;
 import tidemark.node.replica.layout.StandInTypes;
@@ -23,7 +23,7 @@ public final class TextColumnWatch {
   private final SiteState site;
   private Catalog catalog = Catalog.EMPTY;
   private Map<String, String> standIns = Map.of();
-  private List<Type> askedAbout = List.of();
+  private List<UserType> askedAbout = List.of();
   private volatile List<String> warnings = List.of();
 
   TextColumnWatch(SiteState site) {
@@ -56,7 +56,7 @@ public final class TextColumnWatch {
   private Map<String, String> askEntrance() throws SQLException {
     Database entrance = Database.replica(site.head().orElse(site.site().entrances().get(0)));
     try (Scope scope = new Scope()) {
-      return StandInTypes.on(entrance.open(scope, "types").impatient(TIMEOUT));
+      return StandInTypes.on(entrance.open(scope, "types").withNetworkTimeout(TIMEOUT));
     }
   }
 }

@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
-import tidemark.core.log.Tail;
-import tidemark.core.publish.Proposal;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.publish.PublishProposal;
 import tidemark.core.publish.Publisher;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.node.cluster.CopyProgress;
@@ -30,11 +30,11 @@ public final class CopyState {
   }
 
   /** How far a copy is that the gate is connected to, with the marker of its schema there. */
-  public record Applied(Moment consistent, Lsn floor, SchemaMarker marker) {}
+  public record Applied(TimedLsn consistent, Lsn floor, SchemaMarker marker) {}
 
   private final Copy copy;
   private final List<Integer> channels;
-  private final Headway headway;
+  private final ProgressWatchdog watchdog;
   private final Signal due = new Signal();
   private final Map<Integer, String> troubles = new TreeMap<>();
 
@@ -61,7 +61,7 @@ public final class CopyState {
   private String whyNotBuilt = "";
   private long awayNanos = System.nanoTime();
   private volatile Lsn floor = Lsn.ZERO;
-  private volatile Moment consistent = Moment.ZERO;
+  private volatile TimedLsn consistent = TimedLsn.ZERO;
   private volatile long fence;
   private volatile List<QuarantinedRelation> quarantined = List.of();
 
@@ -69,7 +69,7 @@ public final class CopyState {
     this.copy = copy;
     channels = copy.shard().channels(allChannels);
     publisher = new Publisher(channels.size());
-    headway = new Headway(channels.size());
+    watchdog = new ProgressWatchdog(channels.size());
   }
 
   public Copy copy() {
@@ -80,8 +80,8 @@ public final class CopyState {
     return channels;
   }
 
-  public Headway headway() {
-    return headway;
+  public ProgressWatchdog headway() {
+    return watchdog;
   }
 
   /** Wakes its keeper. */
@@ -143,7 +143,7 @@ public final class CopyState {
     builds++;
     phase = Phase.BUILDING;
     failure = "it is being built";
-    headway.content();
+    watchdog.recordProgress();
   }
 
   /** While it is being built, it holds the queues here. */
@@ -168,7 +168,7 @@ public final class CopyState {
     progress = Optional.empty();
     whyNotBuilt = "";
     troubles.clear();
-    headway.content();
+    watchdog.recordProgress();
     if (!built) {
       failed("it could not be built");
     }
@@ -206,7 +206,7 @@ public final class CopyState {
     return floor;
   }
 
-  public synchronized Proposal proposal() {
+  public synchronized PublishProposal proposal() {
     return publisher.propose(channels::get);
   }
 
@@ -221,13 +221,13 @@ public final class CopyState {
     return moved;
   }
 
-  public synchronized void published(Moment now) {
+  public synchronized void published(TimedLsn now) {
     if (phase == Phase.BUILDING) {
       return;
     }
     publisher.published(now);
     if (!consistent.covers(now)) {
-      headway.content();
+      watchdog.recordProgress();
     }
     consistent = now;
   }
@@ -240,18 +240,18 @@ public final class CopyState {
     checkpoint = Optional.of(latest);
   }
 
-  public synchronized void tookFrames(Checkpoint latest, IntFunction<Tail> tails) {
+  public synchronized void tookFrames(Checkpoint latest, IntFunction<DurableWatermark> tails) {
     if (phase != Phase.BUILDING && latest.totalBytes() > finishedBytes()) {
       List<Long> before = checkpoint.orElseThrow().bytes();
       List<Long> after = latest.bytes();
-      headway.tookFrames(
+      watchdog.tookFrames(
           i ->
               after.get(i) > before.get(i) || after.get(i) >= tails.apply(channels.get(i)).bytes());
     }
     checkpointed(latest);
   }
 
-  public synchronized boolean hasReached(Optional<Moment> proof) {
+  public synchronized boolean hasReached(Optional<TimedLsn> proof) {
     proof.ifPresent(publisher::mustReach);
     return publisher.mayServe();
   }
@@ -294,7 +294,7 @@ public final class CopyState {
    * How far all its channels are durably applied. Its site may publish less: behind a head, or
    * while it waits for closed tables.
    */
-  public Moment consistent() {
+  public TimedLsn consistent() {
     return consistent;
   }
 
@@ -302,13 +302,15 @@ public final class CopyState {
    * Its consistent LSN while the gate is connected to it, and otherwise zero: a server that is away
    * may return with less, and one that is being built does not yet hold what it is kept at.
    */
-  synchronized Moment confirmed() {
-    return phase == Phase.FOLLOWING ? consistent : Moment.ZERO;
+  synchronized TimedLsn confirmed() {
+    return phase == Phase.FOLLOWING ? consistent : TimedLsn.ZERO;
   }
 
   /** Nothing is known of a copy that is away, or whose build has not yet chosen where to start. */
   synchronized boolean isKnownToBeBelow(Lsn lsn) {
-    return phase != Phase.AWAY && !consistent.equals(Moment.ZERO) && !consistent.lsn().covers(lsn);
+    return phase != Phase.AWAY
+        && !consistent.equals(TimedLsn.ZERO)
+        && !consistent.lsn().covers(lsn);
   }
 
   public synchronized Phase phase() {
@@ -323,7 +325,7 @@ public final class CopyState {
     return checkpoint;
   }
 
-  public synchronized Moment reach(int channel) {
+  public synchronized TimedLsn reach(int channel) {
     return publisher.hint(copy.shard().indexOf(channel));
   }
 

@@ -10,13 +10,13 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import tidemark.core.gate.Skew;
+import tidemark.core.gate.MaxSkew;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
-import tidemark.core.quarantine.ClosureHistory;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.quarantine.ClosedTableHistory;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure;
+import tidemark.core.schema.ClosureReason;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.Site;
@@ -33,18 +33,18 @@ public final class SiteState {
   private final Config.Apply settings;
   private final List<CopyState> copies;
   private final Map<Integer, List<CopyState>> byShard;
-  private final Catalogs catalogs;
-  private final ClosureHistory closureHistory = new ClosureHistory();
+  private final PublishedCatalogs catalogs;
+  private final ClosedTableHistory closureHistory = new ClosedTableHistory();
   private final Signal due = new Signal();
   private final Deque<Sample> history = new ArrayDeque<>();
   private final Map<Integer, CopyState> read = new ConcurrentHashMap<>();
   private final Map<DatabaseUri, String> spareFailures = new ConcurrentHashMap<>();
   private Lsn expired = Lsn.ZERO;
-  private volatile Moment consistent = Moment.ZERO;
+  private volatile TimedLsn consistent = TimedLsn.ZERO;
 
-  private volatile Moment highestPublished = Moment.ZERO;
+  private volatile TimedLsn highestPublished = TimedLsn.ZERO;
   private volatile boolean provedCurrent;
-  private volatile Moment unshown = Moment.ZERO;
+  private volatile TimedLsn unshown = TimedLsn.ZERO;
   private volatile long epoch;
   private volatile boolean promoted;
   private volatile boolean open;
@@ -53,7 +53,7 @@ public final class SiteState {
   private volatile List<QuarantinedRelation> quarantinedOnHead = List.of();
 
   SiteState(Site site, Config.Apply settings, int channels, Catalog first) {
-    catalogs = new Catalogs(first, site.waitsForClosedTables());
+    catalogs = new PublishedCatalogs(first, site.waitsForClosedTables());
     this.site = site;
     this.settings = settings;
     copies = site.copies().stream().map(copy -> new CopyState(copy, channels)).toList();
@@ -61,7 +61,7 @@ public final class SiteState {
     copies.forEach(copy -> read.putIfAbsent(copy.copy().shard().number(), copy));
   }
 
-  public Catalogs catalogs() {
+  public PublishedCatalogs catalogs() {
     return catalogs;
   }
 
@@ -108,7 +108,7 @@ public final class SiteState {
     return due;
   }
 
-  public Moment consistent() {
+  public TimedLsn consistent() {
     return consistent;
   }
 
@@ -128,8 +128,8 @@ public final class SiteState {
   }
 
   /** Returns whether that moves the limit of in-step mode. */
-  boolean published(Moment now) {
-    Moment before = consistent;
+  boolean published(TimedLsn now) {
+    TimedLsn before = consistent;
     consistent = now;
     highestPublished = highestPublished.max(now);
     observeClosures(now);
@@ -137,7 +137,7 @@ public final class SiteState {
     return isInStep() && !now.equals(before);
   }
 
-  private void observeClosures(Moment now) {
+  private void observeClosures(TimedLsn now) {
     List<QuarantinedRelation> quarantined = quarantined();
     synchronized (closureHistory) {
       if (!site.waitsForClosedTables() && (!quarantined.isEmpty() || !closureHistory.isEmpty())) {
@@ -147,7 +147,7 @@ public final class SiteState {
   }
 
   boolean isInStep() {
-    return !settings.skew().equals(Skew.UNLIMITED);
+    return !settings.skew().equals(MaxSkew.UNLIMITED);
   }
 
   /**
@@ -155,13 +155,13 @@ public final class SiteState {
    * its channels together whether or not the head reads it. Behind a head it also counts from the
    * site's, which keeps the shards together.
    */
-  Moment limit(CopyState copy) {
-    Moment own = copy.confirmed();
+  TimedLsn limit(CopyState copy) {
+    TimedLsn own = copy.confirmed();
     return settings.skew().limit(copy.copy().behindHead() ? own.floor(applied()) : own);
   }
 
   /** A copy that was filled from the source cannot show what came before its snapshot. */
-  public boolean canShow(Moment lsn) {
+  public boolean canShow(TimedLsn lsn) {
     return read.values().stream().allMatch(copy -> lsn.lsn().covers(copy.floor()));
   }
 
@@ -170,7 +170,7 @@ public final class SiteState {
    * refuses the head's connections (see {@link SchemaMarker}), so the head had better refuse its
    * readers with 40001.
    */
-  public boolean readsCopyWithOtherSchema(Moment published) {
+  public boolean readsCopyWithOtherSchema(TimedLsn published) {
     Lsn revised = lastSchemaChange(published);
     return read.values().stream()
         .anyMatch(
@@ -183,13 +183,13 @@ public final class SiteState {
    * False if the copy is below the last published schema change, as after an old disk, or has just
    * been built with a later schema.
    */
-  public boolean hasViewsFor(CopyState.Applied copy, Moment published) {
+  public boolean hasViewsFor(CopyState.Applied copy, TimedLsn published) {
     return copy.consistent().lsn().covers(lastSchemaChange(published))
         && (published.lsn().covers(copy.floor())
             || copy.marker().isFor(catalogs.at(published.lsn()).catalog()));
   }
 
-  private Lsn lastSchemaChange(Moment published) {
+  private Lsn lastSchemaChange(TimedLsn published) {
     return catalogs.at(published.lsn()).since().min(published.lsn());
   }
 
@@ -197,33 +197,33 @@ public final class SiteState {
    * All shards have come this far, though the site cannot show it yet. In-step mode counts its
    * limit from here meanwhile, or they could never get to where it can.
    */
-  public void closingIn(Moment reached) {
+  public void closingIn(TimedLsn reached) {
     unshown = reached;
   }
 
   /** How far all shards have come, whether or not the site shows it. */
-  public Moment applied() {
+  public TimedLsn applied() {
     return consistent.max(unshown);
   }
 
   /** The last moment up to this one at which no table was closed; zero if there was none. */
-  public Moment lastWhole(Moment reached) {
+  public TimedLsn lastWhole(TimedLsn reached) {
     synchronized (closureHistory) {
       return closureHistory.lastWhole(recordedWhole(reached));
     }
   }
 
-  private Moment recordedWhole(Moment reached) {
+  private TimedLsn recordedWhole(TimedLsn reached) {
     return QuarantinedRelation.lastWhole(reached, quarantined(), lsn -> catalogs.at(lsn).catalog());
   }
 
-  private Catalog readableAt(Moment moment) {
-    Lsn lsn = moment.lsn();
+  private Catalog readableAt(TimedLsn timedLsn) {
+    Lsn lsn = timedLsn.lsn();
     return QuarantinedRelation.closeIn(catalogs.at(lsn).catalog(), lsn, quarantined());
   }
 
   /** What the site may publish once its shards have come this far. */
-  public Moment publishable(Moment reached) {
+  public TimedLsn publishable(TimedLsn reached) {
     return site.waitsForClosedTables() ? lastWhole(reached) : reached;
   }
 
@@ -231,12 +231,12 @@ public final class SiteState {
    * The LSN whose closed tables concern the site: the one that readers see or, if it waits for
    * them, the one that it would publish otherwise.
    */
-  public Moment frontier() {
+  public TimedLsn frontier() {
     return site.waitsForClosedTables() ? applied() : consistent;
   }
 
   /** The tables that are closed at the {@link #frontier}, by name. */
-  public Map<String, Closure> closures(Moment frontier) {
+  public Map<String, ClosureReason> closures(TimedLsn frontier) {
     synchronized (closureHistory) {
       return closureHistory.dated(readableAt(frontier)).closuresByName();
     }

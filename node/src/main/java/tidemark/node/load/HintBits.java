@@ -3,7 +3,7 @@ package tidemark.node.load;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import tidemark.node.postgres.Pages;
+import tidemark.node.postgres.PageRanges;
 import tidemark.node.postgres.Session;
 
 /**
@@ -28,7 +28,7 @@ final class HintBits {
 
   /** Returns what to pass to {@link #follow}. */
   long begin(Session session) throws SQLException {
-    long start = Pages.countOf(session, table);
+    long start = PageRanges.countOf(session, table);
     synchronized (this) {
       starts.add(start);
       readUpTo = readUpTo < 0 ? start : readUpTo;
@@ -38,7 +38,7 @@ final class HintBits {
 
   /** The load has committed. Reads on to where the oldest one that still runs began. */
   void follow(Session session, long start) throws SQLException {
-    long end = Pages.countOf(session, table);
+    long end = PageRanges.countOf(session, table);
     long from;
     long to;
     synchronized (this) {
@@ -49,7 +49,7 @@ final class HintBits {
     }
     if (to > from) {
       session.execute(
-          "SELECT count(*) FROM ONLY %s WHERE %s".formatted(table, Pages.between(from, to)));
+          "SELECT count(*) FROM ONLY %s WHERE %s".formatted(table, PageRanges.between(from, to)));
     }
   }
 }

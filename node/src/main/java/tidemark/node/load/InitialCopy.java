@@ -14,8 +14,8 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
-import tidemark.core.revision.Revision;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.revision.SchemaChange;
 import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
@@ -36,13 +36,13 @@ public final class InitialCopy {
 
   private final Source.Snapshot snapshot;
   private final Router router;
-  private final Map<Shard, Loader> loaders;
+  private final Map<Shard, CopyLoader> loaders;
   private final Consumer<CopyProgress> progress;
 
   public InitialCopy(
       Source.Snapshot snapshot,
       Router router,
-      Map<Shard, Loader> loaders,
+      Map<Shard, CopyLoader> loaders,
       Consumer<CopyProgress> progress) {
     this.snapshot = snapshot;
     this.loaders = loaders;
@@ -62,13 +62,13 @@ public final class InitialCopy {
     long started = System.nanoTime();
     Catalog catalog = router.catalog();
     LOG.info("copying {} tables as of {}", catalog.tables().size(), snapshot.lsn());
-    try (CopyMeter meter = new CopyMeter("the copy from the source", progress)) {
+    try (CopyProgressMeter meter = new CopyProgressMeter("the copy from the source", progress)) {
       List<TableCopy> tables =
           catalog.tables().stream()
               .filter(table -> !catalog.closed().containsKey(table.id()))
               .map(table -> new TableCopy(snapshot, router.route(table.id()).orElseThrow(), meter))
               .toList();
-      for (Map.Entry<Shard, Loader> shard : loaders.entrySet()) {
+      for (Map.Entry<Shard, CopyLoader> shard : loaders.entrySet()) {
         create(shard.getKey(), shard.getValue(), tables, since);
       }
       load(scope, tables, meter, connections);
@@ -89,7 +89,8 @@ public final class InitialCopy {
    * A table that is truncated or rewritten before it has been read has to be copied again. Those
    * that often are tend to be small, so the small ones that start afresh go first.
    */
-  private static void load(Scope scope, List<TableCopy> tables, CopyMeter meter, int connections)
+  private static void load(
+      Scope scope, List<TableCopy> tables, CopyProgressMeter meter, int connections)
       throws Exception {
     tables.forEach(TableCopy::count);
     Map<Boolean, List<TableCopy>> begun =
@@ -111,22 +112,24 @@ public final class InitialCopy {
     meter.copy(scope, connections, tasks(resumed, TableCopy::loads));
   }
 
-  private void index(Scope scope, Lsn since, CopyMeter meter, int connections) throws Exception {
+  private void index(Scope scope, Lsn since, CopyProgressMeter meter, int connections)
+      throws Exception {
     List<Task> indexes = new ArrayList<>();
-    for (Loader loader : loaders.values()) {
+    for (CopyLoader loader : loaders.values()) {
       indexes.addAll(loader.indexTasks());
     }
     meter.step(scope, "building the indexes", connections, indexes);
-    for (Loader loader : loaders.values()) {
+    for (CopyLoader loader : loaders.values()) {
       loader.quarantineRejected(since);
     }
-    meter.step(scope, "analyzing", connections, tasks(loaders.values(), Loader::analyzeTasks));
+    meter.step(scope, "analyzing", connections, tasks(loaders.values(), CopyLoader::analyzeTasks));
   }
 
   private Catalog closeLeftOut(List<TableCopy> tables, Lsn since) throws SQLException {
     List<Integer> leftOut = new ArrayList<>();
     Catalog closed = router.catalog();
-    for (Revision.Close close : tables.stream().flatMap(copy -> copy.leftOut().stream()).toList()) {
+    for (SchemaChange.Close close :
+        tables.stream().flatMap(copy -> copy.leftOut().stream()).toList()) {
       leftOut.addAll(close.tables());
       closed = close.applyTo(closed).catalog();
     }
@@ -134,20 +137,20 @@ public final class InitialCopy {
       return router.catalog();
     }
     Catalog catalog =
-        closed.committedAt(new Moment(snapshot.lsn(), System.currentTimeMillis() * 1000));
+        closed.committedAt(new TimedLsn(snapshot.lsn(), System.currentTimeMillis() * 1000));
     LOG.info(
         "could not be read, and closed until copied again: {}",
         leftOut.stream().map(catalog::nameOf).toList());
     List<Table> rest = catalog.tables().stream().filter(t -> !leftOut.contains(t.id())).toList();
-    for (Loader loader : loaders.values()) {
+    for (CopyLoader loader : loaders.values()) {
       loader.create(catalog, since, rest);
     }
     return catalog;
   }
 
-  private void create(Shard shard, Loader loader, List<TableCopy> tables, Lsn since)
+  private void create(Shard shard, CopyLoader loader, List<TableCopy> tables, Lsn since)
       throws SQLException {
-    Map<Integer, Map<Integer, Pieces.Done>> done = loader.pieces().all();
+    Map<Integer, Map<Integer, FinishedPieces.Done>> done = loader.pieces().all();
     List<Table> kept = new ArrayList<>();
     for (TableCopy copy : tables) {
       if (copy.addTarget(shard, loader, done.getOrDefault(copy.table().id(), Map.of()))) {
@@ -160,7 +163,7 @@ public final class InitialCopy {
   private void storeDefinitions() throws SQLException {
     Optional<DefinitionReading> reading = snapshot.definitions();
     if (reading.isPresent()) {
-      for (Loader loader : loaders.values()) {
+      for (CopyLoader loader : loaders.values()) {
         loader.define(reading.get());
       }
     }

@@ -12,29 +12,29 @@ import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
-import tidemark.core.schema.Type;
+import tidemark.core.schema.UserType;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Sql;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.head.SchemaMarker;
-import tidemark.node.replica.layout.Difference;
-import tidemark.node.replica.layout.Layout;
-import tidemark.node.replica.revision.Retirement;
-import tidemark.node.replica.revision.Revisions;
+import tidemark.node.replica.layout.CatalogDiff;
+import tidemark.node.replica.layout.TableLayout;
+import tidemark.node.replica.revision.CatalogVersions;
+import tidemark.node.replica.revision.RetiredObjects;
+import tidemark.node.replica.view.ReaderViews;
 import tidemark.node.replica.view.ShardView;
-import tidemark.node.replica.view.Views;
 
 /**
  * Creates the types, tables and views of a copy that is about to be filled, each in a transaction
  * of its own. If the server rejects some, it starts over with those in a smaller form.
  */
 final class StorageBuilder {
-  private final Loader loader;
+  private final CopyLoader loader;
   private final boolean behindHead;
   private final Lsn since;
   private ReducedCatalog catalog = ReducedCatalog.of(Catalog.EMPTY);
 
-  StorageBuilder(Loader loader, boolean behindHead, Lsn since) {
+  StorageBuilder(CopyLoader loader, boolean behindHead, Lsn since) {
     this.loader = loader;
     this.behindHead = behindHead;
     this.since = since;
@@ -71,9 +71,9 @@ final class StorageBuilder {
     loader.fenced(
         session -> {
           views().reattachAfterReplacing(session);
-          return Retirement.sweep(session, Catalog.EMPTY, Lsn.MAX, Integer.MAX_VALUE);
+          return RetiredObjects.sweep(session, Catalog.EMPTY, Lsn.MAX, Integer.MAX_VALUE);
         });
-    loader.execute(TypeBuilder.FINISH + "; " + Revisions.begin(catalog, since));
+    loader.execute(TypeBuilder.FINISH + "; " + CatalogVersions.begin(catalog, since));
     loader.execute(Installation.OPEN_DOOR);
     return catalog;
   }
@@ -86,18 +86,20 @@ final class StorageBuilder {
     loader.executeEach(
         loader.texts(
             Sql.template(
-                Loader.class, "leftovers.sql", Map.of("kept", Arrays.toString(kept.toArray())))));
+                CopyLoader.class,
+                "leftovers.sql",
+                Map.of("kept", Arrays.toString(kept.toArray())))));
   }
 
   /** A shard has no view under the table's name: that would answer with a part of the rows. */
-  private Views views() {
+  private ReaderViews views() {
     Catalog shown = behindHead ? Catalog.EMPTY : catalog.held();
-    return new Views(new Difference(Catalog.EMPTY, shown, Set.of()));
+    return new ReaderViews(new CatalogDiff(Catalog.EMPTY, shown, Set.of()));
   }
 
   private void createTypes(boolean mayHaveTypes) throws SQLException {
     TypeBuilder types = new TypeBuilder(loader, catalog.source(), mayHaveTypes);
-    for (Type type : catalog.source().types()) {
+    for (UserType type : catalog.source().types()) {
       Optional<String> error = catalog.omits(type) ? Optional.empty() : attempt(types.script(type));
       if (error.isPresent()) {
         catalog = catalog.withoutTypes(List.of(type.id()), error.get());
@@ -107,9 +109,9 @@ final class StorageBuilder {
 
   /** The types stay as the earlier attempt left them, and it may have had to leave some out. */
   private void noteMissingTypes() throws SQLException {
-    Optional<Revisions.Entry> earlier =
-        loader.fenced(session -> new Revisions(session).latestAfter(-1));
-    for (Type type : earlier.map(entry -> entry.source().types()).orElse(List.of())) {
+    Optional<CatalogVersions.Entry> earlier =
+        loader.fenced(session -> new CatalogVersions(session).latestAfter(-1));
+    for (UserType type : earlier.map(entry -> entry.source().types()).orElse(List.of())) {
       if (!earlier.orElseThrow().catalog().types().contains(type)) {
         catalog = catalog.withoutTypes(List.of(type.id()), ReducedCatalog.lackOf(type));
       }
@@ -122,7 +124,7 @@ final class StorageBuilder {
     for (Table table : held.tables()) {
       scripts.put(
           table.id(),
-          (kept.contains(table.id()) ? "" : new Layout(table).create())
+          (kept.contains(table.id()) ? "" : new TableLayout(table).create())
               + (behindHead ? new ShardView(table).create(held, since) : ""));
     }
     return scripts;

@@ -15,20 +15,20 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.core.revision.Revision;
+import tidemark.core.revision.SchemaChange;
 import tidemark.core.routing.Router;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure;
+import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.NestedTypes;
 import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.postgres.CopyDataReader;
 import tidemark.node.postgres.Database;
-import tidemark.node.source.AlteredException;
 import tidemark.node.source.Source;
 import tidemark.node.source.StoredValueCheck;
+import tidemark.node.source.TableAlteredException;
 import tidemark.node.task.Task;
 
 /**
@@ -42,7 +42,8 @@ final class TableCopy {
   private static final int SMALL_PIECES = 8;
 
   /** A copy that holds some of the table, and its pieces as this attempt found them. */
-  private record Target(Shard shard, Loader loader, String stamp, Map<Integer, Pieces.Done> done) {
+  private record Target(
+      Shard shard, CopyLoader loader, String stamp, Map<Integer, FinishedPieces.Done> done) {
     long horizon(int piece) {
       return done.containsKey(piece) ? done.get(piece).horizon() : Source.Snapshot.NO_HORIZON;
     }
@@ -50,11 +51,11 @@ final class TableCopy {
 
   private final Source.Snapshot snapshot;
   private final Router.Route route;
-  private final CopyMeter meter;
+  private final CopyProgressMeter meter;
   private final List<Target> targets = new ArrayList<>();
-  private volatile Optional<Revision.Close> leftOut = Optional.empty();
+  private volatile Optional<SchemaChange.Close> leftOut = Optional.empty();
 
-  TableCopy(Source.Snapshot snapshot, Router.Route route, CopyMeter meter) {
+  TableCopy(Source.Snapshot snapshot, Router.Route route, CopyProgressMeter meter) {
     this.snapshot = snapshot;
     this.route = route;
     this.meter = meter;
@@ -65,7 +66,7 @@ final class TableCopy {
   }
 
   /** Returns whether what the copy has of the table is to be kept. */
-  boolean addTarget(Shard shard, Loader loader, Map<Integer, Pieces.Done> done) {
+  boolean addTarget(Shard shard, CopyLoader loader, Map<Integer, FinishedPieces.Done> done) {
     if (route.slices().stream().noneMatch(shard::holds)) {
       return false;
     }
@@ -127,7 +128,7 @@ final class TableCopy {
   }
 
   /** Closes the table if it could not be read, and so leaves it for capture to copy again. */
-  Optional<Revision.Close> leftOut() {
+  Optional<SchemaChange.Close> leftOut() {
     return leftOut;
   }
 
@@ -141,26 +142,26 @@ final class TableCopy {
         if (leftOut.isEmpty()) {
           task.run();
         }
-      } catch (AlteredException e) {
+      } catch (TableAlteredException e) {
         if (snapshot.pieces(table()) > SMALL_PIECES) {
           throw e;
         }
-        leaveOut(Closure.Cause.NOT_COPIED, "It was altered during the copy.");
+        leaveOut(ClosureReason.Cause.NOT_COPIED, "It was altered during the copy.");
       } catch (StoredValueCheck.MismatchException e) {
-        leaveOut(Closure.Cause.STALE_GENERATED_VALUE, e.getMessage());
+        leaveOut(ClosureReason.Cause.STALE_GENERATED_VALUE, e.getMessage());
       } catch (CopyDataReader.RowTooLargeException e) {
-        leaveOut(Closure.Cause.ROW_TOO_LARGE, e.getMessage());
+        leaveOut(ClosureReason.Cause.ROW_TOO_LARGE, e.getMessage());
       } catch (SQLException e) {
         if (!Database.isUndecodable(e)) {
           throw e;
         }
-        leaveOut(Closure.Cause.UNDECODABLE_VALUE, Database.firstLine(e) + ".");
+        leaveOut(ClosureReason.Cause.UNDECODABLE_VALUE, Database.firstLine(e) + ".");
       }
     };
   }
 
-  private void leaveOut(Closure.Cause cause, String detail) {
-    leftOut = Optional.of(new Revision.Close(List.of(table().id()), cause, detail));
+  private void leaveOut(ClosureReason.Cause cause, String detail) {
+    leftOut = Optional.of(new SchemaChange.Close(List.of(table().id()), cause, detail));
   }
 
   boolean isBegun() {
@@ -206,7 +207,7 @@ final class TableCopy {
   private void check(int piece) throws IOException, SQLException {
     Map<Long, List<Target>> behind = behind(piece);
     behind.remove(Source.Snapshot.NO_HORIZON);
-    Pieces.Name name = new Pieces.Name(table(), piece);
+    FinishedPieces.Name name = new FinishedPieces.Name(table(), piece);
     for (Map.Entry<Long, List<Target>> group : behind.entrySet()) {
       BitSet unchanged = snapshot.unchanged(table(), piece, group.getKey());
       for (Target target : group.getValue()) {
@@ -218,7 +219,7 @@ final class TableCopy {
     }
   }
 
-  private void keepOnly(BitSet unchanged, Pieces.Name name, Pieces pieces)
+  private void keepOnly(BitSet unchanged, FinishedPieces.Name name, FinishedPieces pieces)
       throws IOException, SQLException {
     BitSet stale = pieces.places(name);
     int copied = stale.cardinality();
@@ -235,27 +236,27 @@ final class TableCopy {
   }
 
   private void load(int piece) throws IOException, SQLException {
-    Pieces.Name name = new Pieces.Name(table(), piece);
+    FinishedPieces.Name name = new FinishedPieces.Name(table(), piece);
     for (Map.Entry<Long, List<Target>> group : behind(piece).entrySet()) {
       boolean whole = group.getKey() == Source.Snapshot.NO_HORIZON;
       BitSet places = whole ? new BitSet() : group.getValue().get(0).loader().pieces().places(name);
       long kept = places.cardinality();
-      Map<Shard, Loader.Load> loads = new LinkedHashMap<>();
+      Map<Shard, CopyLoader.Load> loads = new LinkedHashMap<>();
       for (Target target : group.getValue()) {
         loads.put(target.shard(), target.loader().beginTagged(table()));
       }
-      RowDealer dealer = new RowDealer(route, name, loads, places);
+      RowDistributor dealer = new RowDistributor(route, name, loads, places);
       try {
         snapshot.read(table(), piece, group.getKey(), dealer);
       } catch (SQLException e) {
-        for (Loader.Load load : loads.values()) {
+        for (CopyLoader.Load load : loads.values()) {
           load.abandon();
         }
         throw e;
       }
       for (Target target : group.getValue()) {
-        Pieces.Done done =
-            new Pieces.Done(
+        FinishedPieces.Done done =
+            new FinishedPieces.Done(
                 target.stamp(),
                 snapshot.slot().name(),
                 snapshot.lsn(),

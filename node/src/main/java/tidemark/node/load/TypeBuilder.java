@@ -9,11 +9,11 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Type;
+import tidemark.core.schema.UserType;
 import tidemark.node.postgres.Sql;
-import tidemark.node.replica.revision.Retirement;
+import tidemark.node.replica.revision.CatalogVersions;
+import tidemark.node.replica.revision.RetiredObjects;
 import tidemark.node.replica.revision.ReversibleScript;
-import tidemark.node.replica.revision.Revisions;
 
 /**
  * Gives a copy that is filled anew the source's types. Those that it has, and that still fit, stay:
@@ -23,28 +23,28 @@ final class TypeBuilder {
   /** For when the copy's catalog is stored, which then accounts for all the types. */
   static final String FINISH = "DELETE FROM tidemark_data.uncatalogued_type";
 
-  private final Loader loader;
-  private final Map<Integer, Type> kept;
+  private final CopyLoader loader;
+  private final Map<Integer, UserType> kept;
 
   /**
    * Moves aside the types that are of no more use. Views that refuse readers still rest on them.
    */
-  TypeBuilder(Loader loader, Catalog wanted, boolean mayHaveTypes) throws SQLException {
+  TypeBuilder(CopyLoader loader, Catalog wanted, boolean mayHaveTypes) throws SQLException {
     this.loader = loader;
     kept = mayHaveTypes ? retireUnfit(wanted) : Map.of();
   }
 
-  private Map<Integer, Type> retireUnfit(Catalog wanted) throws SQLException {
+  private Map<Integer, UserType> retireUnfit(Catalog wanted) throws SQLException {
     Set<String> uncatalogued = Set.copyOf(loader.texts("TABLE tidemark_data.uncatalogued_type"));
     Optional<Catalog> stored =
         loader
-            .fenced(session -> new Revisions(session).latestAfter(-1))
-            .map(Revisions.Entry::catalog);
+            .fenced(session -> new CatalogVersions(session).latestAfter(-1))
+            .map(CatalogVersions.Entry::catalog);
     List<Map.Entry<String, String>> existing =
         loader.fenced(
             session ->
                 session.list(
-                    Sql.load(Loader.class, "own-types.sql"),
+                    Sql.load(CopyLoader.class, "own-types.sql"),
                     row -> Map.entry(row.getString(1), row.getString(2))));
     Set<String> known =
         existing.stream()
@@ -53,24 +53,24 @@ final class TypeBuilder {
     known.removeAll(uncatalogued);
 
     Catalog earlier = stored.orElse(Catalog.EMPTY);
-    List<Type> trusted =
+    List<UserType> trusted =
         wanted.types().stream().filter(type -> !type.own() || known.contains(key(type))).toList();
     Set<Integer> broken = earlier.typesBrokenIn(wanted.with(List.of(), List.of(), trusted));
-    Map<Integer, Type> fit =
+    Map<Integer, UserType> fit =
         earlier.types().stream()
             .filter(type -> !broken.contains(type.id()))
-            .collect(Collectors.toMap(Type::id, type -> type));
+            .collect(Collectors.toMap(UserType::id, type -> type));
 
     // A copy that is built from a peer has no catalog for a moment.
     Set<String> unfit = new HashSet<>(uncatalogued);
     stored.orElse(wanted).types().forEach(type -> unfit.add(key(type)));
     fit.values().forEach(type -> unfit.remove(key(type)));
-    Retirement retirement = new Retirement(Lsn.ZERO, System.currentTimeMillis());
+    RetiredObjects retired = new RetiredObjects(Lsn.ZERO, System.currentTimeMillis());
     for (int i = 0; i < existing.size(); i++) {
       Map.Entry<String, String> type = existing.get(i);
       if (unfit.contains(key(type.getKey(), type.getValue()))) {
         ReversibleScript steps = new ReversibleScript();
-        retirement.retire(type.getKey(), i, List.of(type.getValue()), steps);
+        retired.retire(type.getKey(), i, List.of(type.getValue()), steps);
         loader.execute(steps.forward());
       }
     }
@@ -78,10 +78,10 @@ final class TypeBuilder {
   }
 
   /** One transaction that creates the type, or adds what it has gained. It may be run again. */
-  String script(Type type) {
+  String script(UserType type) {
     if (type.own() && kept.containsKey(type.id())) {
       ReversibleScript steps = new ReversibleScript();
-      Retirement.addLabels(kept.get(type.id()).labels(), type, steps);
+      RetiredObjects.addLabels(kept.get(type.id()).labels(), type, steps);
       return steps.forward();
     }
     String record =
@@ -89,7 +89,7 @@ final class TypeBuilder {
     return (type.own() ? record : "") + type.statement();
   }
 
-  private static String key(Type type) {
+  private static String key(UserType type) {
     return key(type.keyword(), type.name());
   }
 

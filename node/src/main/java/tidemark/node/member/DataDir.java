@@ -12,17 +12,17 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
-import tidemark.core.log.Format;
+import tidemark.core.log.VersionedFormat;
 import tidemark.node.Json;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.DatabaseUri;
-import tidemark.node.config.Member;
-import tidemark.node.config.Selection;
+import tidemark.node.config.NodeConfig;
 import tidemark.node.config.Site;
 import tidemark.node.config.SourceUri;
-import tidemark.node.security.WholeFile;
+import tidemark.node.config.TableSelection;
+import tidemark.node.security.AtomicFileWriter;
 import tidemark.node.task.Scope;
 
 /** A node's folder, held by one process at a time. */
@@ -39,7 +39,7 @@ public final class DataDir implements AutoCloseable {
       DatabaseUri sourceDatabase,
       SourceUri.Generator sourceGenerator,
       List<Site> sites,
-      Selection selection,
+      TableSelection selection,
       int port,
       String tls) {}
 
@@ -63,7 +63,7 @@ public final class DataDir implements AutoCloseable {
             "Stop that one first, or choose another --data-dir.");
       }
       if (!hasReadableFormat(path)) {
-        Files.writeString(path.resolve(FORMAT), Format.FOLDER.written() + "\n");
+        Files.writeString(path.resolve(FORMAT), VersionedFormat.FOLDER.written() + "\n");
       }
     } catch (IOException e) {
       throw new ConfigException(
@@ -81,7 +81,7 @@ public final class DataDir implements AutoCloseable {
       return false;
     }
     ConfigException.requireReadable(
-        Format.FOLDER, "the data directory " + path, Integer.parseInt(version));
+        VersionedFormat.FOLDER, "the data directory " + path, Integer.parseInt(version));
     return true;
   }
 
@@ -91,14 +91,14 @@ public final class DataDir implements AutoCloseable {
   }
 
   /** The lone member that {@code run} is. */
-  public static Member member(Path path, int port) {
-    return new Member(
+  public static NodeConfig member(Path path, int port) {
+    return new NodeConfig(
         "tidemark",
         PortBlock.LOOPBACK,
         port,
         Optional.empty(),
         Optional.empty(),
-        EnumSet.allOf(Member.Role.class),
+        EnumSet.allOf(NodeConfig.Role.class),
         path);
   }
 
@@ -121,7 +121,8 @@ public final class DataDir implements AutoCloseable {
             config.selection(),
             config.members().get(0).port(),
             config.tls().map(Path::toString).orElse(null));
-    WholeFile.write(path.resolve(RUN), WholeFile.SECRET, Json.write(run)); // It may hold passwords.
+    AtomicFileWriter.write(
+        path.resolve(RUN), AtomicFileWriter.SECRET, Json.write(run)); // It may hold passwords.
   }
 
   /** The addresses and tables of the last {@code run} there, with default settings otherwise. */

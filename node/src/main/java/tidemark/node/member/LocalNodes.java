@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Optional;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
-import tidemark.node.config.Member;
+import tidemark.node.config.NodeConfig;
 import tidemark.node.security.CertificateFolder;
-import tidemark.node.security.Identity;
+import tidemark.node.security.TlsIdentity;
 import tidemark.node.task.Scope;
 
 /** Runs, inside a command that needs them, the replicator's stopped nodes on this machine. */
@@ -32,7 +32,7 @@ public final class LocalNodes {
    * the last port of a {@code run} says nothing.
    */
   public static boolean mayHaveQueues(Config config) {
-    return config.membersWith(Member.Role.QUEUE).parallelStream()
+    return config.membersWith(NodeConfig.Role.QUEUE).parallelStream()
         .anyMatch(
             member ->
                 Files.isDirectory(member.dataDir().resolve("queue"))
@@ -48,7 +48,7 @@ public final class LocalNodes {
   public static Started start(Scope scope, Config given) throws IOException {
     Config config = given;
     List<String> names = new ArrayList<>();
-    for (Member member : given.members()) {
+    for (NodeConfig member : given.members()) {
       Optional<DataDir> folder = mayRunHere(given, member) ? lock(scope, member) : Optional.empty();
       if (folder.isPresent()) {
         if (isRun(given)) {
@@ -62,14 +62,14 @@ public final class LocalNodes {
   }
 
   private static boolean isRun(Config config) {
-    Member first = config.members().get(0);
+    NodeConfig first = config.members().get(0);
     return config.isAlone()
         && first.equals(DataDir.member(first.dataDir(), first.port()))
         && DataDir.wasUsed(first.dataDir());
   }
 
   /** Beyond loopback, only the operator may decide to do without TLS. */
-  private static boolean mayRunHere(Config config, Member member) {
+  private static boolean mayRunHere(Config config, NodeConfig member) {
     InetSocketAddress address = member.linkAddress();
     return Files.isDirectory(member.dataDir())
         && PortBlock.isFree(member.host(), 0)
@@ -77,7 +77,7 @@ public final class LocalNodes {
   }
 
   /** Empty if the node is running. */
-  private static Optional<DataDir> lock(Scope scope, Member member) {
+  private static Optional<DataDir> lock(Scope scope, NodeConfig member) {
     try {
       return Optional.of(scope.own(new DataDir(member.dataDir())));
     } catch (ConfigException running) {
@@ -85,13 +85,13 @@ public final class LocalNodes {
     }
   }
 
-  private static void start(Scope scope, Config config, Member member) {
+  private static void start(Scope scope, Config config, NodeConfig member) {
     Optional<CertificateFolder> certificates = config.tls().map(CertificateFolder::new);
-    certificates.ifPresent(folder -> Identity.assume(folder, folder.node(member.name())));
+    certificates.ifPresent(folder -> TlsIdentity.assume(folder, folder.node(member.name())));
     Node.runWithin(scope, config, member);
   }
 
-  private static boolean listens(Member member) {
+  private static boolean listens(NodeConfig member) {
     try (Socket probe = new Socket()) {
       probe.connect(new InetSocketAddress(member.host(), member.queuePort()), CONNECT_MILLIS);
       return true;

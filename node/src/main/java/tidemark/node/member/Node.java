@@ -10,19 +10,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.node.apply.ApplyRole;
 import tidemark.node.capture.CaptureRole;
-import tidemark.node.cluster.Coordinator;
-import tidemark.node.cluster.Presence;
-import tidemark.node.cluster.Switchboard;
-import tidemark.node.cluster.server.CoordinationServer;
+import tidemark.node.cluster.LiveNodes;
+import tidemark.node.cluster.NodeLinkServer;
+import tidemark.node.cluster.ZooKeeperSession;
+import tidemark.node.cluster.server.EmbeddedZooKeeper;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
-import tidemark.node.config.Member;
-import tidemark.node.config.Selection;
+import tidemark.node.config.NodeConfig;
+import tidemark.node.config.TableSelection;
 import tidemark.node.gate.role.GateRole;
 import tidemark.node.monitor.StatusServer;
-import tidemark.node.queue.Ledgers;
+import tidemark.node.queue.LedgerClient;
 import tidemark.node.queue.server.QueueServer;
-import tidemark.node.security.Identity;
+import tidemark.node.security.TlsIdentity;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
@@ -37,7 +37,10 @@ public final class Node {
 
   /** Runs until the process is told to stop, or its configuration turns out to be wrong. */
   public static void run(
-      Config config, Member self, Optional<InetSocketAddress> listen, Supplier<Selection> selection)
+      Config config,
+      NodeConfig self,
+      Optional<InetSocketAddress> listen,
+      Supplier<TableSelection> selection)
       throws Exception {
     checkPorts(self);
     Scope servers = new Scope();
@@ -46,7 +49,8 @@ public final class Node {
     Runtime.getRuntime().addShutdownHook(onSignal);
     try {
       if (listen.isPresent()) {
-        String page = StatusServer.start(servers, () -> config, listen.get(), Identity.current());
+        String page =
+            StatusServer.start(servers, () -> config, listen.get(), TlsIdentity.current());
         LOG.info("the status page is at {}", page);
       }
       start(config, self, selection, servers, roles);
@@ -60,7 +64,7 @@ public final class Node {
   }
 
   /** Runs in the background until the scope ends, and fails that if it has to stop. */
-  static void runWithin(Scope scope, Config config, Member self) {
+  static void runWithin(Scope scope, Config config, NodeConfig self) {
     checkPorts(self);
     Scope servers = new Scope();
     Scope roles = new Scope();
@@ -74,32 +78,36 @@ public final class Node {
   }
 
   private static void start(
-      Config config, Member self, Supplier<Selection> selection, Scope servers, Scope roles)
+      Config config,
+      NodeConfig self,
+      Supplier<TableSelection> selection,
+      Scope servers,
+      Scope roles)
       throws Exception {
     PeerAddressCheck.refuseOtherReplicators(config, self);
-    if (self.roles().contains(Member.Role.COORDINATION)) {
-      CoordinationServer.start(servers, config, self);
+    if (self.roles().contains(NodeConfig.Role.COORDINATION)) {
+      EmbeddedZooKeeper.start(servers, config, self);
     }
-    Coordinator coordinator = servers.own(new Coordinator(config));
-    Ledgers ledgers = servers.own(new Ledgers(config, coordinator));
+    ZooKeeperSession zooKeeper = servers.own(new ZooKeeperSession(config));
+    LedgerClient ledgers = servers.own(new LedgerClient(config, zooKeeper));
     if (!config.isAlone()) {
-      Presence.announce(roles, coordinator, self);
+      LiveNodes.announce(roles, zooKeeper, self);
     }
-    Switchboard switchboard = new Switchboard(config);
-    for (Member.Role role : self.roles()) {
+    NodeLinkServer linkServer = new NodeLinkServer(config);
+    for (NodeConfig.Role role : self.roles()) {
       switch (role) {
         case COORDINATION -> {}
         case QUEUE -> roles.spawn("queue", new QueueServer(config, self, ledgers)::run);
         case CAPTURE ->
             roles.spawn(
                 "capture",
-                new CaptureRole(config, selection, self, coordinator, ledgers, switchboard)::run);
+                new CaptureRole(config, selection, self, zooKeeper, ledgers, linkServer)::run);
         case GATE ->
-            roles.spawn("gate", new GateRole(config, self, coordinator, ledgers, switchboard)::run);
-        case APPLY -> roles.spawn("apply", new ApplyRole(config, self, coordinator, ledgers)::run);
+            roles.spawn("gate", new GateRole(config, self, zooKeeper, ledgers, linkServer)::run);
+        case APPLY -> roles.spawn("apply", new ApplyRole(config, self, zooKeeper, ledgers)::run);
       }
     }
-    switchboard.open(roles, self);
+    linkServer.open(roles, self);
     LOG.info("node {} has started as {}", self.name(), self.roles());
   }
 
@@ -122,14 +130,14 @@ public final class Node {
     Uninterruptibles.joinUninterruptibly(closer, STOP_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private static void checkPorts(Member self) {
-    Map<Member.Role, Integer> ports =
+  private static void checkPorts(NodeConfig self) {
+    Map<NodeConfig.Role, Integer> ports =
         Map.of(
-            Member.Role.CAPTURE, self.port(),
-            Member.Role.GATE, self.port(),
-            Member.Role.QUEUE, self.queuePort(),
-            Member.Role.COORDINATION, self.coordinationPort());
-    for (Member.Role role : self.roles()) {
+            NodeConfig.Role.CAPTURE, self.port(),
+            NodeConfig.Role.GATE, self.port(),
+            NodeConfig.Role.QUEUE, self.queuePort(),
+            NodeConfig.Role.COORDINATION, self.coordinationPort());
+    for (NodeConfig.Role role : self.roles()) {
       if (ports.containsKey(role) && !PortBlock.isFree(self.host(), ports.get(role))) {
         throw new ConfigException(
             "cannot listen on %s:%d".formatted(self.host(), ports.get(role)),

@@ -11,12 +11,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import tidemark.core.Problem;
 import tidemark.core.log.VersionException;
-import tidemark.node.cluster.Link;
 import tidemark.node.cluster.Message;
+import tidemark.node.cluster.NodeLink;
 import tidemark.node.cluster.OtherReplicatorException;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
-import tidemark.node.config.Member;
+import tidemark.node.config.NodeConfig;
 import tidemark.node.task.Scope;
 
 /**
@@ -31,14 +31,15 @@ final class PeerAddressCheck {
 
   private PeerAddressCheck() {}
 
-  static void refuseOtherReplicators(Config config, Member self) throws InterruptedException {
+  static void refuseOtherReplicators(Config config, NodeConfig self) throws InterruptedException {
     if (config.tls().isPresent()) {
       return;
     }
     Queue<Problem> problems = new ConcurrentLinkedQueue<>();
     List<Callable<Object>> calls =
         config.members().stream()
-            .filter(peer -> !peer.equals(self) && !peer.roles().equals(Set.of(Member.Role.APPLY)))
+            .filter(
+                peer -> !peer.equals(self) && !peer.roles().equals(Set.of(NodeConfig.Role.APPLY)))
             .map(peer -> Executors.callable(() -> call(config, peer, problems)))
             .toList();
     ExecutorService threads = Executors.newCachedThreadPool();
@@ -52,9 +53,9 @@ final class PeerAddressCheck {
     }
   }
 
-  private static void call(Config config, Member peer, Queue<Problem> problems) {
+  private static void call(Config config, NodeConfig peer, Queue<Problem> problems) {
     try (Scope scope = new Scope()) {
-      Link link = Link.connect(scope, config, peer);
+      NodeLink link = NodeLink.connect(scope, config, peer);
       link.send(new Message.Wait()); // No role takes this, so one of our own just closes the link.
       link.receive(Message.class);
     } catch (OtherReplicatorException e) {

@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
-import tidemark.core.schema.Closure;
+import tidemark.core.schema.ClosureReason;
 
 /**
  * The part of a {@link Status} that says which tables of a site are closed.
@@ -26,7 +26,7 @@ public record ClosedTables(int count, String wholeLsn, List<Table> tables) {
    */
   public record Table(
       String name, String cause, String reason, String fix, String sinceLsn, String since) {
-    private static Table of(String name, Closure closure) {
+    private static Table of(String name, ClosureReason closure) {
       String reason = closure.reason();
       long seconds = closure.since().micros() / 1_000_000;
       return new Table(
@@ -40,7 +40,8 @@ public record ClosedTables(int count, String wholeLsn, List<Table> tables) {
   }
 
   /** Empty if no table is closed. */
-  public static Optional<ClosedTables> of(Map<String, Closure> closures, Optional<Lsn> whole) {
+  public static Optional<ClosedTables> of(
+      Map<String, ClosureReason> closures, Optional<Lsn> whole) {
     List<Table> listed =
         closures.entrySet().stream()
             .limit(MOST_LISTED)
@@ -60,7 +61,7 @@ public record ClosedTables(int count, String wholeLsn, List<Table> tables) {
     return "%s closed: %s. %s"
         .formatted(
             count == 1 ? "1 table is" : count + " tables are",
-            Sentence.few(names(), count),
+            StatusSummary.few(names(), count),
             wholeLsn == null
                 ? "There has been no LSN at which every table was whole."
                 : "Every table was last whole at " + wholeLsn + ".");

@@ -31,7 +31,8 @@ final class Metrics {
     JvmGarbageCollectorMetrics.builder().register(PROCESS);
   }
 
-  private final Map<Gauge, GaugeSnapshot.Builder> gauges = new EnumMap<>(Gauge.class);
+  private final Map<MetricDefinition, GaugeSnapshot.Builder> gauges =
+      new EnumMap<>(MetricDefinition.class);
 
   private Metrics() {}
 
@@ -62,57 +63,71 @@ final class Metrics {
 
   private void whole(Status status) {
     Labels none = Labels.EMPTY;
-    flag(Gauge.GATE_UP, none, status.state() != Status.State.DOWN);
-    flag(Gauge.PAUSED, none, status.state() == Status.State.PAUSED);
+    flag(MetricDefinition.GATE_UP, none, status.state() != Status.State.DOWN);
+    flag(MetricDefinition.PAUSED, none, status.state() == Status.State.PAUSED);
     Status.Source source = status.source();
-    set(Gauge.SOURCE_LSN_BYTES, none, bits(source.lsn()).or(() -> bits(source.readLsn())));
-    set(Gauge.READ_LSN_BYTES, none, bits(source.readLsn()));
-    set(Gauge.GATE_LSN_BYTES, none, bits(status.gateLsn()));
-    set(Gauge.SOURCE_RETAINED_BYTES, none, Optional.ofNullable(source.retainedBytes()));
-    set(Gauge.SOURCE_RETAINED_LIMIT_BYTES, none, Optional.ofNullable(source.limitBytes()));
+    set(
+        MetricDefinition.SOURCE_LSN_BYTES,
+        none,
+        bits(source.lsn()).or(() -> bits(source.readLsn())));
+    set(MetricDefinition.READ_LSN_BYTES, none, bits(source.readLsn()));
+    set(MetricDefinition.GATE_LSN_BYTES, none, bits(status.gateLsn()));
+    set(MetricDefinition.SOURCE_RETAINED_BYTES, none, Optional.ofNullable(source.retainedBytes()));
+    set(
+        MetricDefinition.SOURCE_RETAINED_LIMIT_BYTES,
+        none,
+        Optional.ofNullable(source.limitBytes()));
     if (status.queues() != null) {
-      set(Gauge.QUEUE_BYTES, none, status.queues().bytes());
-      set(Gauge.QUEUE_CAP_BYTES, none, status.queues().capBytes());
-      flag(Gauge.THROTTLED, none, status.throttled() != null);
+      set(MetricDefinition.QUEUE_BYTES, none, status.queues().bytes());
+      set(MetricDefinition.QUEUE_CAP_BYTES, none, status.queues().capBytes());
+      flag(MetricDefinition.THROTTLED, none, status.throttled() != null);
       set(
-          Gauge.WARNINGS,
+          MetricDefinition.WARNINGS,
           none,
           status.warnings().stream().filter(each -> !TextColumns.isWarning(each)).count());
     }
     if (status.copying() != null) {
-      set(Gauge.COPIED_RATIO, none, status.copying().percent() / 100.0);
+      set(MetricDefinition.COPIED_RATIO, none, status.copying().percent() / 100.0);
     }
   }
 
   private void site(Status.Site site, Status status) {
     Labels labels = Labels.of("site", site.name());
     standing(labels, site.consistentLsn(), site.lagMs(), site.waitingFor(), site.closed());
-    flag(Gauge.READABLE, labels, site.readable());
+    flag(MetricDefinition.READABLE, labels, site.readable());
     Optional<Long> end = bits(status.source().lsn()).or(() -> bits(status.source().readLsn()));
     set(
-        Gauge.LAG_BYTES,
+        MetricDefinition.LAG_BYTES,
         labels,
         end.flatMap(to -> bits(site.consistentLsn()).map(from -> Math.max(0, to - from))));
   }
 
   private void standing(
       Labels site, String consistentLsn, Long lagMs, Status.Wait wait, ClosedTables closed) {
-    set(Gauge.CONSISTENT_LSN_BYTES, site, bits(consistentLsn));
-    set(Gauge.LAG_SECONDS, site, Optional.ofNullable(lagMs).map(Metrics::seconds));
+    set(MetricDefinition.CONSISTENT_LSN_BYTES, site, bits(consistentLsn));
+    set(MetricDefinition.LAG_SECONDS, site, Optional.ofNullable(lagMs).map(Metrics::seconds));
     for (Status.State state : Status.State.values()) {
       flag(
-          Gauge.STATE, site.add("state", state.toString()), state == Status.State.of(wait, closed));
+          MetricDefinition.STATE,
+          site.add("state", state.toString()),
+          state == Status.State.of(wait, closed));
     }
     for (Status.Cause cause : Status.Cause.values()) {
       flag(
-          Gauge.WAITING_FOR,
+          MetricDefinition.WAITING_FOR,
           site.add("cause", cause.toString()),
           wait != null && cause == wait.cause());
     }
-    set(Gauge.WAITING_FOR_CHANNEL, site, Optional.ofNullable(wait).map(Status.Wait::channel));
-    set(Gauge.WHOLE_LSN_BYTES, site, bits(closed == null ? consistentLsn : closed.wholeLsn()));
+    set(
+        MetricDefinition.WAITING_FOR_CHANNEL,
+        site,
+        Optional.ofNullable(wait).map(Status.Wait::channel));
+    set(
+        MetricDefinition.WHOLE_LSN_BYTES,
+        site,
+        bits(closed == null ? consistentLsn : closed.wholeLsn()));
     if (closed != null || bits(consistentLsn).isPresent()) {
-      set(Gauge.CLOSED_TABLES, site, closed == null ? 0 : closed.count());
+      set(MetricDefinition.CLOSED_TABLES, site, closed == null ? 0 : closed.count());
     }
     if (closed != null) {
       closed.tables().forEach(table -> closedTable(site, table));
@@ -125,31 +140,31 @@ final class Metrics {
             .add("cause", table.cause())
             .add("reason", table.reason())
             .add("fix", table.fix());
-    flag(Gauge.TABLE_CLOSED, labels, true);
+    flag(MetricDefinition.TABLE_CLOSED, labels, true);
   }
 
   private void channel(Status.Channel channel) {
     Labels labels = Labels.of("channel", Integer.toString(channel.channel()));
-    set(Gauge.CHANNEL_LAG_SECONDS, labels, seconds(channel.lagMs()));
-    set(Gauge.CHANNEL_QUEUE_BYTES, labels, channel.queuedBytes());
-    flag(Gauge.CHANNEL_TROUBLED, labels, channel.trouble() != null);
+    set(MetricDefinition.CHANNEL_LAG_SECONDS, labels, seconds(channel.lagMs()));
+    set(MetricDefinition.CHANNEL_QUEUE_BYTES, labels, channel.queuedBytes());
+    flag(MetricDefinition.CHANNEL_TROUBLED, labels, channel.trouble() != null);
   }
 
   private void node(Status.Node node) {
     Labels labels = Labels.of("member", node.name());
     if (node.up() != null) {
-      flag(Gauge.NODE_UP, labels, node.up());
+      flag(MetricDefinition.NODE_UP, labels, node.up());
     }
-    flag(Gauge.NODE_TROUBLED, labels, node.trouble() != null);
+    flag(MetricDefinition.NODE_TROUBLED, labels, node.trouble() != null);
     if (node.roles().contains("apply")) {
-      set(Gauge.NODE_CHANNELS, labels, node.channels());
+      set(MetricDefinition.NODE_CHANNELS, labels, node.channels());
     }
   }
 
   private void copy(Status.Copy copy) {
     Labels labels = Labels.of("copy", copy.name());
-    flag(Gauge.COPY_FOLLOWING, labels, copy.state().equals("following"));
-    set(Gauge.COPY_LAG_SECONDS, labels, seconds(copy.lagMs()));
+    flag(MetricDefinition.COPY_FOLLOWING, labels, copy.state().equals("following"));
+    set(MetricDefinition.COPY_LAG_SECONDS, labels, seconds(copy.lagMs()));
   }
 
   /** A new gate says 0/0 until it has heard, which would show as a leap. */
@@ -161,17 +176,17 @@ final class Metrics {
     return (double) millis / 1000;
   }
 
-  private void flag(Gauge gauge, Labels labels, boolean value) {
-    set(gauge, labels, value ? 1 : 0);
+  private void flag(MetricDefinition metric, Labels labels, boolean value) {
+    set(metric, labels, value ? 1 : 0);
   }
 
-  private void set(Gauge gauge, Labels labels, Optional<? extends Number> value) {
-    value.ifPresent(known -> set(gauge, labels, known));
+  private void set(MetricDefinition metric, Labels labels, Optional<? extends Number> value) {
+    value.ifPresent(known -> set(metric, labels, known));
   }
 
-  private void set(Gauge gauge, Labels labels, Number value) {
+  private void set(MetricDefinition metric, Labels labels, Number value) {
     gauges
-        .computeIfAbsent(gauge, it -> GaugeSnapshot.builder().name(it.toString()).help(it.help()))
+        .computeIfAbsent(metric, it -> GaugeSnapshot.builder().name(it.toString()).help(it.help()))
         .dataPoint(
             GaugeSnapshot.GaugeDataPointSnapshot.builder()
                 .labels(labels)

@@ -5,10 +5,10 @@ import java.time.Duration;
 import java.util.Optional;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
-import tidemark.node.cluster.Link;
 import tidemark.node.cluster.Message;
+import tidemark.node.cluster.NodeLink;
 import tidemark.node.config.Config;
-import tidemark.node.config.Member;
+import tidemark.node.config.NodeConfig;
 import tidemark.node.task.Scope;
 
 /** Has the gate's leader begin or end a pause. Either may be repeated. */
@@ -30,7 +30,7 @@ public final class PauseClient {
   private static Lsn ask(Config config, boolean pause) throws InterruptedException {
     String failure = pause ? "cannot pause" : "cannot resume";
     Message.PauseAnswer answer =
-        Gates.askLeader(config, gate -> ask(config, gate, pause))
+        GateClient.askLeader(config, gate -> ask(config, gate, pause))
             .orElseThrow(
                 () ->
                     new ProblemException(
@@ -44,10 +44,10 @@ public final class PauseClient {
     return answer.at();
   }
 
-  private static Message.PauseAnswer ask(Config config, Member gate, boolean pause)
+  private static Message.PauseAnswer ask(Config config, NodeConfig gate, boolean pause)
       throws IOException {
     try (Scope scope = new Scope()) {
-      Link link = Link.connect(scope, config, gate);
+      NodeLink link = NodeLink.connect(scope, config, gate);
       link.send(new Message.PauseRequest(pause));
       link.expectWithin(PATIENCE);
       return link.receive(Message.PauseAnswer.class);

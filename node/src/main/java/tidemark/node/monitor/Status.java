@@ -9,7 +9,7 @@ import java.util.Locale;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
 import tidemark.node.cluster.CopyProgress;
-import tidemark.node.source.LogGauge;
+import tidemark.node.source.WalPositionProbe;
 
 /**
  * The answer to {@code tidemark status}, from which the page, the metrics and the SQL views are all
@@ -120,12 +120,12 @@ public record Status(
   public record Source(
       String lsn, String readLsn, Long retainedBytes, Long limitBytes, String trouble) {
     public static Source of(
-        Optional<LogGauge.Reading> reading, Optional<Lsn> read, Optional<String> trouble) {
+        Optional<WalPositionProbe.Reading> reading, Optional<Lsn> read, Optional<String> trouble) {
       return new Source(
           reading.map(known -> known.flushed().max(read.orElse(Lsn.ZERO)).toString()).orElse(null),
           read.map(Lsn::toString).orElse(null),
-          reading.flatMap(LogGauge.Reading::retainedBytes).orElse(null),
-          reading.flatMap(LogGauge.Reading::limitBytes).orElse(null),
+          reading.flatMap(WalPositionProbe.Reading::retainedBytes).orElse(null),
+          reading.flatMap(WalPositionProbe.Reading::limitBytes).orElse(null),
           trouble.orElse(null));
     }
   }
@@ -197,7 +197,7 @@ public record Status(
 
     @JsonProperty
     public String summary() {
-      return Sentence.of(consistentLsn, lagMs, waitingFor, closed);
+      return StatusSummary.of(consistentLsn, lagMs, waitingFor, closed);
     }
   }
 
@@ -217,13 +217,13 @@ public record Status(
   /** The answer in one line. */
   @JsonProperty
   public String summary() {
-    return Sentence.of(consistentLsn, lagMs, waitingFor, closed);
+    return StatusSummary.of(consistentLsn, lagMs, waitingFor, closed);
   }
 
   /** What else is wrong, in a sentence each. */
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)
   public List<String> concerns() {
-    return Concerns.of(this);
+    return StatusWarnings.of(this);
   }
 
   public Optional<Site> site(String name) {

@@ -3,10 +3,10 @@ package tidemark.node.monitor;
 import java.io.IOException;
 import java.util.Optional;
 import tidemark.node.Json;
-import tidemark.node.cluster.Link;
 import tidemark.node.cluster.Message;
+import tidemark.node.cluster.NodeLink;
 import tidemark.node.config.Config;
-import tidemark.node.config.Member;
+import tidemark.node.config.NodeConfig;
 import tidemark.node.task.Scope;
 
 /** Asks for the status. */
@@ -14,25 +14,25 @@ public final class StatusClient {
   private StatusClient() {}
 
   public static Optional<Status> ask(Config config) throws InterruptedException {
-    return askGates(config).map(Report::status);
+    return askGates(config).map(StatusReport::status);
   }
 
   /** Fails unless this node leads the gate. */
-  public static Report ask(Config config, Member gate) throws IOException {
+  public static StatusReport ask(Config config, NodeConfig gate) throws IOException {
     try (Scope scope = new Scope()) {
-      Link link = Link.connect(scope, config, gate);
+      NodeLink link = NodeLink.connect(scope, config, gate);
       link.send(new Message.StatusRequest());
-      return Json.read(link.receive(Message.StatusAnswer.class).json(), Report.class);
+      return Json.read(link.receive(Message.StatusAnswer.class).json(), StatusReport.class);
     }
   }
 
   /** Always something true: if no gate answers, the databases are asked. */
-  public static Report report(Config config) throws InterruptedException {
-    Optional<Report> answer = askGates(config);
-    return answer.isPresent() ? answer.get() : Report.of(LastWord.of(config));
+  public static StatusReport report(Config config) throws InterruptedException {
+    Optional<StatusReport> answer = askGates(config);
+    return answer.isPresent() ? answer.get() : StatusReport.of(OfflineStatus.of(config));
   }
 
-  private static Optional<Report> askGates(Config config) throws InterruptedException {
-    return Gates.askLeader(config, gate -> ask(config, gate));
+  private static Optional<StatusReport> askGates(Config config) throws InterruptedException {
+    return GateClient.askLeader(config, gate -> ask(config, gate));
   }
 }

@@ -18,10 +18,10 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
-import tidemark.node.security.Identity;
+import tidemark.node.security.TlsIdentity;
 import tidemark.node.task.Scope;
 
-/** The HTTP server at {@code --listen}. {@link Routes} says what it answers. */
+/** The HTTP server at {@code --listen}. {@link HttpRoutes} says what it answers. */
 public final class StatusServer {
   /** Even if a table's name were taken for markup, it could load, run and send nothing. */
   private static final Map<String, String> HEADERS =
@@ -47,7 +47,7 @@ public final class StatusServer {
    * @param tls with which clients must show a certificate of the cluster, too
    */
   public static String start(
-      Scope scope, Supplier<Config> config, InetSocketAddress address, Optional<Identity> tls) {
+      Scope scope, Supplier<Config> config, InetSocketAddress address, Optional<TlsIdentity> tls) {
     try {
       HttpServer server = create(address, tls);
       // Requests are read on these threads, so that one that never ends holds up no other.
@@ -55,7 +55,7 @@ public final class StatusServer {
       scope.own(threads::shutdownNow);
       server.setExecutor(threads);
       scope.own(() -> server.stop(0));
-      Routes routes = new Routes(config);
+      HttpRoutes routes = new HttpRoutes(config);
       server.createContext("/", exchange -> answer(exchange, routes));
       server.start();
       return "%s://%s:%d/"
@@ -69,7 +69,7 @@ public final class StatusServer {
     }
   }
 
-  private static HttpServer create(InetSocketAddress address, Optional<Identity> tls)
+  private static HttpServer create(InetSocketAddress address, Optional<TlsIdentity> tls)
       throws IOException {
     System.setProperty("sun.net.httpserver.maxReqTime", "5");
     System.setProperty("sun.net.httpserver.clockTick", "1000");
@@ -89,10 +89,10 @@ public final class StatusServer {
     return server;
   }
 
-  private static Routes.Answer route(HttpExchange exchange, Routes routes)
+  private static HttpRoutes.Answer route(HttpExchange exchange, HttpRoutes routes)
       throws IOException, InterruptedException {
     if (!Set.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
-      return Routes.Answer.text(405, "nothing can be changed here");
+      return HttpRoutes.Answer.text(405, "nothing can be changed here");
     }
     // A web page can have its own name resolve to loopback, and would then read this one.
     boolean local =
@@ -100,14 +100,14 @@ public final class StatusServer {
             && exchange.getLocalAddress().getAddress().isLoopbackAddress();
     String host = Objects.toString(exchange.getRequestHeaders().getFirst("Host"), "localhost");
     return local && !UNNAMED_HOST.matcher(host).matches()
-        ? Routes.Answer.text(403, "ask for localhost, or for an IP address")
+        ? HttpRoutes.Answer.text(403, "ask for localhost, or for an IP address")
         : routes.get(exchange.getRequestURI());
   }
 
-  private static void answer(HttpExchange exchange, Routes routes) throws IOException {
+  private static void answer(HttpExchange exchange, HttpRoutes routes) throws IOException {
     try (exchange) {
       boolean head = exchange.getRequestMethod().equals("HEAD");
-      Routes.Answer answer = route(exchange, routes);
+      HttpRoutes.Answer answer = route(exchange, routes);
       HEADERS.forEach(exchange.getResponseHeaders()::set);
       exchange.getResponseHeaders().set("Content-Type", answer.type());
       exchange.sendResponseHeaders(answer.code(), head ? -1 : answer.body().length);

@@ -54,10 +54,10 @@ public final class StatusText {
     Status.Wait wait = status.waitingFor();
     say(
         status.state() == Status.State.FOLLOWING ? GREEN : BOLD,
-        Sentence.position(status.consistentLsn(), status.lagMs(), wait));
+        StatusSummary.position(status.consistentLsn(), status.lagMs(), wait));
     if (wait != null) {
       boolean stuck = List.of(Status.State.WAITING, Status.State.DOWN).contains(status.state());
-      say(stuck ? RED : YELLOW, Sentence.reason(wait));
+      say(stuck ? RED : YELLOW, StatusSummary.reason(wait));
       wait.reason().lines().skip(1).forEach(line -> say(PLAIN, line));
     }
     if (status.closed() != null) {
@@ -99,8 +99,8 @@ public final class StatusText {
   }
 
   private void channels(List<Status.Channel> channels) {
-    Grid grid =
-        new Grid(">channel", ">lag", ">queued", "mark", "reach", "node", "tables", "trouble");
+    TextTable grid =
+        new TextTable(">channel", ">lag", ">queued", "mark", "reach", "node", "tables", "trouble");
     channels.stream()
         .sorted(
             Comparator.comparing((Status.Channel channel) -> channel.trouble() == null)
@@ -116,13 +116,13 @@ public final class StatusText {
                     channel.mark(),
                     channel.reach(),
                     Objects.toString(channel.node(), "-"),
-                    Sentence.few(channel.tables()),
+                    StatusSummary.few(channel.tables()),
                     firstLine(channel.trouble())));
     show(grid, channels.size(), 1);
   }
 
   private void nodes(List<Status.Node> nodes) {
-    Grid grid = new Grid("node", "host", "state", "roles", ">channels", "trouble");
+    TextTable grid = new TextTable("node", "host", "state", "roles", ">channels", "trouble");
     nodes.stream()
         .sorted(
             Comparator.comparing((Status.Node node) -> !Boolean.FALSE.equals(node.up()))
@@ -143,7 +143,7 @@ public final class StatusText {
   }
 
   private void sites(List<Status.Site> sites) {
-    Grid grid = new Grid("site", "state", ">lag", "consistent", "read it at");
+    TextTable grid = new TextTable("site", "state", ">lag", "consistent", "read it at");
     sites.forEach(
         site ->
             grid.add(
@@ -156,7 +156,7 @@ public final class StatusText {
   }
 
   private void copies(List<Status.Copy> copies) {
-    Grid grid = new Grid("copy", "state", ">lag", "consistent", "read", "trouble");
+    TextTable grid = new TextTable("copy", "state", ">lag", "consistent", "read", "trouble");
     copies.stream()
         .sorted(
             Comparator.comparing((Status.Copy copy) -> copy.state().equals("following"))
@@ -175,7 +175,7 @@ public final class StatusText {
   }
 
   /** A table of fewer than {@code fewest} rows would only repeat what has been said. */
-  private void show(Grid grid, int all, int fewest) {
+  private void show(TextTable grid, int all, int fewest) {
     if (all < fewest) {
       return;
     }

@@ -80,7 +80,7 @@ public final class Database {
       throw new SQLException("it runs PostgreSQL " + version, "0A000");
     }
     session.execute(SESSION);
-    return session.impatient(Duration.ZERO);
+    return session.withNetworkTimeout(Duration.ZERO);
   }
 
   /** Whether the server may just be down for now, as opposed to being given wrongly. */

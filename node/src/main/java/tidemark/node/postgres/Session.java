@@ -19,7 +19,7 @@ import org.postgresql.copy.CopyManager;
 import org.postgresql.copy.CopyOut;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 
 /** A connection, with the few ways in which Tidemark uses one. */
 public record Session(Connection connection) {
@@ -36,8 +36,8 @@ public record Session(Connection connection) {
   }
 
   /** Reads a row that begins with an LSN and its time, as {@code tidemark.consistent} does. */
-  public static Moment moment(ResultSet row) throws SQLException {
-    return new Moment(new Lsn(row.getLong(1)), row.getLong(2));
+  public static TimedLsn moment(ResultSet row) throws SQLException {
+    return new TimedLsn(new Lsn(row.getLong(1)), row.getLong(2));
   }
 
   /** Runs a script as it is: nothing in it is a parameter or an escape. */
@@ -112,7 +112,7 @@ public record Session(Connection connection) {
   }
 
   /** From now on, a server that is silent for this long counts as gone. Zero is never. */
-  public Session impatient(Duration limit) throws SQLException {
+  public Session withNetworkTimeout(Duration limit) throws SQLException {
     connection.setNetworkTimeout(Runnable::run, (int) limit.toMillis());
     return this;
   }

@@ -12,7 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tidemark.core.schema.Parent;
+import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
 
 /** SQL text: quoting, and templates kept as resources beside the class that uses them. */
@@ -35,7 +35,7 @@ public final class Sql {
     return name(table.schema()) + "." + name(table.name());
   }
 
-  public static String name(Parent parent) {
+  public static String name(ParentTable parent) {
     return name(parent.schema()) + "." + name(parent.name());
   }
 
@@ -54,7 +54,7 @@ public final class Sql {
 
   /**
    * Starts a transaction in the snapshot that another session has exported under this name. It is
-   * not read-only, since it may have to make a {@link Sandbox}.
+   * not read-only, since it may have to make a {@link RestrictedTableReader}.
    */
   public static String beginIn(String snapshot) {
     return "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT " + literal(snapshot);

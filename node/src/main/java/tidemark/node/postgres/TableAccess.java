@@ -5,7 +5,7 @@ import java.util.Optional;
 import tidemark.core.Problem;
 
 /**
- * As whom a {@link Sandbox} can read a table. Names are quoted.
+ * As whom a {@link RestrictedTableReader} can read a table. Names are quoted.
  *
  * @param owner the role that can put code into the table
  * @param trusted whether that role has our rights anyway

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.stream.Collectors;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Sql;
-import tidemark.node.promote.convert.Phase;
+import tidemark.node.promote.convert.ConversionPhase;
+import tidemark.node.promote.convert.ConversionSteps;
 import tidemark.node.promote.convert.ShardLogins;
-import tidemark.node.promote.convert.Steps;
 import tidemark.node.replica.head.ForeignServer;
 
 /** What a promotion does to a site's heads: the chosen one gets writable ways to its shards. */
@@ -20,8 +20,9 @@ final class HeadSteps {
    * Roles reach the shards only through the head's tables, where their own rights are checked. The
    * head logs in as Tidemark's user, or as one of the {@link ShardLogins}.
    */
-  static void connect(Steps steps, DatabaseUri head, List<Server> shards, ShardLogins logins) {
-    for (Server shard : shards) {
+  static void connect(
+      ConversionSteps steps, DatabaseUri head, List<SiteServer> shards, ShardLogins logins) {
+    for (SiteServer shard : shards) {
       int number = shard.shard().number();
       List<String> servers = new ArrayList<>();
       servers.add(
@@ -37,11 +38,12 @@ final class HeadSteps {
                 "user %s, password %s"
                     .formatted(Sql.literal(login.role()), Sql.literal(login.password()))));
       }
-      steps.require(Phase.CONVERT, "the way to shard " + number, String.join(";\n", servers));
+      steps.require(
+          ConversionPhase.CONVERT, "the way to shard " + number, String.join(";\n", servers));
       logins.tryFromHead(shard.shard(), steps);
     }
     steps.require(
-        Phase.OPEN,
+        ConversionPhase.OPEN,
         "the head's settings",
         ("ALTER DATABASE %1$s RESET default_transaction_read_only;"
                 + " ALTER DATABASE %1$s RESET default_transaction_isolation")
@@ -59,7 +61,7 @@ final class HeadSteps {
   }
 
   /** Clients that ask for a writable server then pass over it. */
-  static void retire(Server head) throws SQLException {
+  static void retire(SiteServer head) throws SQLException {
     head.session()
         .execute(
             "ALTER DATABASE %s SET default_transaction_read_only = on"

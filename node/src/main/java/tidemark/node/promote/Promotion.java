@@ -12,7 +12,7 @@ import tidemark.core.log.Lsn;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
-import tidemark.node.promote.convert.Phase;
+import tidemark.node.promote.convert.ConversionPhase;
 import tidemark.node.promote.convert.ShardLogins;
 import tidemark.node.replica.head.ForeignServer;
 import tidemark.node.task.Scope;
@@ -21,14 +21,15 @@ import tidemark.node.task.Task;
 /** One attempt at promoting a site. It goes on from wherever an earlier one stopped. */
 public final class Promotion {
   private final Scope scope;
-  private final Narrator narrator;
-  private final Survivors survivors;
+  private final ProgressListener listener;
+  private final ReachableServers reachable;
 
   /** {@code servers} are the site's heads and copies. Not all have to answer. */
-  public Promotion(Scope scope, List<DatabaseUri> servers, Narrator narrator) throws Exception {
+  public Promotion(Scope scope, List<DatabaseUri> servers, ProgressListener listener)
+      throws Exception {
     this.scope = scope;
-    this.narrator = narrator;
-    survivors = new Survivors(scope, servers, narrator);
+    this.listener = listener;
+    reachable = new ReachableServers(scope, servers, listener);
   }
 
   /** A lone server, or a head and the copies that it reads. */
@@ -44,18 +45,18 @@ public final class Promotion {
   }
 
   /** What an earlier attempt went by, if one has got as far as the fence. */
-  public Optional<Basis> begun() throws SQLException {
-    return storedAnywhere("basis", Basis.class).stream().findFirst();
+  public Optional<PromotionInputs> begun() throws SQLException {
+    return storedAnywhere("basis", PromotionInputs.class).stream().findFirst();
   }
 
   /** What the operator should know before agreeing. Fails if the site cannot be promoted. */
   public List<String> outlook(boolean withQueues) throws SQLException {
-    Survivors.Best best = survivors.best();
+    ReachableServers.Best best = reachable.best();
     List<String> lines = new ArrayList<>();
     lines.add(
         "To be promoted: %s, now at %s."
             .formatted(best.head().orElse(best.shards().get(0)).uri(), best.reach().lsn()));
-    survivors.absent().forEach(problem -> lines.add("Left as it is: " + problem.message() + "."));
+    reachable.absent().forEach(problem -> lines.add("Left as it is: " + problem.message() + "."));
     OwnerCheck.warning(best.shards().get(0).session()).ifPresent(lines::add);
     if (best.shards().size() > 1) {
       lines.add(
@@ -63,72 +64,72 @@ public final class Promotion {
               .formatted(ShardLogins.GROUP));
     }
     if (!withQueues) {
-      survivors.check(best, Lsn.ZERO);
+      reachable.check(best, Lsn.ZERO);
       lines.addAll(best.doubts());
     }
     return lines;
   }
 
-  public Drain drain(Config config) {
-    return new Drain(config, survivors, narrator);
+  public ReplicationDrain drain(Config config) {
+    return new ReplicationDrain(config, reachable, listener);
   }
 
-  public Report run(Basis basis) throws Exception {
+  public PromotionReport run(PromotionInputs inputs) throws Exception {
     long started = System.nanoTime();
     if (begun().isEmpty()) {
-      survivors.check(survivors.best(), basis.gate());
+      reachable.check(reachable.best(), inputs.gate());
     }
-    for (Server server : survivors.servers()) {
-      server.fence(basis);
+    for (SiteServer server : reachable.servers()) {
+      server.fence(inputs);
     }
-    Chosen chosen = Chosen.among(survivors, decide(basis));
-    for (Server server : chosen.retired()) {
+    ChosenServers chosen = ChosenServers.among(reachable, decide(inputs));
+    for (SiteServer server : chosen.retired()) {
       if (server.isHead()) {
         HeadSteps.retire(server);
       }
     }
-    for (Server server : chosen.all()) {
-      server.session().impatient(Duration.ZERO);
+    for (SiteServer server : chosen.all()) {
+      server.session().withNetworkTimeout(Duration.ZERO);
     }
-    new Planning(chosen, basis).run();
-    Map<Server, StepRunner> runners = new LinkedHashMap<>();
-    for (Server server : chosen.all()) {
+    new PromotionPlanner(chosen, inputs).run();
+    Map<SiteServer, StepRunner> runners = new LinkedHashMap<>();
+    for (SiteServer server : chosen.all()) {
       runners.put(server, new StepRunner(server));
     }
-    run(Phase.CONVERT, chosen, runners);
-    run(Phase.OPEN, chosen, runners);
+    run(ConversionPhase.CONVERT, chosen, runners);
+    run(ConversionPhase.OPEN, chosen, runners);
     double conversion = (System.nanoTime() - started) / 1e9;
-    narrator.say("%s takes writes, from LSN %s on".formatted(chosen.front().uri(), lsn(chosen)));
+    listener.say("%s takes writes, from LSN %s on".formatted(chosen.front().uri(), lsn(chosen)));
     // The conversion comes again for what had to wait for an index, such as its comment.
-    for (Phase phase :
+    for (ConversionPhase phase :
         List.of(
-            Phase.UNIQUE_INDEXES,
-            Phase.OTHER_INDEXES,
-            Phase.CONVERT,
-            Phase.VALIDATION,
-            Phase.FOREIGN_KEYS,
-            Phase.REFRESH,
-            Phase.TIDY)) {
+            ConversionPhase.UNIQUE_INDEXES,
+            ConversionPhase.OTHER_INDEXES,
+            ConversionPhase.CONVERT,
+            ConversionPhase.VALIDATION,
+            ConversionPhase.FOREIGN_KEYS,
+            ConversionPhase.REFRESH,
+            ConversionPhase.TIDY)) {
       run(phase, chosen, runners);
     }
-    return chosen.report(basis, conversion);
+    return chosen.report(inputs, conversion);
   }
 
-  private static Lsn lsn(Chosen chosen) {
+  private static Lsn lsn(ChosenServers chosen) {
     return chosen.decision().finalLsn();
   }
 
-  private Decision decide(Basis basis) throws SQLException {
-    List<Decision> earlier = storedAnywhere("decision", Decision.class);
+  private PromotionDecision decide(PromotionInputs inputs) throws SQLException {
+    List<PromotionDecision> earlier = storedAnywhere("decision", PromotionDecision.class);
     if (earlier.size() > 1) {
       throw new ProblemException(
           "parts of this site have been promoted apart from each other",
           "",
           "Name the one that you mean with --replica.");
     }
-    Decision decision = earlier.isEmpty() ? survivors.decide(basis) : earlier.get(0);
-    for (Server server : survivors.servers()) {
-      if (server.stored("decision", Decision.class).isEmpty()) {
+    PromotionDecision decision = earlier.isEmpty() ? reachable.decide(inputs) : earlier.get(0);
+    for (SiteServer server : reachable.servers()) {
+      if (server.stored("decision", PromotionDecision.class).isEmpty()) {
         server.record(decision);
       }
     }
@@ -136,20 +137,21 @@ public final class Promotion {
   }
 
   /** On the copies side by side, and then on the head. */
-  private void run(Phase phase, Chosen chosen, Map<Server, StepRunner> runners) throws Exception {
+  private void run(ConversionPhase phase, ChosenServers chosen, Map<SiteServer, StepRunner> runners)
+      throws Exception {
     boolean announced = false;
-    for (List<Server> servers : List.of(chosen.copies(), chosen.head().stream().toList())) {
+    for (List<SiteServer> servers : List.of(chosen.copies(), chosen.head().stream().toList())) {
       List<Task> tasks = new ArrayList<>();
-      for (Server server : servers) {
+      for (SiteServer server : servers) {
         StepRunner runner = runners.get(server);
         boolean untried = runner.hasUntried(phase);
         if (untried && !announced) {
           announced = true;
-          narrator.say(phase.activity());
+          listener.say(phase.activity());
         }
         tasks.add(
             () -> {
-              if (untried && phase == Phase.CONVERT) {
+              if (untried && phase == ConversionPhase.CONVERT) {
                 server.outlastReaders();
               }
               runner.run(phase, untried && phase.isUrgent());
@@ -163,7 +165,7 @@ public final class Promotion {
 
   private <T> List<T> storedAnywhere(String column, Class<T> type) throws SQLException {
     List<T> found = new ArrayList<>();
-    for (Server server : survivors.servers()) {
+    for (SiteServer server : reachable.servers()) {
       server.stored(column, type).filter(value -> !found.contains(value)).ifPresent(found::add);
     }
     return found;

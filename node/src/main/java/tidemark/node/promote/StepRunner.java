@@ -6,7 +6,7 @@ import java.util.Objects;
 import tidemark.core.ProblemException;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
-import tidemark.node.promote.convert.Phase;
+import tidemark.node.promote.convert.ConversionPhase;
 
 /** Runs the steps that are stored in one server, each in the transaction that marks it as done. */
 final class StepRunner {
@@ -18,17 +18,17 @@ final class StepRunner {
 
   private record Step(int number, String subject, String sql, String clear, boolean essential) {}
 
-  private final Server server;
+  private final SiteServer server;
   private final Session session;
 
-  StepRunner(Server server) throws SQLException {
+  StepRunner(SiteServer server) throws SQLException {
     this.server = server;
     session = server.session();
     session.execute(
         "SET check_function_bodies = off; SET row_security = on; SET maintenance_work_mem = '512MB'");
   }
 
-  boolean hasUntried(Phase phase) throws SQLException {
+  boolean hasUntried(ConversionPhase phase) throws SQLException {
     return session.holds(
         "SELECT EXISTS (SELECT FROM tidemark.promotion_step WHERE phase = ? AND NOT done AND failure IS NULL)",
         phase.name());
@@ -38,7 +38,7 @@ final class StepRunner {
    * Tries all that is not done, again and again while that helps: a view may be listed before the
    * one that it reads.
    */
-  void run(Phase phase, boolean urgent) throws SQLException, InterruptedException {
+  void run(ConversionPhase phase, boolean urgent) throws SQLException, InterruptedException {
     session.execute("SET synchronous_commit = off");
     for (boolean helped = true; helped; ) {
       helped = false;
@@ -51,7 +51,7 @@ final class StepRunner {
     server.flush();
   }
 
-  private List<Step> pending(Phase phase) throws SQLException {
+  private List<Step> pending(ConversionPhase phase) throws SQLException {
     return session.list(
         "SELECT number, subject, sql, clear, essential FROM tidemark.promotion_step WHERE phase = ? AND NOT done ORDER BY number",
         row ->

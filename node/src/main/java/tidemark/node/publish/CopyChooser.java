@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 import tidemark.node.config.Copy;
 import tidemark.node.gate.CopyState;
 import tidemark.node.gate.SiteState;
@@ -46,12 +46,12 @@ final class CopyChooser {
    */
   record Start(boolean resumed, List<Copy> read, Duration rush) {}
 
-  private record Seen(Moment lsn, long nanos) {}
+  private record Seen(TimedLsn lsn, long nanos) {}
 
   private final SiteState site;
   private final int shard;
   private final HeadSession head;
-  private final Map<CopyState, Probe> probes;
+  private final Map<CopyState, CopyHealthProbe> probes;
   private final long begunNanos = System.nanoTime();
   private final long settlingNanos;
 
@@ -59,15 +59,19 @@ final class CopyChooser {
   private final Map<CopyState, Long> leftNanos = new HashMap<>();
 
   /** How long a copy may stand still behind another. Each move costs readers a reconnect. */
-  private final Patience patience = new Patience();
+  private final AdaptiveTimeout timeout = new AdaptiveTimeout();
 
   private Optional<SchemaMarker> required = Optional.empty();
-  private Seen goal = new Seen(Moment.ZERO, begunNanos);
+  private Seen goal = new Seen(TimedLsn.ZERO, begunNanos);
   private Seen lastStep = goal;
   private long sweptNanos = begunNanos;
 
   CopyChooser(
-      SiteState site, int shard, HeadSession head, Map<CopyState, Probe> probes, Start start)
+      SiteState site,
+      int shard,
+      HeadSession head,
+      Map<CopyState, CopyHealthProbe> probes,
+      Start start)
       throws SQLException {
     this.site = site;
     this.shard = shard;
@@ -88,7 +92,7 @@ final class CopyChooser {
    * Moves the head to another copy if that is better, and returns how far its copy can serve. One
    * below what is {@code published} never is: it could answer nothing, and may lack whole tables.
    */
-  Moment choose(Moment published) throws SQLException, IOException {
+  TimedLsn choose(TimedLsn published) throws SQLException, IOException {
     long now = System.nanoTime();
     Optional<CopyState> best =
         site.copiesOf(shard).stream()
@@ -105,14 +109,14 @@ final class CopyChooser {
     return requireMarker(published)
         .filter(unused -> isReady(site.read(shard)))
         .map(CopyState.Applied::consistent)
-        .orElse(Moment.ZERO);
+        .orElse(TimedLsn.ZERO);
   }
 
   /**
    * Has the head demand the latest schema marker of its copy, and returns the state that the marker
    * belongs to. So the head never publishes a schema that its connections do not insist on.
    */
-  Optional<CopyState.Applied> requireMarker(Moment published) throws SQLException {
+  Optional<CopyState.Applied> requireMarker(TimedLsn published) throws SQLException {
     Optional<CopyState.Applied> applied = site.read(shard).applied();
     Optional<SchemaMarker> marker = markerFor(applied, published);
     if (marker.isPresent() && !marker.equals(required)) {
@@ -122,7 +126,7 @@ final class CopyChooser {
   }
 
   /** Empty if the head must not connect to that copy yet. */
-  private Optional<SchemaMarker> markerFor(Optional<CopyState.Applied> copy, Moment published) {
+  private Optional<SchemaMarker> markerFor(Optional<CopyState.Applied> copy, TimedLsn published) {
     return copy.filter(now -> site.hasViewsFor(now, published)).map(CopyState.Applied::marker);
   }
 
@@ -135,13 +139,13 @@ final class CopyChooser {
    * Moves to the best copy if the present one is silent or unfit, or has taken too long to reach
    * its {@code goal}: where the best stood when it last met one.
    */
-  private void weigh(CopyState best, Moment published, long now) throws SQLException {
+  private void weigh(CopyState best, TimedLsn published, long now) throws SQLException {
     CopyState current = site.read(shard);
     if (!lastStep.lsn().equals(current.consistent())) {
       lastStep = new Seen(current.consistent(), now);
     }
     boolean onTime = current.consistent().covers(goal.lsn());
-    long standstill = patience.nanos(goal.nanos());
+    long standstill = timeout.nanos(goal.nanos());
     long limit = standstill + (now - lastStep.nanos() > standstill ? 0 : TRAILING_NANOS);
     boolean settled = now - begunNanos > settlingNanos;
     boolean late = !onTime && settled && now - goal.nanos() > limit;
@@ -160,7 +164,7 @@ final class CopyChooser {
       }
     }
     if (onTime || late) {
-      patience.took(now - goal.nanos(), now);
+      timeout.took(now - goal.nanos(), now);
       goal = new Seen(best.consistent(), now);
     }
   }
@@ -186,7 +190,7 @@ final class CopyChooser {
       sweptNanos = now;
     }
     for (Map.Entry<CopyState, Long> left : leftNanos.entrySet()) {
-      Probe probe = probes.get(left.getKey());
+      CopyHealthProbe probe = probes.get(left.getKey());
       if (probe.isSilent()) {
         // One that is ended in the middle of its work first tries to tell the copy so. If it waits
         // a little, its connection may fail instead, which is quicker.

@@ -9,21 +9,21 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
-import tidemark.core.publish.Proposal;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.publish.PublishProposal;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.node.config.Site;
 import tidemark.node.gate.Checkpoint;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.replica.CopyNotBuiltException;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.Replica;
-import tidemark.node.replica.UnbuiltException;
 import tidemark.node.replica.head.SchemaMarker;
 import tidemark.node.replica.quarantine.QuarantineTable;
+import tidemark.node.replica.revision.CatalogVersions;
 import tidemark.node.replica.revision.CopyMigrator;
-import tidemark.node.replica.revision.Eviction;
-import tidemark.node.replica.revision.Revisions;
+import tidemark.node.replica.revision.ReaderEviction;
 import tidemark.node.task.Scope;
 
 /** The connection that moves the consistent LSN. Each of its commits waits for the disk. */
@@ -38,7 +38,7 @@ public final class PublishSession {
 
   private final Session session;
 
-  private final Consumer<Revisions.Entry> catalogs;
+  private final Consumer<CatalogVersions.Entry> catalogs;
   private final long queues;
   private final int[] channels;
   private final Site site;
@@ -54,8 +54,8 @@ public final class PublishSession {
       Replica replica,
       Site site,
       List<Integer> channels,
-      Consumer<Revisions.Entry> catalogs)
-      throws SQLException, UnbuiltException {
+      Consumer<CatalogVersions.Entry> catalogs)
+      throws SQLException, CopyNotBuiltException {
     this.catalogs = catalogs;
     this.site = site;
     this.channels = channels.stream().mapToInt(Integer::intValue).toArray();
@@ -74,28 +74,28 @@ public final class PublishSession {
   }
 
   /** A site that does not wait for closed tables may have done so until now. */
-  public void showDeferredViews(Eviction eviction) throws SQLException {
+  public void showDeferredViews(ReaderEviction eviction) throws SQLException {
     if (!site.waitsForClosedTables()) {
       CopyMigrator.showDeferredViews(session, !site.heads().isEmpty(), eviction);
     }
   }
 
   /** Returns the LSN that readers now see. */
-  public Moment reveal(Moment whole) throws SQLException {
+  public TimedLsn reveal(TimedLsn whole) throws SQLException {
     return session
         .first(REVEAL, Session::moment, whole.lsn().bits(), whole.micros())
         .orElseThrow(() -> new SQLException("the replica is being built anew", "40001"));
   }
 
   /** Returns how far all channels are durably applied. */
-  public Moment publish(Proposal proposal) throws SQLException {
+  public TimedLsn publish(PublishProposal proposal) throws SQLException {
     return session
         .first(PUBLISH, this::published, parameters(proposal))
         .orElseThrow(PublishSession::unpublishable);
   }
 
   /** Publishes, and also returns the cursors, which costs more with many channels. */
-  public Checkpoint checkpoint(Proposal proposal) throws SQLException {
+  public Checkpoint checkpoint(PublishProposal proposal) throws SQLException {
     return session
         .first(
             CHECKPOINT,
@@ -155,8 +155,8 @@ public final class PublishSession {
     session.ping();
   }
 
-  private Object[] parameters(Proposal proposal, Object... more) {
-    List<Proposal.Demand> demands = proposal.demands();
+  private Object[] parameters(PublishProposal proposal, Object... more) {
+    List<PublishProposal.Demand> demands = proposal.demands();
     return Stream.concat(
             Stream.of(
                 proposal.to().lsn().bits(),
@@ -165,36 +165,37 @@ public final class PublishSession {
                 site.waitsForClosedTables(),
                 withholds(),
                 queues,
-                demands.stream().mapToInt(Proposal.Demand::channel).toArray(),
+                demands.stream().mapToInt(PublishProposal.Demand::channel).toArray(),
                 demands.stream().mapToLong(demand -> demand.applied().bits()).toArray()),
             Arrays.stream(more))
         .toArray();
   }
 
-  private Moment published(ResultSet row) throws SQLException {
-    Moment consistent = Session.moment(row);
+  private TimedLsn published(ResultSet row) throws SQLException {
+    TimedLsn consistent = Session.moment(row);
     boolean revised = row.getLong(3) != catalogNumber;
     boolean quarantineChanged = row.getLong("quarantine") != quarantineFingerprint;
     catalogNumber = row.getLong(3);
     quarantineFingerprint = row.getLong("quarantine");
-    Revisions revisions = new Revisions(session);
+    CatalogVersions catalogVersions = new CatalogVersions(session);
     if (quarantineChanged) {
       quarantineListener.accept(new QuarantineTable(session).all());
     }
     if (site.waitsForClosedTables() && (revised || quarantineChanged)) {
-      Lsn whole = revisions.lastWhole(consistent).lsn();
+      Lsn whole = catalogVersions.lastWhole(consistent).lsn();
       if (!whole.equals(consistent.lsn()) && !whole.equals(lastWhole)) {
         lastWhole = whole; // The site stops there, though this copy may have passed over it.
-        catalogs.accept(revisions.at(whole).ofSource());
+        catalogs.accept(catalogVersions.at(whole).ofSource());
       }
     }
     if (revised) {
-      catalogs.accept(revisions.at(consistent.lsn()).ofSource());
+      catalogs.accept(catalogVersions.at(consistent.lsn()).ofSource());
     }
     if (markerListener.isPresent() && (revised || quarantineChanged)) {
       // A waiting site has no views after its last whole LSN, and a new copy none before its floor.
-      Moment shown = site.waitsForClosedTables() ? revisions.lastWhole(consistent) : consistent;
-      Revisions.Entry held = revisions.at(shown.lsn().max(floor()));
+      TimedLsn shown =
+          site.waitsForClosedTables() ? catalogVersions.lastWhole(consistent) : consistent;
+      CatalogVersions.Entry held = catalogVersions.at(shown.lsn().max(floor()));
       markerListener.get().accept(SchemaMarker.ensure(session, held.source(), held.since()));
     }
     return consistent;

@@ -5,12 +5,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.gate.SiteState;
 import tidemark.node.replica.head.HeadLayout;
 import tidemark.node.replica.head.HeadSession;
-import tidemark.node.replica.revision.Revisions;
+import tidemark.node.replica.revision.CatalogVersions;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 import tidemark.node.task.Signal;
@@ -31,10 +31,10 @@ final class SpareHeads {
   private final SiteState site;
   private final HeadLayout layout;
   private final List<Spare> spares;
-  private volatile Revisions.Entry wanted;
+  private volatile CatalogVersions.Entry wanted;
   private volatile Optional<DatabaseUri> active = Optional.empty();
   private long wantedNanos;
-  private Moment ceiling = Moment.MAX;
+  private TimedLsn ceiling = TimedLsn.MAX;
 
   SpareHeads(SiteState site, HeadLayout layout) {
     this.site = site;
@@ -46,7 +46,7 @@ final class SpareHeads {
 
   void start(Scope scope) {
     for (Spare spare : spares) {
-      scope.keep(new Retry("the spare head " + spare.uri, spare::lost), spare::keep);
+      scope.spawnWithRetry(new Retry("the spare head " + spare.uri, spare::lost), spare::keep);
     }
   }
 
@@ -59,12 +59,12 @@ final class SpareHeads {
   }
 
   /** What to publish next. It stays put while they follow, or steady DDL would outrun them. */
-  Moment limit(Moment reached) {
+  TimedLsn limit(TimedLsn reached) {
     return reached.floor(ceiling);
   }
 
   /** Whether the revision that is in force at {@code next} need wait for them no longer. */
-  boolean have(Revisions.Entry revision, Moment next, Moment published) {
+  boolean have(CatalogVersions.Entry revision, TimedLsn next, TimedLsn published) {
     if (!wanted.since().covers(revision.since())) {
       wanted = revision;
       wantedNanos = System.nanoTime();
@@ -76,7 +76,7 @@ final class SpareHeads {
             || spares.stream()
                 .allMatch(
                     spare -> spare.away || spare.isActive() || spare.has.covers(revision.since()));
-    ceiling = ready ? Moment.MAX : next;
+    ceiling = ready ? TimedLsn.MAX : next;
     return ready;
   }
 
@@ -117,10 +117,10 @@ final class SpareHeads {
           site.spareQuarantined(uri, List.of());
           continue;
         }
-        Revisions.Entry asked = wanted;
-        Revisions.Entry published = site.catalogs().at(site.consistent().lsn());
+        CatalogVersions.Entry asked = wanted;
+        CatalogVersions.Entry published = site.catalogs().at(site.consistent().lsn());
         boolean isPublished = published.since().covers(asked.since());
-        Revisions.Entry next = isPublished ? published : asked;
+        CatalogVersions.Entry next = isPublished ? published : asked;
         if ((isPublished ? session.follow(next) : session.prepare(next))
             && !has.covers(next.since())) {
           has = next.since();

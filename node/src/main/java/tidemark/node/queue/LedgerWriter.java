@@ -3,7 +3,7 @@ package tidemark.node.queue;
 import org.apache.bookkeeper.client.LedgerHandle;
 import org.apache.bookkeeper.client.api.BKException;
 import tidemark.core.log.Frame;
-import tidemark.core.log.Offset;
+import tidemark.core.log.QueueOffset;
 
 /** Writes a queue's frames to one ledger. Guarded by the lock of its {@link QueueWriter}. */
 final class LedgerWriter {
@@ -15,12 +15,12 @@ final class LedgerWriter {
   private final Object lock;
   private final Listener listener;
   private final LedgerHandle ledger;
-  private final Offset start;
+  private final QueueOffset start;
   private final long startNanos = System.nanoTime();
-  private Offset written;
+  private QueueOffset written;
   private boolean stopped;
 
-  LedgerWriter(Object lock, Listener listener, LedgerHandle ledger, Offset start) {
+  LedgerWriter(Object lock, Listener listener, LedgerHandle ledger, QueueOffset start) {
     this.lock = lock;
     this.listener = listener;
     this.ledger = ledger;
@@ -32,12 +32,12 @@ final class LedgerWriter {
     return ledger.getId();
   }
 
-  Offset start() {
+  QueueOffset start() {
     return start;
   }
 
   /** How far the ledger has acknowledged. */
-  Offset written() {
+  QueueOffset written() {
     return written;
   }
 
@@ -55,7 +55,7 @@ final class LedgerWriter {
 
   void write(Frame frame) {
     if (!stopped) {
-      Offset end = frame.end();
+      QueueOffset end = frame.end();
       long now = System.nanoTime();
       ledger.asyncAddEntry(
           frame.encode(), (code, same, entry, context) -> answered(end, code, now), null);
@@ -68,10 +68,10 @@ final class LedgerWriter {
   }
 
   void release() {
-    Ledgers.release(ledger);
+    LedgerClient.release(ledger);
   }
 
-  private void answered(Offset end, int code, long sentNanos) {
+  private void answered(QueueOffset end, int code, long sentNanos) {
     synchronized (lock) {
       if (!stopped) {
         stopped = code != BKException.Code.OK;

@@ -12,11 +12,11 @@ import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.zookeeper.BoundExponentialBackoffRetryPolicy;
 import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
 import org.apache.zookeeper.KeeperException;
-import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.ZooKeeperSession;
 import tidemark.node.config.Config;
-import tidemark.node.config.Member;
+import tidemark.node.config.NodeConfig;
+import tidemark.node.security.BookKeeperTls;
 import tidemark.node.security.ExistingTls;
-import tidemark.node.security.QueueTls;
 import tidemark.node.task.Scope;
 
 /** A connected BookKeeper client, and how it is set up. */
@@ -46,7 +46,8 @@ public final class QueueClient implements AutoCloseable {
           scope.own(
               ZooKeeperClient.newBuilder()
                   .connectString(metadata.getAuthority().replace(';', ','))
-                  .sessionTimeoutMs(config.isAlone() ? Coordinator.PATIENT_MILLIS : SESSION_MILLIS)
+                  .sessionTimeoutMs(
+                      config.isAlone() ? ZooKeeperSession.PATIENT_MILLIS : SESSION_MILLIS)
                   .operationRetryPolicy(
                       new BoundExponentialBackoffRetryPolicy(50, 200, Integer.MAX_VALUE))
                   .build());
@@ -72,10 +73,11 @@ public final class QueueClient implements AutoCloseable {
     return config
         .existing()
         .map(existing -> existing.bookKeeper().toString())
-        .orElse("zk+hierarchical://" + Coordinator.servers(config).replace(',', ';') + "/ledgers");
+        .orElse(
+            "zk+hierarchical://" + ZooKeeperSession.servers(config).replace(',', ';') + "/ledgers");
   }
 
-  public static String bookieId(Config config, Member node) {
+  public static String bookieId(Config config, NodeConfig node) {
     return config.isAlone() ? node.name() : node.queueAddress();
   }
 
@@ -98,7 +100,7 @@ public final class QueueClient implements AutoCloseable {
     ClientConfiguration settings = new ClientConfiguration();
     settings.setMetadataServiceUri(metadata.toString());
     settings.setZkLedgersRootPath(metadata.getPath());
-    settings.setEnsemblePlacementPolicy(Register.class);
+    settings.setEnsemblePlacementPolicy(LedgerPlacementPolicy.class);
     settings.setUseV2WireProtocol(true).setNumWorkerThreads(THREADS);
     settings.setThrottleValue(0);
     settings.setAddEntryTimeout(TIMEOUT_SECONDS).setReadEntryTimeout(TIMEOUT_SECONDS);
@@ -116,7 +118,8 @@ public final class QueueClient implements AutoCloseable {
     config
         .existing()
         .ifPresentOrElse(
-            existing -> ExistingTls.secure(settings, existing), () -> QueueTls.secure(settings));
+            existing -> ExistingTls.secure(settings, existing),
+            () -> BookKeeperTls.secure(settings));
     return settings;
   }
 

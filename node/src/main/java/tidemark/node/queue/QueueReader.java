@@ -10,9 +10,9 @@ import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.checksum.DigestManager;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Frame;
-import tidemark.core.log.Offset;
-import tidemark.node.cluster.Coordinator;
+import tidemark.core.log.QueueOffset;
 import tidemark.node.cluster.QueueEnd;
+import tidemark.node.cluster.ZooKeeperSession;
 
 /**
  * Reads one queue, for one thread at a time. It asks only for frames that the writer has reported
@@ -27,21 +27,21 @@ public final class QueueReader {
   private record Opened(
       long ledger, DigestManager digest, CompletableFuture<List<BookieId>> nodes) {}
 
-  private final Ledgers ledgers;
+  private final LedgerClient ledgers;
   private final int queue;
-  private final Itinerary itinerary = new Itinerary();
+  private final UnreadSegments unread = new UnreadSegments();
   private volatile Optional<Opened> opened = Optional.empty();
   private volatile Optional<BookieId> lastToAnswer = Optional.empty();
 
-  public QueueReader(Ledgers ledgers, int queue) {
+  public QueueReader(LedgerClient ledgers, int queue) {
     this.ledgers = ledgers;
     this.queue = queue;
   }
 
   /** The index of the oldest frame that the queue still holds. */
-  public static long firstFrame(Coordinator coordinator, int queue) throws Exception {
-    return coordinator
-        .read(OwnedChain.path(queue), Chain.class)
+  public static long firstFrame(ZooKeeperSession zooKeeper, int queue) throws Exception {
+    return zooKeeper
+        .read(ClaimedLedgerChain.path(queue), LedgerChain.class)
         .flatMap(chain -> chain.segments().stream().findFirst())
         .map(segment -> segment.start().frames())
         .orElse(0L);
@@ -50,18 +50,21 @@ public final class QueueReader {
   /** At least one frame from index {@code from} on, and more within about {@code maxBytes}. */
   public CompletableFuture<List<Frame>> read(long from, QueueEnd end, long maxBytes)
       throws Exception {
-    itinerary.announced(end.segment());
-    if (itinerary.moveTo(from).isEmpty()) {
-      itinerary.complete(
-          ledgers.coordinator().read(OwnedChain.path(queue), Chain.class).orElseThrow());
+    unread.announced(end.segment());
+    if (unread.moveTo(from).isEmpty()) {
+      unread.complete(
+          ledgers
+              .coordinator()
+              .read(ClaimedLedgerChain.path(queue), LedgerChain.class)
+              .orElseThrow());
     }
-    QueueEnd.Segment segment = itinerary.moveTo(from).orElseThrow(() -> trimmed(from));
+    QueueEnd.Segment segment = unread.moveTo(from).orElseThrow(() -> trimmed(from));
     Opened ledger = open(segment.ledger());
-    int frames = (int) Math.min(MAX_FRAMES, Math.min(end.tail().frames(), itinerary.end()) - from);
-    Fetch.Range range =
-        new Fetch.Range(
+    int frames = (int) Math.min(MAX_FRAMES, Math.min(end.tail().frames(), unread.end()) - from);
+    LedgerRead.Range range =
+        new LedgerRead.Range(
             segment.ledger(), ledger.digest(), from - segment.firstFrame(), frames, maxBytes);
-    return Fetch.start(ledgers.context(), range, nodesToAsk(ledger))
+    return LedgerRead.start(ledgers.context(), range, nodesToAsk(ledger))
         .orTimeout(GIVE_UP_SECONDS, TimeUnit.SECONDS)
         .whenComplete(this::learn)
         .thenApply(answer -> answer.entries().stream().map(Frame::decode).toList());
@@ -70,7 +73,7 @@ public final class QueueReader {
   /**
    * The last place at which a reader could begin, between two bodies; none if that is the start.
    */
-  public Optional<Offset> lastBreak(QueueEnd end) throws Exception {
+  public Optional<QueueOffset> lastBreak(QueueEnd end) throws Exception {
     for (long index = end.tail().frames() - 1; index >= 0; index--) {
       Frame frame = read(index, end, 1).get().get(0);
       if (!frame.continues()) {
@@ -85,7 +88,7 @@ public final class QueueReader {
     if (same.isPresent()) {
       return same.get();
     }
-    Opened fresh = new Opened(ledger, Ledgers.digest(ledger), ledgers.nodesOf(ledger));
+    Opened fresh = new Opened(ledger, LedgerClient.digest(ledger), ledgers.nodesOf(ledger));
     opened = Optional.of(fresh);
     return fresh;
   }
@@ -99,7 +102,7 @@ public final class QueueReader {
     return nodes;
   }
 
-  private void learn(Fetch.Answer answer, Throwable failure) {
+  private void learn(LedgerRead.Answer answer, Throwable failure) {
     if (failure == null) {
       lastToAnswer = Optional.of(answer.node());
     } else {

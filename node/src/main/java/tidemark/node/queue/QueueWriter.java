@@ -15,9 +15,9 @@ import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerHandle;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Frame;
-import tidemark.core.log.Moment;
-import tidemark.core.log.Offset;
-import tidemark.node.cluster.DeposedException;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+import tidemark.node.cluster.LeadershipLostException;
 import tidemark.node.cluster.QueueEnd;
 import tidemark.node.task.Retry;
 
@@ -51,24 +51,24 @@ public final class QueueWriter implements AutoCloseable {
    * @param windowBytes what each writer may have on its way. BookKeeper makes two copies of that
    */
   public record Shared(
-      Ledgers ledgers,
-      RollCall nodes,
+      LedgerClient ledgers,
+      BookieHealthCheck nodes,
       long attempt,
       ScheduledExecutorService background,
       Consumer<Frame> acknowledged,
       Consumer<Exception> ended,
       long windowBytes,
-      Parking parking) {}
+      SpillArea parking) {}
 
   private final Shared shared;
-  private final OwnedChain chain;
+  private final ClaimedLedgerChain chain;
   private final long rolloverBytes;
   private final Deque<Frame> unacknowledged = new ArrayDeque<>();
 
   /** The frames that follow, and do not fit in the window yet. */
-  private final Unsent unsent;
+  private final UnsentFrames unsent;
 
-  private Offset durable;
+  private QueueOffset durable;
   private long waitingSinceNanos;
   private String failure = "";
 
@@ -82,24 +82,28 @@ public final class QueueWriter implements AutoCloseable {
   private boolean closed;
 
   /** Takes the queue over. One that has never been written begins at {@code start}. */
-  public QueueWriter(Shared shared, int queue, Moment start, long rolloverBytes) throws Exception {
+  public QueueWriter(Shared shared, int queue, TimedLsn start, long rolloverBytes)
+      throws Exception {
     this.shared = shared;
     this.rolloverBytes = rolloverBytes;
-    chain = new OwnedChain(shared.ledgers(), queue, shared.attempt());
-    durable = chain.fence(queue).orElse(Offset.start(start));
-    unsent = new Unsent(shared.parking());
-    segment = chain.chain().last().map(Chain.Segment::brief).orElse(QueueEnd.Segment.NONE);
+    chain = new ClaimedLedgerChain(shared.ledgers(), queue, shared.attempt());
+    durable = chain.fence(queue).orElse(QueueOffset.start(start));
+    unsent = new UnsentFrames(shared.parking());
+    segment = chain.chain().last().map(LedgerChain.Segment::brief).orElse(QueueEnd.Segment.NONE);
     synchronized (this) {
       rollOver(0);
     }
   }
 
   /** Where the frames that have not been trimmed begin. */
-  public Offset start() {
-    return chain.chain().segments().stream().findFirst().map(Chain.Segment::start).orElse(end());
+  public QueueOffset start() {
+    return chain.chain().segments().stream()
+        .findFirst()
+        .map(LedgerChain.Segment::start)
+        .orElse(end());
   }
 
-  public synchronized Offset end() {
+  public synchronized QueueOffset end() {
     return durable;
   }
 
@@ -108,7 +112,7 @@ public final class QueueWriter implements AutoCloseable {
   }
 
   List<Long> ledgers() {
-    return chain.chain().segments().stream().map(Chain.Segment::ledger).toList();
+    return chain.chain().segments().stream().map(LedgerChain.Segment::ledger).toList();
   }
 
   public synchronized void append(Frame frame) {
@@ -123,7 +127,7 @@ public final class QueueWriter implements AutoCloseable {
   }
 
   /** Deletes the ledgers whose end is {@code finished}, and leaves one that does badly. */
-  public void trim(Predicate<Offset> finished) throws Exception {
+  public void trim(Predicate<QueueOffset> finished) throws Exception {
     synchronized (this) {
       if (current.filter(writer -> isOvertakenWithin(writer.ageNanos())).isPresent()) {
         rollOver(0);
@@ -243,7 +247,7 @@ public final class QueueWriter implements AutoCloseable {
       LedgerWriter writer = nextWriter();
       switchTo(writer, chain.extend(writer.ledger(), writer.start()))
           .ifPresent(LedgerWriter::release);
-    } catch (DeposedException e) {
+    } catch (LeadershipLostException e) {
       shared.ended().accept(e);
     } catch (Exception e) {
       synchronized (this) {
@@ -269,7 +273,8 @@ public final class QueueWriter implements AutoCloseable {
   }
 
   /** Returns the writer that is not needed any more. */
-  private synchronized Optional<LedgerWriter> switchTo(LedgerWriter writer, Chain.Segment stored) {
+  private synchronized Optional<LedgerWriter> switchTo(
+      LedgerWriter writer, LedgerChain.Segment stored) {
     Optional<LedgerWriter> old = current;
     old.ifPresent(LedgerWriter::stop);
     segment = stored.brief();

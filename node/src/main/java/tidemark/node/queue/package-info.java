@@ -1,6 +1,6 @@
 /**
- * The durable queues: for each channel, and for the manifests, a {@link tidemark.node.queue.Chain}
- * of BookKeeper ledgers whose entries are frames.
+ * The durable queues: for each channel, and for the manifests, a {@link
+ * tidemark.node.queue.LedgerChain} of BookKeeper ledgers whose entries are frames.
  *
  * <p>A ledger has one writer and cannot be reopened, so a writer moves on to a new one whenever the
  * old one is large or has failed. The chain, kept in ZooKeeper, says at which frame each begins.

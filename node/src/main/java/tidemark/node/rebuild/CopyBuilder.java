@@ -7,13 +7,13 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
+import tidemark.node.gate.ControllerState;
 import tidemark.node.gate.CopyState;
-import tidemark.node.gate.Hub;
+import tidemark.node.gate.LeaderTerm;
 import tidemark.node.gate.SiteState;
-import tidemark.node.gate.Term;
 import tidemark.node.queue.QueueReader;
-import tidemark.node.setup.Archive;
+import tidemark.node.setup.SchemaHistory;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
@@ -37,19 +37,22 @@ public final class CopyBuilder {
     HANDOVER
   }
 
-  private final Term term;
-  private final Hub hub;
+  private final LeaderTerm term;
+  private final ControllerState controller;
   private final SiteState site;
   private final CopyState state;
-  private final Rebuild rebuild;
+  private final CopyRebuild rebuild;
 
-  public CopyBuilder(Term term, SiteState site, CopyState state) {
+  public CopyBuilder(LeaderTerm term, SiteState site, CopyState state) {
     this.term = term;
     this.site = site;
     this.state = state;
-    hub = term.hub();
+    controller = term.hub();
     rebuild =
-        new Rebuild(term.config(), new Archive(term.coordinator(), hub.setup()), term.leadership());
+        new CopyRebuild(
+            term.config(),
+            new SchemaHistory(term.coordinator(), controller.setup()),
+            term.leadership());
   }
 
   public void start(Scope scope) {
@@ -59,13 +62,14 @@ public final class CopyBuilder {
 
   private void watch(Scope unused) throws Exception {
     while (true) {
-      Moment before = state.consistent();
+      TimedLsn before = state.consistent();
       long deadline = System.nanoTime() + SUSPICIOUS.toNanos();
       do {
         TimeUnit.NANOSECONDS.sleep(LOOK_NANOS);
       } while (!state.isEmpty() && System.nanoTime() - deadline < 0);
       // Judged by its LSN alone: if only one channel lacks frames, the others go on taking theirs.
-      boolean stuck = before.covers(state.consistent()) && !before.covers(hub.intake().gate());
+      boolean stuck =
+          before.covers(state.consistent()) && !before.covers(controller.intake().gate());
       Optional<Lack> lack = state.isEmpty() || stuck ? lack(state) : Optional.empty();
       if (lack.isPresent()) {
         try (Scope scope = new Scope()) {
@@ -95,7 +99,7 @@ public final class CopyBuilder {
   }
 
   private void build(Scope scope, Lack lack) throws Exception {
-    Optional<CopyState> peer = hub.peerOf(state.copy());
+    Optional<CopyState> peer = controller.peerOf(state.copy());
     if (peer.isPresent()
         && lack(peer.get()).isEmpty()
         && (lack != Lack.HANDOVER || peer.get().isAheadOf(state))) {
@@ -114,7 +118,7 @@ public final class CopyBuilder {
    * to there. So if such a row is missed, the whole site must start from the same LSN.
    */
   private List<CopyState> crew(Lack lack) {
-    if (hub.othersLike(state.copy()).stream().anyMatch(CopyBuilder::maySoonBePeer)) {
+    if (controller.othersLike(state.copy()).stream().anyMatch(CopyBuilder::maySoonBePeer)) {
       return List.of();
     }
     List<CopyState> crew = new ArrayList<>(List.of(state));
@@ -147,14 +151,14 @@ public final class CopyBuilder {
   /** Choosing and claiming are one step, so that no two builders take the same copy or shard. */
   private void claiming(Supplier<List<CopyState>> choice, Work work) throws Exception {
     List<CopyState> crew;
-    synchronized (hub) {
+    synchronized (controller) {
       crew = choice.get();
       if (crew.isEmpty() || crew.stream().anyMatch(c -> c.phase() == CopyState.Phase.BUILDING)) {
         return;
       }
       crew.forEach(CopyState::beginBuilding);
     }
-    hub.placer().reconsider();
+    controller.placer().reconsider();
     boolean built = false;
     try {
       work.build(crew);
@@ -175,7 +179,7 @@ public final class CopyBuilder {
     rebuild.fromSource(
         scope,
         crew.stream().map(CopyState::copy).toList(),
-        new Foothold(term, site, crew),
+        new RetentionPin(term, site, crew),
         now -> crew.forEach(copy -> copy.building("the source", now)));
   }
 }

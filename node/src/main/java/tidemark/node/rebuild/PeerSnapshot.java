@@ -10,18 +10,18 @@ import java.util.function.Predicate;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Table;
-import tidemark.node.load.Loader;
-import tidemark.node.postgres.Pages;
-import tidemark.node.postgres.RowRoom;
-import tidemark.node.postgres.Sandbox;
+import tidemark.node.load.CopyLoader;
+import tidemark.node.postgres.PageRanges;
+import tidemark.node.postgres.RestrictedTableReader;
+import tidemark.node.postgres.RowMemoryBudget;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
+import tidemark.node.replica.CopyNotBuiltException;
 import tidemark.node.replica.Installation;
 import tidemark.node.replica.Replica;
-import tidemark.node.replica.UnbuiltException;
-import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.layout.TableLayout;
 import tidemark.node.replica.quarantine.QuarantineTable;
-import tidemark.node.replica.revision.Revisions;
+import tidemark.node.replica.revision.CatalogVersions;
 import tidemark.node.task.Scope;
 
 /**
@@ -52,24 +52,24 @@ final class PeerSnapshot {
   private final Replica peer;
   private final Session holder;
   private final String exported;
-  private final Revisions.Entry revision;
+  private final CatalogVersions.Entry revision;
   private final List<QuarantinedRelation> quarantined;
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
-  PeerSnapshot(Scope scope, Replica peer) throws SQLException, UnbuiltException {
+  PeerSnapshot(Scope scope, Replica peer) throws SQLException, CopyNotBuiltException {
     this.scope = scope;
     this.peer = peer;
     holder = peer.open(scope, "peer");
     holder.execute(Sql.BEGIN_SNAPSHOT);
     exported = holder.text("SELECT pg_export_snapshot()");
-    revision = new Revisions(holder).latest();
+    revision = new CatalogVersions(holder).latest();
     quarantined = new QuarantineTable(holder).inForce();
     // A snapshot hides no DDL. With these locks, a barrier has to end us before it changes
     // anything.
     for (Table table : revision.catalog().tables()) {
-      holder.execute("LOCK " + new Layout(table).versions() + " IN ACCESS SHARE MODE");
+      holder.execute("LOCK " + new TableLayout(table).versions() + " IN ACCESS SHARE MODE");
     }
-    if (new Revisions(peer.open(scope, "peer")).latest().number() != revision.number()) {
+    if (new CatalogVersions(peer.open(scope, "peer")).latest().number() != revision.number()) {
       throw new SQLException("its peer's schema has just changed", "40001");
     }
   }
@@ -79,7 +79,7 @@ final class PeerSnapshot {
   }
 
   /** The catalog that the peer's storage has. */
-  Revisions.Entry revision() {
+  CatalogVersions.Entry revision() {
     return revision;
   }
 
@@ -92,13 +92,13 @@ final class PeerSnapshot {
     List<String> tables = new ArrayList<>(BOOKKEEPING);
     for (Table table : revision.catalog().tables()) {
       if (wanted.test(table)) {
-        tables.addAll(List.of(new Layout(table).current(), new Layout(table).undo()));
+        tables.addAll(List.of(new TableLayout(table).current(), new TableLayout(table).undo()));
       }
     }
     List<Piece> pieces = new ArrayList<>();
     for (String table : tables) {
       String columns = holder.text(COLUMNS, table);
-      Pages pages = Pages.of(holder, table);
+      PageRanges pages = PageRanges.of(holder, table);
       for (int piece = 0; piece < pages.pieces(); piece++) {
         pieces.add(new Piece(table, columns, pages.range(piece).condition(), pages.bytes(piece)));
       }
@@ -107,21 +107,24 @@ final class PeerSnapshot {
   }
 
   /** Returns the number of rows. */
-  long copy(Piece piece, Loader loader) throws IOException, SQLException {
+  long copy(Piece piece, CopyLoader loader) throws IOException, SQLException {
     Session session = idle.poll();
     if (session == null) {
-      session = peer.open(scope, "peer").impatient(Duration.ofMinutes(1));
+      session = peer.open(scope, "peer").withNetworkTimeout(Duration.ofMinutes(1));
       session.execute(Sql.beginIn(exported));
     }
-    Loader.Load load =
+    CopyLoader.Load load =
         loader.begin(
             piece.table(), "COPY %s (%s) FROM STDIN".formatted(piece.table(), piece.columns()));
     String query =
         "COPY (SELECT %s FROM ONLY %s WHERE %s) TO STDOUT"
             .formatted(piece.columns(), piece.table(), piece.condition());
-    RowRoom room =
-        RowRoom.reserve(
-            session, new Sandbox.Direct(session, piece.table()), piece.table(), piece.condition());
+    RowMemoryBudget room =
+        RowMemoryBudget.reserve(
+            session,
+            new RestrictedTableReader.Direct(session, piece.table()),
+            piece.table(),
+            piece.condition());
     try (room) {
       session.copyOut(query, load.rows()::write);
     }

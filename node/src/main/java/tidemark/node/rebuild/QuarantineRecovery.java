@@ -16,18 +16,18 @@ import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ExponentialBackoff;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.quarantine.StorageForm;
-import tidemark.core.revision.Revision;
+import tidemark.core.revision.SchemaChange;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure;
+import tidemark.core.schema.ClosureReason;
 import tidemark.node.gate.CopyState;
+import tidemark.node.gate.LeaderTerm;
 import tidemark.node.gate.SiteState;
-import tidemark.node.gate.Term;
 import tidemark.node.postgres.Session;
+import tidemark.node.replica.CopyNotBuiltException;
 import tidemark.node.replica.Replica;
-import tidemark.node.replica.UnbuiltException;
 import tidemark.node.replica.revision.CopyMigrator;
-import tidemark.node.source.Recopying;
 import tidemark.node.source.Source;
+import tidemark.node.source.TableResyncSource;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
@@ -51,7 +51,7 @@ public final class QuarantineRecovery {
   /** A trial keeps the copy from making schema changes, so it takes only a few relations. */
   private static final int RELATIONS_PER_TRIAL = 16;
 
-  private final Term term;
+  private final LeaderTerm term;
 
   /** By table. An entry is forgotten when its table has been out of quarantine for long. */
   private final Map<Integer, CopyHistory> histories = new HashMap<>();
@@ -72,7 +72,7 @@ public final class QuarantineRecovery {
     long requestedNanos;
   }
 
-  public QuarantineRecovery(Term term) {
+  public QuarantineRecovery(LeaderTerm term) {
     this.term = term;
   }
 
@@ -170,9 +170,9 @@ public final class QuarantineRecovery {
   private Set<Integer> restorable(Scope scope, CopyState copy, Set<Integer> sample) {
     Replica replica = new Replica(term.config(), copy.copy(), term.hub().setup().queues());
     try {
-      Session session = replica.open(scope, "reopen").impatient(TRIAL_TIMEOUT);
+      Session session = replica.open(scope, "reopen").withNetworkTimeout(TRIAL_TIMEOUT);
       return CopyMigrator.restorable(session, copy.copy().behindHead(), sample);
-    } catch (SQLException | UnbuiltException e) {
+    } catch (SQLException | CopyNotBuiltException e) {
       LOG.debug("could not try to create the closed tables of {}", copy.copy().name(), e);
       return Set.of();
     }
@@ -187,7 +187,7 @@ public final class QuarantineRecovery {
       histories.get(each.id()).underWay = true;
       histories.get(each.id()).requestedNanos = System.nanoTime();
     }
-    Optional<Recopying> recopying =
+    Optional<TableResyncSource> recopying =
         Source.of(term.config()).recopying(scope, term.hub().setup().slot());
     if (recopying.isEmpty()) {
       return;
@@ -201,8 +201,9 @@ public final class QuarantineRecovery {
       catalog.table(each.id()).ifPresent(table -> tables.add(table.id()));
     }
     for (Map.Entry<String, List<Integer>> each : tablesByError.entrySet()) {
-      Revision close =
-          new Revision.Close(each.getValue(), Closure.Cause.REPLICA_FAILED, each.getKey());
+      SchemaChange close =
+          new SchemaChange.Close(
+              each.getValue(), ClosureReason.Cause.REPLICA_FAILED, each.getKey());
       requested = recopying.get().announce(close);
     }
   }

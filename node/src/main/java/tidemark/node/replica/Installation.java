@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
-import tidemark.core.apply.Progress;
-import tidemark.core.log.Format;
+import tidemark.core.apply.ChannelProgress;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.VersionedFormat;
 import tidemark.node.config.Copy;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
@@ -58,8 +58,8 @@ public final class Installation {
     return session;
   }
 
-  public Fitness fitness() {
-    return new Fitness(session);
+  public ReplicaSuitability fitness() {
+    return new ReplicaSuitability(session);
   }
 
   static boolean exists(Session session) throws SQLException {
@@ -72,7 +72,9 @@ public final class Installation {
         session
             .first(
                 "SELECT current_database(), format FROM tidemark_data." + record,
-                row -> Format.LAYOUT.refusal("the database " + row.getString(1), row.getInt(2)))
+                row ->
+                    VersionedFormat.LAYOUT.refusal(
+                        "the database " + row.getString(1), row.getInt(2)))
             .flatMap(found -> found);
     if (refusal.isPresent()) {
       throw new ProblemException(List.of(refusal.get()));
@@ -188,11 +190,11 @@ public final class Installation {
    * @param positions all with one reach, at or below the gate
    */
   public void attachAt(
-      Stored expected, String setup, long queues, List<Position> positions, Lsn floor)
+      Stored expected, String setup, long queues, List<ChannelPosition> positions, Lsn floor)
       throws SQLException {
     RowArray rows = new RowArray(positions.size());
     positions.forEach(position -> position.addTo(rows, 0));
-    Progress any = positions.get(0).progress();
+    ChannelProgress any = positions.get(0).progress();
     beginAttaching(expected, setup, queues);
     session.call(
         "INSERT INTO tidemark_data.channel SELECT * FROM unnest(?::text[]::tidemark_data.channel[]);"
@@ -264,7 +266,7 @@ public final class Installation {
     Map<String, String> values =
         Map.of(
             "format",
-            Integer.toString(Format.LAYOUT.written()),
+            Integer.toString(VersionedFormat.LAYOUT.written()),
             "spelling",
             Database.SPELLING_CLAUSES,
             "readable",

@@ -44,14 +44,15 @@ public final class Replica {
     onlySite = config.sites().size() == 1;
   }
 
-  public Session openForKeys(Scope scope, String purpose) throws SQLException, UnbuiltException {
-    Session session = open(scope, purpose).impatient(SILENCE);
+  public Session openForKeys(Scope scope, String purpose)
+      throws SQLException, CopyNotBuiltException {
+    Session session = open(scope, purpose).withNetworkTimeout(SILENCE);
     session.execute(PLANS);
     session.execute(SPARSE_LOG);
     return session;
   }
 
-  public Session open(Scope scope, String purpose) throws SQLException, UnbuiltException {
+  public Session open(Scope scope, String purpose) throws SQLException, CopyNotBuiltException {
     Session session = database.open(scope, purpose);
     boolean installed = Installation.exists(session);
     if (installed
@@ -60,7 +61,7 @@ public final class Replica {
       Installation.requireReadable(session, "setup");
       return session;
     }
-    Promoted.refuse(session, database.uri(), onlySite);
+    PromotedCheck.refuse(session, database.uri(), onlySite);
     if (onlyCopy
         && installed
         && session.holds(
@@ -72,7 +73,7 @@ public final class Replica {
           database.uri() + " has been set up or taken over by another Tidemark.",
           "Check the replica's URI. An empty database in its place is filled from the source.");
     }
-    throw new UnbuiltException(copy);
+    throw new CopyNotBuiltException(copy);
   }
 
   public long queues() {

@@ -64,7 +64,8 @@ public record SiteLocaleCheck(Site site) {
   private static Optional<Server> visit(DatabaseUri uri) {
     try (Scope scope = new Scope()) {
       Map<String, String> login = Map.of("loginTimeout", Long.toString(TIMEOUT.toSeconds()));
-      Session session = Database.replica(uri).open(scope, "check", login).impatient(TIMEOUT);
+      Session session =
+          Database.replica(uri).open(scope, "check", login).withNetworkTimeout(TIMEOUT);
       boolean inUse = session.holds("SELECT to_regnamespace('tidemark_data') IS NOT NULL");
       return Optional.of(new Server(uri, DatabaseLocale.of(session), inUse));
     } catch (SQLException e) {

@@ -14,7 +14,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.zookeeper.util.PemReader;
-import tidemark.node.config.Member;
+import tidemark.node.config.NodeConfig;
 
 /** The files in {@code tls.dir}. All are PEM, and all but {@code ca.pem} hold a key as well. */
 public record CertificateFolder(Path path) {
@@ -37,7 +37,7 @@ public record CertificateFolder(Path path) {
   }
 
   /** The file for a command such as {@code status}. On a node's machine, the node's own will do. */
-  public Path forCommand(List<Member> members) {
+  public Path forCommand(List<NodeConfig> members) {
     return Stream.concat(Stream.of(operator()), members.stream().map(member -> node(member.name())))
         .filter(Files::isReadable)
         .findFirst()

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.tls.TLSContextFactory;
 import tidemark.node.config.ConfigException;
-import tidemark.node.config.Existing;
+import tidemark.node.config.ExternalServices;
 
 /**
  * TLS to a ZooKeeper and a BookKeeper that someone else runs. Their authority may vouch for many
@@ -18,8 +18,8 @@ public final class ExistingTls {
 
   private ExistingTls() {}
 
-  /** Replaces what an {@link Identity} has set. ZooKeeper's clients read system properties. */
-  public static void secureZooKeeper(Existing existing) {
+  /** Replaces what an {@link TlsIdentity} has set. ZooKeeper's clients read system properties. */
+  public static void secureZooKeeper(ExternalServices existing) {
     Stream.concat(existing.authority().stream(), existing.certificate().stream())
         .forEach(ExistingTls::checkReadable);
     System.getProperties().keySet().removeIf(name -> name.toString().startsWith(PREFIX));
@@ -30,7 +30,7 @@ public final class ExistingTls {
         .forEach((store, file) -> file.ifPresent(pem -> usePem(store, pem)));
   }
 
-  public static void secure(ClientConfiguration settings, Existing existing) {
+  public static void secure(ClientConfiguration settings, ExternalServices existing) {
     if (existing.authority().isEmpty()) {
       return;
     }

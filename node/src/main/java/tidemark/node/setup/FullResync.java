@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
-import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Leadership;
+import tidemark.node.cluster.ZooKeeperSession;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.config.Copy;
@@ -21,9 +21,9 @@ import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
-import tidemark.node.replica.Extent;
 import tidemark.node.replica.Installation;
-import tidemark.node.replica.Promoted;
+import tidemark.node.replica.PromotedCheck;
+import tidemark.node.replica.ReceivedWalExtent;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
 
@@ -33,7 +33,7 @@ import tidemark.node.task.Scope;
  *
  * <p>The command leaves a {@link FullResyncRequest} on the first copy. Capture's leader sees that,
  * and removes the {@link Setup} from ZooKeeper. Every role then starts again and waits for a new
- * one, which {@link Preparation} makes as it made the first. Each step can be repeated.
+ * one, which {@link ClusterBootstrap} makes as it made the first. Each step can be repeated.
  */
 public final class FullResync {
   private static final Logger LOG = LoggerFactory.getLogger(FullResync.class);
@@ -53,17 +53,17 @@ public final class FullResync {
   }
 
   /** Gives up the present set-up, if that has been asked for and a new one can be made. */
-  public void discardSetup(Session first, Coordinator coordinator, Leadership leadership)
+  public void discardSetup(Session first, ZooKeeperSession zooKeeper, Leadership leadership)
       throws Exception {
     // In this order: a request is fulfilled before its set-up is stored, so this is not that one.
-    Optional<Setup> present = Setup.read(coordinator);
+    Optional<Setup> present = Setup.read(zooKeeper);
     if (present.isPresent() && FullResyncRequest.on(first).isPresent()) {
       checked(first, present).save(first);
       LOG.info(
           "giving up slot {} and the queues, to copy all tables again",
           present.get().slot().name());
       Setup.discard(leadership);
-      new Archive(coordinator, present.get()).erase();
+      new SchemaHistory(zooKeeper, present.get()).erase();
     }
   }
 
@@ -72,7 +72,7 @@ public final class FullResync {
    * source is gone, an old state is better than none.
    */
   FullResyncRequest checked(Session first, Optional<Setup> present) throws SQLException {
-    Optional<Problem> promoted = Promoted.problem(first, config.replica());
+    Optional<Problem> promoted = PromotedCheck.problem(first, config.replica());
     if (promoted.isPresent()) {
       throw new ProblemException(List.of(promoted.get()));
     }
@@ -106,7 +106,8 @@ public final class FullResync {
             FullResync.class, "close-head.sql", Map.of("queues", Long.toString(previous.queues())));
     for (DatabaseUri head : config.sites().get(0).heads()) {
       try (Scope scope = new Scope()) {
-        Session session = new Database("head", head).open(scope, "setup").impatient(HEAD_TIMEOUT);
+        Session session =
+            new Database("head", head).open(scope, "setup").withNetworkTimeout(HEAD_TIMEOUT);
         session.execute(script);
         Installation.awaitPresentReaders(session);
       } catch (SQLException e) {
@@ -133,10 +134,12 @@ public final class FullResync {
         if (stored.isPresent()) {
           floor =
               floor.max(
-                  Extent.read(session, stored.get().id()).map(Extent::furthest).orElse(Lsn.ZERO));
+                  ReceivedWalExtent.read(session, stored.get().id())
+                      .map(ReceivedWalExtent::furthest)
+                      .orElse(Lsn.ZERO));
         }
       } catch (SQLException e) {
-        if (Preparation.firstCopies(config).contains(copy)) {
+        if (ClusterBootstrap.firstCopies(config).contains(copy)) {
           throw new ProblemException(List.of(database.cannotUse(e)));
         }
         // Any other is built from the first of its shard when it returns.

@@ -15,7 +15,7 @@ import tidemark.node.config.Site;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.replica.Installation;
-import tidemark.node.replica.Promoted;
+import tidemark.node.replica.PromotedCheck;
 import tidemark.node.replica.SiteLocaleCheck;
 import tidemark.node.source.Source;
 import tidemark.node.task.Scope;
@@ -95,7 +95,7 @@ public final class Preflight {
     }
     try {
       Session session = replica.open(scope, "check");
-      Optional<Problem> promoted = Promoted.problem(session, replica.uri());
+      Optional<Problem> promoted = PromotedCheck.problem(session, replica.uri());
       if (promoted.isPresent()) {
         problems.add(promoted.get());
         return;
@@ -114,7 +114,9 @@ public final class Preflight {
       checkSource(scope, stored.isPresent());
       List<Problem> onReplica = problemsOf(installation);
       onReplica.forEach(found -> problems.add(about(config.copies().get(0), found)));
-      Preparation.firstCopies(config).stream().skip(1).forEach(copy -> checkShard(scope, copy));
+      ClusterBootstrap.firstCopies(config).stream()
+          .skip(1)
+          .forEach(copy -> checkShard(scope, copy));
       config.sites().forEach(site -> problems.addAll(new SiteLocaleCheck(site).problems()));
     } catch (SQLException e) {
       checkSource(scope, true);
@@ -161,7 +163,7 @@ public final class Preflight {
       problems.addAll(found.problems());
       problems.addAll(found.unknownTables());
       unfitTables.addAll(found.unfitTables());
-      problems.addAll(Preparation.planner(config).problems(found.catalog().tables()));
+      problems.addAll(ClusterBootstrap.planner(config).problems(found.catalog().tables()));
     } catch (IOException | SQLException e) {
       failed(e, source.cannotUse(e));
     }

@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.zookeeper.KeeperException;
 import tidemark.core.Problem;
-import tidemark.core.log.Format;
 import tidemark.core.log.Lsn;
-import tidemark.core.routing.Plan;
-import tidemark.core.routing.Share;
+import tidemark.core.log.VersionedFormat;
+import tidemark.core.routing.CapturePartition;
+import tidemark.core.routing.RoutingPlan;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
-import tidemark.node.cluster.Coordinator;
 import tidemark.node.cluster.Leadership;
+import tidemark.node.cluster.ZooKeeperSession;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
 import tidemark.node.replica.Installation;
@@ -28,8 +28,8 @@ import tidemark.node.task.Scope;
  * were lost can be rebuilt from the source.
  *
  * @param id what every copy knows this replicator by
- * @param catalog as it was at {@code start}. Later ones are in the {@link Archive}, and on each
- *     copy.
+ * @param catalog as it was at {@code start}. Later ones are in the {@link SchemaHistory}, and on
+ *     each copy.
  * @param plans each applies from its LSN on; so far there is only ever one
  * @param queues tells these queues from any earlier ones, whose frames were cut differently
  * @param start the LSN from which these queues follow the log
@@ -41,7 +41,7 @@ public record Setup(
     Catalog catalog,
     int shards,
     int captures,
-    List<Plan> plans,
+    List<RoutingPlan> plans,
     long queues,
     Lsn start) {
   private static final String PATH = "/setup";
@@ -49,17 +49,18 @@ public record Setup(
 
   public Setup {
     captures = Math.max(1, captures); // Not stored before there could be several.
-    ConfigException.requireReadable(Format.STATE, "the replicator's state", format);
+    ConfigException.requireReadable(VersionedFormat.STATE, "the replicator's state", format);
   }
 
-  public static Setup await(Coordinator coordinator) throws Exception {
-    return coordinator.await(PATH, Setup.class);
+  public static Setup await(ZooKeeperSession zooKeeper) throws Exception {
+    return zooKeeper.await(PATH, Setup.class);
   }
 
   /** After a first copy. The queues begin where the plan does, at the snapshot that was copied. */
-  static Setup first(String id, Source.Slot slot, Catalog catalog, Plan plan, Config config) {
+  static Setup first(
+      String id, Source.Slot slot, Catalog catalog, RoutingPlan plan, Config config) {
     return new Setup(
-        Format.STATE.written(),
+        VersionedFormat.STATE.written(),
         id,
         slot,
         catalog,
@@ -71,8 +72,8 @@ public record Setup(
   }
 
   /** Empty until the first copy is whole. */
-  static Optional<Setup> read(Coordinator coordinator) throws Exception {
-    return coordinator.read(PATH, Setup.class);
+  static Optional<Setup> read(ZooKeeperSession zooKeeper) throws Exception {
+    return zooKeeper.read(PATH, Setup.class);
   }
 
   void store(Leadership capture) throws Exception {
@@ -86,15 +87,15 @@ public record Setup(
   /**
    * Fails the scope once {@code resync --all} has discarded this set-up, so that it starts again.
    */
-  public Setup inForceFor(Scope scope, Coordinator coordinator) {
+  public Setup inForceFor(Scope scope, ZooKeeperSession zooKeeper) {
     scope.spawn(
         "watching the set-up",
         () -> {
           for (long confirmed = -1; ; Thread.sleep(WATCH_MILLIS)) {
             try {
-              long creation = coordinator.creation(PATH);
+              long creation = zooKeeper.creation(PATH);
               if (creation != confirmed) {
-                confirmCurrent(coordinator);
+                confirmCurrent(zooKeeper);
                 confirmed = creation;
               }
             } catch (KeeperException e) {
@@ -105,8 +106,8 @@ public record Setup(
     return this;
   }
 
-  void confirmCurrent(Coordinator coordinator) throws Exception {
-    if (read(coordinator).filter(stored -> stored.queues == queues).isEmpty()) {
+  void confirmCurrent(ZooKeeperSession zooKeeper) throws Exception {
+    if (read(zooKeeper).filter(stored -> stored.queues == queues).isEmpty()) {
       throw new IOException("\"tidemark resync --all\" is replacing the slot and the queues");
     }
   }
@@ -129,7 +130,7 @@ public record Setup(
     return this;
   }
 
-  public Plan plan() {
+  public RoutingPlan plan() {
     return plans.get(plans.size() - 1);
   }
 
@@ -137,8 +138,8 @@ public record Setup(
     return plan().channels();
   }
 
-  public Share share(int number) {
-    return new Share(number, captures, channels());
+  public CapturePartition share(int number) {
+    return new CapturePartition(number, captures, channels());
   }
 
   Setup withNewQueues(Lsn from, Catalog there) {

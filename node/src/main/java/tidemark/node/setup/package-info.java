@@ -1,7 +1,7 @@
 /**
  * What happens before the log is followed: checking both databases, choosing the plan, having the
  * rows that exist loaded, and storing the {@code Setup} that all nodes work from. The leader of
- * capture does it; start with {@code Preparation}.
+ * capture does it; start with {@code ClusterBootstrap}.
  *
  * <p>{@code tidemark resync --all} has it done again, in place: see {@code FullResync}.
  *

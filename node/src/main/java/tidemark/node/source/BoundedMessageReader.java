@@ -11,7 +11,7 @@ import java.util.OptionalInt;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
 import tidemark.core.source.PgOutput;
-import tidemark.node.Complaint;
+import tidemark.node.RateLimitedLog;
 import tidemark.node.postgres.CopyDataReader;
 
 /**
@@ -20,8 +20,8 @@ import tidemark.node.postgres.CopyDataReader;
  * too large for the heap is replaced by a short message that closes its table.
  */
 final class BoundedMessageReader {
-  private static final Complaint OVERSIZED =
-      new Complaint(LoggerFactory.getLogger(BoundedMessageReader.class));
+  private static final RateLimitedLog OVERSIZED =
+      new RateLimitedLog(LoggerFactory.getLogger(BoundedMessageReader.class));
 
   /**
    * A message up to this size is read whole, whatever it is. Larger ones are read in such pieces.
@@ -41,7 +41,7 @@ final class BoundedMessageReader {
   }
 
   private final CopyDataReader in;
-  private final Seal seal;
+  private final MessageSignature signature;
   private final Heartbeat heartbeat;
 
   /** The transaction that is being sent, and whether it is streamed before its commit. */
@@ -49,9 +49,9 @@ final class BoundedMessageReader {
 
   private boolean streamed;
 
-  BoundedMessageReader(CopyDataReader in, Seal seal, Heartbeat heartbeat) {
+  BoundedMessageReader(CopyDataReader in, MessageSignature signature, Heartbeat heartbeat) {
     this.in = in;
-    this.seal = seal;
+    this.signature = signature;
     this.heartbeat = heartbeat;
   }
 
@@ -97,20 +97,20 @@ final class BoundedMessageReader {
 
   private Optional<byte[]> readIfSigned(byte[] head, int afterXid, int length) throws SQLException {
     int prefixAt = afterXid + 1 + Long.BYTES; // After the flags and the LSN.
-    String prefix = new String(head, prefixAt, seal.prefixLength(), ISO_8859_1);
+    String prefix = new String(head, prefixAt, signature.prefixLength(), ISO_8859_1);
     int contentAt = prefixAt + prefix.length() + 1 + Integer.BYTES;
-    if (!seal.isClaimedBy(prefix) || head[prefixAt + prefix.length()] != 0) {
+    if (!signature.isClaimedBy(prefix) || head[prefixAt + prefix.length()] != 0) {
       passOver(length, Optional.empty());
       return Optional.empty();
     }
-    Hasher content = seal.begin(xid);
+    Hasher content = signature.begin(xid);
     if (length <= LARGEST_NOTICE_BYTES) {
       byte[] message = readRest(head, length);
       content.putBytes(message, contentAt, length - contentAt);
-      return seal.matches(prefix, content) ? Optional.of(message) : Optional.empty();
+      return signature.matches(prefix, content) ? Optional.of(message) : Optional.empty();
     }
     passOver(length, Optional.of(content.putBytes(head, contentAt, HEAD_BYTES - contentAt)));
-    if (seal.matches(prefix, content)) {
+    if (signature.matches(prefix, content)) {
       throw new ProblemException(
           "the description of a schema change does not fit in capture's heap",
           "It takes %d MB, and an eighth of the heap is the limit.".formatted(length >> 20),

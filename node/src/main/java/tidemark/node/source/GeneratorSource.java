@@ -17,8 +17,8 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.Lsn;
-import tidemark.core.routing.Plan;
-import tidemark.core.routing.Share;
+import tidemark.core.routing.CapturePartition;
+import tidemark.core.routing.RoutingPlan;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
@@ -53,11 +53,12 @@ final class GeneratorSource implements Source {
   }
 
   @Override
-  public Source limitedTo(Plan plan, Share share) {
+  public Source limitedTo(RoutingPlan plan, CapturePartition partition) {
     byte[] json = Json.write(plan).getBytes(UTF_8);
-    ByteWriter request = new ByteWriter(json.length).int32(share.number()).int32(share.count());
+    ByteWriter request =
+        new ByteWriter(json.length).int32(partition.number()).int32(partition.count());
     request.int32(json.length).bytes(json, 0, json.length);
-    return share.count() == 1 ? this : new GeneratorSource(uri, request.toArray());
+    return partition.count() == 1 ? this : new GeneratorSource(uri, request.toArray());
   }
 
   @Override
@@ -106,7 +107,7 @@ final class GeneratorSource implements Source {
       }
 
       @Override
-      public void checkContinues(Trail trail, Lsn resume, Path dataDir) {
+      public void checkContinues(WalFingerprint fingerprint, Lsn resume, Path dataDir) {
         // A generator's log follows from its seed, which is part of its identity.
       }
 
@@ -125,10 +126,11 @@ final class GeneratorSource implements Source {
   }
 
   @Override
-  public LogGauge gauge(Scope scope, String replicator) {
+  public WalPositionProbe gauge(Scope scope, String replicator) {
     return () -> {
       Lsn end = ask(scope, 'N');
-      return new LogGauge.Reading(end, end, Optional.empty(), Optional.empty(), Optional.empty());
+      return new WalPositionProbe.Reading(
+          end, end, Optional.empty(), Optional.empty(), Optional.empty());
     };
   }
 

@@ -8,14 +8,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import tidemark.core.revision.Revision;
+import tidemark.core.revision.SchemaChange;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.NestedTypes;
 import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.SourceSchemaState.NameDigest;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Database;
-import tidemark.node.postgres.Sandbox;
+import tidemark.node.postgres.RestrictedTableReader;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.postgres.TableAccess;
@@ -38,7 +38,7 @@ final class ObjectNames {
   private ObjectNames() {}
 
   /** Compares the names that the catalog's tables can print with the catalog's digests of them. */
-  static Revision.NamesCompared compare(Session session, Catalog catalog) throws SQLException {
+  static SchemaChange.NamesCompared compare(Session session, Catalog catalog) throws SQLException {
     return compare(session, catalog.printedKinds(), catalog.source().names());
   }
 
@@ -46,7 +46,7 @@ final class ObjectNames {
    * The digests that the catalog lacks for a table that is about to be copied. The first digest of
    * the roles is left to the comparison, which also searches the other tables for them.
    */
-  static Revision.NamesCompared missingFor(Session session, Catalog catalog, Table table)
+  static SchemaChange.NamesCompared missingFor(Session session, Catalog catalog, Table table)
       throws SQLException {
     Set<ObjectKind> kinds = ObjectKind.printedBy(table, new NestedTypes(catalog.types()));
     kinds.removeAll(catalog.source().names().keySet());
@@ -54,7 +54,7 @@ final class ObjectNames {
     return compare(session, kinds, Map.of());
   }
 
-  private static Revision.NamesCompared compare(
+  private static SchemaChange.NamesCompared compare(
       Session session, Set<ObjectKind> kinds, Map<ObjectKind, NameDigest> earlier)
       throws SQLException {
     Map<ObjectKind, NameDigest> present = new TreeMap<>();
@@ -72,7 +72,7 @@ final class ObjectNames {
           kinds.stream().map(ObjectKind::name).toArray(String[]::new),
           kinds.stream().mapToLong(kind -> earlier.getOrDefault(kind, NONE).lastOid()).toArray());
     }
-    return new Revision.NamesCompared(earlier, changed, present);
+    return new SchemaChange.NamesCompared(earlier, changed, present);
   }
 
   /**
@@ -104,15 +104,16 @@ final class ObjectNames {
   private static boolean mayMatch(Database database, Table table, String columns, String pattern)
       throws SQLException {
     try (Scope scope = new Scope()) {
-      Session session = database.open(scope, "schema").impatient(PostgresSource.SILENCE);
+      Session session = database.open(scope, "schema").withNetworkTimeout(PostgresSource.SILENCE);
       try {
         session.execute(
             "SET statement_timeout = '2s'; SET idle_in_transaction_session_timeout = '2s'; BEGIN; LOCK ONLY %s IN ACCESS SHARE MODE"
                 .formatted(Sql.name(table)));
-        Sandbox sandbox = Sandbox.enter(session, TableAccess.of(session, Sql.name(table)));
-        return sandbox.run(
+        RestrictedTableReader tableReader =
+            RestrictedTableReader.enter(session, TableAccess.of(session, Sql.name(table)));
+        return tableReader.run(
             "SELECT EXISTS (SELECT FROM ONLY %s WHERE ROW(%s)::text COLLATE \"C\" ~ %s)"
-                .formatted(sandbox.relation(), columns, Sql.literal(pattern)),
+                .formatted(tableReader.relation(), columns, Sql.literal(pattern)),
             List.of("bool"),
             session::holds);
       } catch (IOException | SQLException e) {

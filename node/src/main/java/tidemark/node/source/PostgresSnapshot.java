@@ -15,13 +15,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Database;
-import tidemark.node.postgres.Pages;
-import tidemark.node.postgres.RowRoom;
-import tidemark.node.postgres.Sandbox;
+import tidemark.node.postgres.PageRanges;
+import tidemark.node.postgres.RestrictedTableReader;
+import tidemark.node.postgres.RowMemoryBudget;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.postgres.TableAccess;
@@ -30,7 +30,7 @@ import tidemark.node.promote.definitions.DefinitionReading;
 import tidemark.node.source.footprint.SourceCatalog;
 import tidemark.node.task.Scope;
 
-/** The tables as an {@link Export} shows them. */
+/** The tables as an {@link ExportedSnapshot} shows them. */
 final class PostgresSnapshot implements Source.Snapshot {
   static final String STAMP = Sql.load(PostgresSnapshot.class, "stamp.sql");
 
@@ -39,7 +39,7 @@ final class PostgresSnapshot implements Source.Snapshot {
 
   private static final String WAITERS = Sql.load(PostgresSnapshot.class, "snapshot-waiters.sql");
 
-  private record Storage(Pages pages, String stamp) {}
+  private record Storage(PageRanges pages, String stamp) {}
 
   /** Its sessions end with this, and so does the snapshot. */
   private final Scope sessions = new Scope();
@@ -47,7 +47,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   private final Database database;
   private final Source.Slot slot;
 
-  private final Export export;
+  private final ExportedSnapshot export;
   private final Catalog catalog;
   private final long horizon;
   private final long nextTransaction;
@@ -58,7 +58,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   private final Map<Integer, Storage> storage = new HashMap<>();
   private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
 
-  PostgresSnapshot(Scope scope, Database database, Source.Slot slot, Export export)
+  PostgresSnapshot(Scope scope, Database database, Source.Slot slot, ExportedSnapshot export)
       throws SQLException {
     this.database = database;
     this.slot = slot;
@@ -76,7 +76,7 @@ final class PostgresSnapshot implements Source.Snapshot {
             .applyTo(described)
             .catalog()
             .committedAt(
-                new Moment(
+                new TimedLsn(
                     export.lsn(),
                     session.number("SELECT (extract(epoch FROM now()) * 1e6)::int8")));
     for (Table table : catalog.tables()) {
@@ -93,7 +93,7 @@ final class PostgresSnapshot implements Source.Snapshot {
       Scope scope,
       Database database,
       Source.Slot slot,
-      Export export,
+      ExportedSnapshot export,
       Table table,
       String stamp,
       Duration lockTimeout)
@@ -111,9 +111,9 @@ final class PostgresSnapshot implements Source.Snapshot {
     catalog = Catalog.of(List.of(table));
     if (!session.texts(STAMP, table.oid()).contains(stamp)
         || !session.holds("SELECT to_regclass(?) = ?::oid", Sql.name(table), table.oid())) {
-      throw new AlteredException(table);
+      throw new TableAlteredException(table);
     }
-    storage.put(table.id(), new Storage(Pages.of(session, table.oid()), stamp));
+    storage.put(table.id(), new Storage(PageRanges.of(session, table.oid()), stamp));
     end(session);
   }
 
@@ -135,7 +135,7 @@ final class PostgresSnapshot implements Source.Snapshot {
 
   private Storage storage(Session session, Table table) throws SQLException {
     String oid = table.oid();
-    return new Storage(Pages.of(session, oid), session.text(STAMP, oid));
+    return new Storage(PageRanges.of(session, oid), session.text(STAMP, oid));
   }
 
   @Override
@@ -188,18 +188,18 @@ final class PostgresSnapshot implements Source.Snapshot {
 
   @Override
   public BitSet unchanged(Table table, int piece, long since) throws IOException, SQLException {
-    Pages pages = pages(table);
+    PageRanges pages = pages(table);
     BitSet places = new BitSet();
     inParts(
         table,
         pages.range(piece),
-        (session, sandbox, condition) -> {
+        (session, tableReader, condition) -> {
           String query =
               "SELECT coalesce(string_agg(tidsend(ctid), ''), '') FROM ONLY %s WHERE %s AND NOT %s"
-                  .formatted(sandbox.relation(), condition, writtenSince(since));
+                  .formatted(tableReader.relation(), condition, writtenSince(since));
           ByteBuffer rows =
               ByteBuffer.wrap(
-                  sandbox.run(
+                  tableReader.run(
                       query,
                       List.of("bytea"),
                       sql -> session.first(sql, row -> row.getBytes(1)).orElseThrow()));
@@ -213,7 +213,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   @Override
   public void read(Table table, int piece, long since, Source.Rows rows)
       throws IOException, SQLException {
-    Pages pages = pages(table);
+    PageRanges pages = pages(table);
     List<String> columns =
         new ArrayList<>(table.columns().stream().map(Table.Column::name).toList());
     columns.add("ctid");
@@ -228,20 +228,21 @@ final class PostgresSnapshot implements Source.Snapshot {
     inParts(
         table,
         pages.range(piece),
-        (session, sandbox, condition) -> {
+        (session, tableReader, condition) -> {
           String query =
               "SELECT %s FROM ONLY %s WHERE %s AND %s"
                   .formatted(
                       Sql.list(Sql.columns(table), "ctid"),
-                      sandbox.relation(),
+                      tableReader.relation(),
                       condition,
                       writtenSince(since));
-          StoredValueCheck.require(session, sandbox, table, condition);
-          RowRoom room = RowRoom.reserve(session, sandbox, Sql.name(table), condition);
+          StoredValueCheck.require(session, tableReader, table, condition);
+          RowMemoryBudget room =
+              RowMemoryBudget.reserve(session, tableReader, Sql.name(table), condition);
           try (room) {
-            sandbox.run(
+            tableReader.run(
                 query,
-                sandbox.typesOf(columns),
+                tableReader.typesOf(columns),
                 sql -> {
                   session.copyOut("COPY (" + sql + ") TO STDOUT", row -> passOn(row, pages, once));
                   return true;
@@ -251,7 +252,7 @@ final class PostgresSnapshot implements Source.Snapshot {
   }
 
   /** A row ends in "(page,item)" and a newline, after a tab if it has any columns. */
-  private static void passOn(byte[] row, Pages pages, Source.Rows rows) throws IOException {
+  private static void passOn(byte[] row, PageRanges pages, Source.Rows rows) throws IOException {
     int at = row.length - 3;
     int item = 0;
     for (int unit = 1; row[at] != ','; unit *= 10) {
@@ -277,23 +278,24 @@ final class PostgresSnapshot implements Source.Snapshot {
 
   /** Reads the rows that meet the condition. It may be asked for the same rows again. */
   private interface Reading {
-    void from(Session session, Sandbox sandbox, String condition) throws IOException, SQLException;
+    void from(Session session, RestrictedTableReader tableReader, String condition)
+        throws IOException, SQLException;
   }
 
   /**
    * The {@link SnapshotWatchdog} ends a session whose lock is in someone's way. The pages are then
    * read again in halves, so that even a table that is locked all the time is copied in the end.
    */
-  private void inParts(Table table, Pages.Range range, Reading reading)
+  private void inParts(Table table, PageRanges.Range range, Reading reading)
       throws IOException, SQLException {
     Session session = reader();
     try {
       session.execute(export.begin() + "; LOCK ONLY " + Sql.name(table) + " IN ACCESS SHARE MODE");
       checkUnaltered(table); // Another's table may have taken the name.
-      Sandbox sandbox = Sandbox.enter(session, access(table));
-      reading.from(session, sandbox, range.condition());
+      RestrictedTableReader tableReader = RestrictedTableReader.enter(session, access(table));
+      reading.from(session, tableReader, range.condition());
       checkUnaltered(table);
-      sandbox.endTransaction();
+      tableReader.endTransaction();
       idle.add(session);
     } catch (IOException | SQLException e) {
       session.connection().abort(Runnable::run);
@@ -301,7 +303,7 @@ final class PostgresSnapshot implements Source.Snapshot {
       if (!(e instanceof SQLException lost && Database.isAway(lost) && range.canBeHalved())) {
         throw e;
       }
-      for (Pages.Range half : range.halves()) {
+      for (PageRanges.Range half : range.halves()) {
         inParts(table, half, reading);
       }
     }
@@ -320,12 +322,12 @@ final class PostgresSnapshot implements Source.Snapshot {
   private void checkUnaltered(Table table) throws SQLException {
     synchronized (present) {
       if (!present.texts(STAMP, table.oid()).contains(storage.get(table.id()).stamp())) {
-        throw new AlteredException(table);
+        throw new TableAlteredException(table);
       }
     }
   }
 
-  private Pages pages(Table table) {
+  private PageRanges pages(Table table) {
     return storage.get(table.id()).pages();
   }
 

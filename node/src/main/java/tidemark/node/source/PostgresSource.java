@@ -8,18 +8,18 @@ import java.util.Map;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
-import tidemark.core.revision.Revision;
+import tidemark.core.revision.SchemaChange;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
-import tidemark.node.config.Selection;
+import tidemark.node.config.TableSelection;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.postgres.TableAccess;
-import tidemark.node.source.footprint.Footprint;
 import tidemark.node.source.footprint.SourceCatalog;
+import tidemark.node.source.footprint.SourceObjects;
 import tidemark.node.source.footprint.SourceRights;
 import tidemark.node.task.Scope;
 
@@ -32,17 +32,17 @@ final class PostgresSource implements Source {
       Map.of("replication", "database", "preferQueryMode", "simple");
 
   private final Database database;
-  private final Selection selection;
+  private final TableSelection selection;
   private final SourceCatalog catalog;
   private final DatabaseUri replica;
-  private final Backlogs backlogs;
+  private final BacklogPlanner backlogPlanner;
 
   PostgresSource(DatabaseUri uri, Config config) {
     database = Database.source(uri);
     selection = config.selection();
     catalog = new SourceCatalog(selection);
     replica = config.replica();
-    backlogs = new Backlogs(config.decoders());
+    backlogPlanner = new BacklogPlanner(config.decoders());
   }
 
   @Override
@@ -54,7 +54,7 @@ final class PostgresSource implements Source {
     if (problems.isEmpty()) {
       database.open(scope, "check", REPLICATION);
     }
-    Revision.Ddl described = catalog.describeAllSteadily(session);
+    SchemaChange.Ddl described = catalog.describeAllSteadily(session);
     Catalog found = described.applyTo(Catalog.EMPTY).catalog();
     for (Table table : problems.isEmpty() ? found.tables() : List.<Table>of()) {
       TableAccess.find(session, Sql.name(table))
@@ -78,43 +78,43 @@ final class PostgresSource implements Source {
   public Optional<String> script(Scope scope, String replicator) throws SQLException {
     Session session = database.open(scope, "plan");
     return Optional.of(
-        Footprint.preview(session, Footprint.name(replicator, 1), selection, replica));
+        SourceObjects.preview(session, SourceObjects.name(replicator, 1), selection, replica));
   }
 
   @Override
   public boolean remembers(Scope scope, String slot, Lsn snapshot) throws SQLException {
-    return Footprint.reaches(database.open(scope, "check"), slot, snapshot);
+    return SourceObjects.reaches(database.open(scope, "check"), slot, snapshot);
   }
 
   @Override
   public Snapshot snapshot(Scope scope, String replicator, int attempt) throws SQLException {
     Session session = database.open(scope, "setup");
-    Footprint.removeEarlier(session, replicator, attempt);
-    String name = Footprint.name(replicator, attempt);
-    Footprint.install(session, name, selection, replica);
-    Export export = Export.ofNewSlot(scope, database, name);
+    SourceObjects.removeEarlier(session, replicator, attempt);
+    String name = SourceObjects.name(replicator, attempt);
+    SourceObjects.install(session, name, selection, replica);
+    ExportedSnapshot export = ExportedSnapshot.ofNewSlot(scope, database, name);
     Slot slot = new Slot(system(session), name);
     return new PostgresSnapshot(scope, database, slot, export);
   }
 
   @Override
   public void removeEarlierAttempts(Scope scope, String replicator, Slot slot) throws SQLException {
-    Session session = database.open(scope, "setup").impatient(SILENCE);
+    Session session = database.open(scope, "setup").withNetworkTimeout(SILENCE);
     if (slot.system().equals(system(session))) {
-      Footprint.removeEarlier(session, replicator, slot.attempt());
+      SourceObjects.removeEarlier(session, replicator, slot.attempt());
     }
   }
 
   @Override
   public Snapshot snapshot(Scope scope, Slot slot) throws SQLException {
     released(scope, slot);
-    return new PostgresSnapshot(scope, database, slot, Export.ofPresent(scope, database));
+    return new PostgresSnapshot(scope, database, slot, ExportedSnapshot.ofPresent(scope, database));
   }
 
   @Override
   public Lsn released(Scope scope, Slot slot) throws SQLException {
     try (Scope checking = scope.own(new Scope())) {
-      return released(database.open(checking, "check").impatient(SILENCE), slot);
+      return released(database.open(checking, "check").withNetworkTimeout(SILENCE), slot);
     }
   }
 
@@ -129,7 +129,7 @@ final class PostgresSource implements Source {
                 row -> Lsn.parse(row.getString(1)),
                 slot.name())
             .orElseThrow(() -> SlotProblems.slotLost(slot));
-    if (!Footprint.isIntact(session, slot.name())) {
+    if (!SourceObjects.isIntact(session, slot.name())) {
       throw SlotProblems.lost("an event trigger or a publication of " + slot.name());
     }
     return released;
@@ -137,22 +137,23 @@ final class PostgresSource implements Source {
 
   @Override
   public Log log(Scope scope, Slot slot) throws SQLException {
-    return new PostgresLog(scope, database, slot, backlogs);
+    return new PostgresWal(scope, database, slot, backlogPlanner);
   }
 
   @Override
   public Watch watch(Scope scope, Slot slot) {
-    return scope.own(new PostgresWatch(database, slot, backlogs));
+    return scope.own(new SourceHealthWatch(database, slot, backlogPlanner));
   }
 
   @Override
-  public LogGauge gauge(Scope scope, String replicator) throws SQLException {
-    return new PostgresGauge(database.open(scope, "gauge").impatient(SILENCE), replicator);
+  public WalPositionProbe gauge(Scope scope, String replicator) throws SQLException {
+    return new PostgresWalPositionProbe(
+        database.open(scope, "gauge").withNetworkTimeout(SILENCE), replicator);
   }
 
   @Override
-  public Optional<Recopying> recopying(Scope scope, Slot slot) throws SQLException {
-    return Optional.of(new Recopying(scope, database, slot));
+  public Optional<TableResyncSource> recopying(Scope scope, Slot slot) throws SQLException {
+    return Optional.of(new TableResyncSource(scope, database, slot));
   }
 
   @Override

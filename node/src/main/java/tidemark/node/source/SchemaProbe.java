@@ -10,23 +10,23 @@ import java.util.Objects;
 import java.util.Set;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
-import tidemark.core.revision.Notice;
-import tidemark.core.revision.Revision;
+import tidemark.core.revision.SchemaChange;
+import tidemark.core.revision.SourceMessage;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure;
+import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.ObjectKind;
-import tidemark.node.Complaint;
-import tidemark.node.config.Selection;
+import tidemark.node.RateLimitedLog;
+import tidemark.node.config.TableSelection;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
-import tidemark.node.source.footprint.Footprint;
 import tidemark.node.source.footprint.SourceCatalog;
+import tidemark.node.source.footprint.SourceObjects;
 import tidemark.node.task.Scope;
 
 /** A connection on which capture looks at the source's schema by itself, and looks after it. */
 public final class SchemaProbe {
-  private static final Complaint FAILURES =
-      new Complaint(LoggerFactory.getLogger(SchemaProbe.class));
+  private static final RateLimitedLog FAILURES =
+      new RateLimitedLog(LoggerFactory.getLogger(SchemaProbe.class));
 
   private final Database database;
   private final Session session;
@@ -34,7 +34,7 @@ public final class SchemaProbe {
   private final SourceCatalog catalog;
 
   SchemaProbe(Scope scope, Database database, Source.Slot slot) throws SQLException {
-    session = database.open(scope, "schema").impatient(PostgresSource.SILENCE);
+    session = database.open(scope, "schema").withNetworkTimeout(PostgresSource.SILENCE);
     SlotProblems.checkSystemWhileRunning(slot, PostgresSource.system(session));
     // Printing an index's expression locks its table, behind which others would queue.
     session.execute(
@@ -45,8 +45,8 @@ public final class SchemaProbe {
   }
 
   /** Returns whether the source had another selection. */
-  public boolean select(Selection selection) throws SQLException {
-    return Footprint.select(session, footprint, selection);
+  public boolean select(TableSelection selection) throws SQLException {
+    return SourceObjects.select(session, footprint, selection);
   }
 
   /** See {@link SourceCatalog#versions}. */
@@ -55,20 +55,20 @@ public final class SchemaProbe {
   }
 
   /** See {@link SourceCatalog#describeUnlocked}. */
-  public Revision.Ddl describe(Collection<Integer> relations, Collection<Integer> types)
+  public SchemaChange.Ddl describe(Collection<Integer> relations, Collection<Integer> types)
       throws SQLException {
     return catalog.describeUnlocked(session, relations, types);
   }
 
   /** What has to be announced about the names that the catalog's tables print; mostly nothing. */
-  public List<Revision> compareNames(Catalog known) throws SQLException {
-    Revision.NamesCompared names = ObjectNames.compare(session, known);
-    List<Revision> news = new ArrayList<>();
+  public List<SchemaChange> compareNames(Catalog known) throws SQLException {
+    SchemaChange.NamesCompared names = ObjectNames.compare(session, known);
+    List<SchemaChange> news = new ArrayList<>();
     if (!Objects.equals(names.present().get(ObjectKind.ROLE), names.earlier().get(ObjectKind.ROLE))
         && !names.changed().contains(ObjectKind.ROLE)) {
       List<Integer> tables = ObjectNames.tablesWithNewRoles(database, session, known);
       if (!tables.isEmpty()) {
-        news.add(new Revision.Close(tables, Closure.Cause.NAMES_CHANGED, ""));
+        news.add(new SchemaChange.Close(tables, ClosureReason.Cause.NAMES_CHANGED, ""));
       }
     }
     if (!names.present().equals(names.earlier())) {
@@ -85,7 +85,7 @@ public final class SchemaProbe {
     Set<Integer> failed = new HashSet<>();
     for (int table : tables) {
       try {
-        Footprint.prepare(session, footprint, table, false);
+        SourceObjects.prepare(session, footprint, table, false);
       } catch (SQLException e) {
         skip(e);
         failed.add(table);
@@ -117,7 +117,7 @@ public final class SchemaProbe {
     return session.lsn("SELECT pg_current_wal_flush_lsn()");
   }
 
-  public Lsn announce(Notice notice) throws SQLException {
-    return Footprint.announce(session, footprint, notice);
+  public Lsn announce(SourceMessage message) throws SQLException {
+    return SourceObjects.announce(session, footprint, message);
   }
 }

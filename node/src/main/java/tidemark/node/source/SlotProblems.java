@@ -62,7 +62,7 @@ final class SlotProblems {
         "This may be a former primary, or an old backup. " + DIVERGED);
   }
 
-  static ProblemException forked(Timelines.Branch left, Lsn furthest) {
+  static ProblemException forked(TimelineHistory.Branch left, Lsn furthest) {
     return new ProblemException(
         "the source's timeline forked below the replica's position",
         "It left timeline %d at %s, but that had been read up to %s."

@@ -33,7 +33,8 @@ public final class SnapshotWatchdog {
    *
    * @param heartbeat a session outside any transaction; others who use it must synchronize on it
    */
-  public SnapshotWatchdog(Scope scope, Export export, Session heartbeat) throws SQLException {
+  public SnapshotWatchdog(Scope scope, ExportedSnapshot export, Session heartbeat)
+      throws SQLException {
     holder = export.holder();
     holderPid = holder.backendPid();
     this.heartbeat = heartbeat;

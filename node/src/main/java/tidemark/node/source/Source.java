@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
-import tidemark.core.routing.Plan;
-import tidemark.core.routing.Share;
+import tidemark.core.routing.CapturePartition;
+import tidemark.core.routing.RoutingPlan;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
-import tidemark.core.source.Event;
 import tidemark.core.source.SourceEncoding;
+import tidemark.core.source.WalEvent;
 import tidemark.node.config.Config;
 import tidemark.node.config.DatabaseUri;
 import tidemark.node.config.SourceUri;
@@ -115,7 +115,8 @@ public interface Source {
      * Fails unless this log goes on from the one that was read, and is to be from {@code resume}.
      * What it has to read for that may be kept in {@code dataDir}.
      */
-    void checkContinues(Trail trail, Lsn resume, Path dataDir) throws IOException, SQLException;
+    void checkContinues(WalFingerprint fingerprint, Lsn resume, Path dataDir)
+        throws IOException, SQLException;
 
     /** Takes the slot from whoever holds it. Fails if it has been released beyond {@code lsn}. */
     Stream from(Lsn lsn) throws IOException, SQLException;
@@ -154,8 +155,8 @@ public interface Source {
     byte[] next() throws IOException, SQLException;
 
     /** False for a notice that Tidemark's own functions did not write. Anyone can write one. */
-    default boolean admits(Event event) {
-      return !(event instanceof Event.Notice);
+    default boolean admits(WalEvent event) {
+      return !(event instanceof WalEvent.Notice);
     }
 
     /** Lets the source drop its log up to here, and shows that the reader is alive. */
@@ -199,15 +200,15 @@ public interface Source {
   Watch watch(Scope scope, Slot slot);
 
   /** An empty {@code replicator} stands for any Tidemark that reads this source. */
-  LogGauge gauge(Scope scope, String replicator) throws SQLException;
+  WalPositionProbe gauge(Scope scope, String replicator) throws SQLException;
 
   /** The same source, whose log may leave out the rows that are not on the share's channels. */
-  default Source limitedTo(Plan plan, Share share) {
+  default Source limitedTo(RoutingPlan plan, CapturePartition partition) {
     return this;
   }
 
   /** Nothing, if the schema of this source never changes. */
-  default Optional<Recopying> recopying(Scope scope, Slot slot) throws SQLException {
+  default Optional<TableResyncSource> recopying(Scope scope, Slot slot) throws SQLException {
     return Optional.empty();
   }
 

@@ -6,7 +6,7 @@ import java.sql.Statement;
 import java.util.List;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Database;
-import tidemark.node.postgres.Sandbox;
+import tidemark.node.postgres.RestrictedTableReader;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 
@@ -30,7 +30,7 @@ public final class StoredValueCheck {
   private StoredValueCheck() {}
 
   /** {@code rows} is the condition that selects the rows to check. */
-  static void require(Session session, Sandbox sandbox, Table table, String rows)
+  static void require(Session session, RestrictedTableReader tableReader, Table table, String rows)
       throws IOException, SQLException {
     for (Table.Computed column : table.computed()) {
       // No replica agrees to compute a value that it keeps as text.
@@ -40,14 +40,14 @@ public final class StoredValueCheck {
       String query =
           "SELECT true FROM ONLY %s WHERE %s AND record_image_ne(ROW(%s), ROW((%s)::%s)) LIMIT 1"
               .formatted(
-                  sandbox.relation(),
+                  tableReader.relation(),
                   rows,
                   Sql.name(column.name()),
                   column.expression(),
                   column.type());
       boolean differs;
       try {
-        differs = sandbox.run(query, List.of("bool"), sql -> hasRows(session, sql));
+        differs = tableReader.run(query, List.of("bool"), sql -> hasRows(session, sql));
       } catch (SQLException e) {
         if (Database.isAway(e) || Database.isLockWait(e)) {
           throw e;

@@ -26,7 +26,7 @@ public final class TableSnapshot {
       Duration lockTimeout)
       throws SQLException {
     this.table = table;
-    Export export = Export.plain(scope, database);
+    ExportedSnapshot export = ExportedSnapshot.plain(scope, database);
     transactions = XidSnapshot.parse(export.holder().text("SELECT pg_current_snapshot()"));
     rows = new PostgresSnapshot(scope, database, slot, export, table, stamp, lockTimeout);
   }

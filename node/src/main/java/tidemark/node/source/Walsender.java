@@ -9,13 +9,13 @@ import java.util.Optional;
 import org.postgresql.copy.CopyDual;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Lsn;
-import tidemark.core.source.Event;
 import tidemark.core.source.PgOutput;
+import tidemark.core.source.WalEvent;
 import tidemark.node.postgres.CopyDataReader;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.UnconvertedText;
-import tidemark.node.source.footprint.Footprint;
+import tidemark.node.source.footprint.SourceObjects;
 import tidemark.node.task.Scope;
 
 /** A replication connection. The driver's own stream class hides keepalives, which we need. */
@@ -30,7 +30,7 @@ final class Walsender implements Source.Stream {
   private static final long HEARTBEAT_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final CopyDual copy;
-  private final Seal seal;
+  private final MessageSignature signature;
   private final BoundedMessageReader messages;
   private Lsn released = Lsn.ZERO;
   private long reportedNanos = System.nanoTime();
@@ -38,10 +38,10 @@ final class Walsender implements Source.Stream {
   /** The LSN of a keepalive that has not been answered yet; zero if there is none. */
   private long asked;
 
-  private Walsender(Seal seal, CopyDataReader in, CopyDual copy) {
-    this.seal = seal;
+  private Walsender(MessageSignature signature, CopyDataReader in, CopyDual copy) {
+    this.signature = signature;
     this.copy = copy;
-    messages = new BoundedMessageReader(in, seal, this::heartbeat);
+    messages = new BoundedMessageReader(in, signature, this::heartbeat);
   }
 
   /** A connection that takes SQL and replication commands until it is {@link #start}ed. */
@@ -49,7 +49,8 @@ final class Walsender implements Source.Stream {
     Map<String, String> settings = new HashMap<>(PostgresSource.REPLICATION);
     settings.putAll(UnconvertedText.DRIVER_SETTINGS);
     settings.put("socketFactory", PacedSockets.class.getName());
-    Session session = database.open(scope, "capture", settings).impatient(PostgresSource.SILENCE);
+    Session session =
+        database.open(scope, "capture", settings).withNetworkTimeout(PostgresSource.SILENCE);
     session.execute(SETTINGS);
     UnconvertedText.request(session);
     return session;
@@ -57,14 +58,14 @@ final class Walsender implements Source.Stream {
 
   static Walsender start(Session session, String slot, Lsn from) throws SQLException {
     return new Walsender(
-        Seal.read(session, slot),
+        MessageSignature.read(session, slot),
         new CopyDataReader(session),
         session
             .copy()
             .copyDual(
                 ("START_REPLICATION SLOT %1$s LOGICAL %2$s (proto_version '2', streaming 'on',"
                         + " messages 'true', publication_names '%3$s')")
-                    .formatted(slot, from, String.join(",", Footprint.publications(slot)))));
+                    .formatted(slot, from, String.join(",", SourceObjects.publications(slot)))));
   }
 
   @Override
@@ -83,8 +84,8 @@ final class Walsender implements Source.Stream {
   }
 
   @Override
-  public boolean admits(Event event) {
-    return !(event instanceof Event.Notice notice) || seal.isOn(notice);
+  public boolean admits(WalEvent event) {
+    return !(event instanceof WalEvent.Notice notice) || signature.isOn(notice);
   }
 
   @Override

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
-import tidemark.node.Complaint;
+import tidemark.node.RateLimitedLog;
 import tidemark.node.config.ConfigException;
 
 /** Runs something until it works, saying once, not each time, why it does not. */
@@ -27,7 +27,7 @@ public final class Retry {
 
   private final String subject;
   private final Consumer<String> onFailure;
-  private final Complaint complaint = new Complaint(LOG);
+  private final RateLimitedLog problemLog = new RateLimitedLog(LOG);
 
   /** {@code subject} opens each line in the log; {@code onFailure} hears each reason. */
   public Retry(String subject, Consumer<String> onFailure) {
@@ -74,7 +74,7 @@ public final class Retry {
   private void report(Exception failure) {
     String reason = reason(failure);
     onFailure.accept(reason);
-    if (silenced || !complaint.isDue(reason)) {
+    if (silenced || !problemLog.isDue(reason)) {
       return;
     }
     Throwable cause = unwrap(failure);

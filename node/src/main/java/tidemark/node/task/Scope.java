@@ -38,13 +38,14 @@ public final class Scope implements AutoCloseable {
   }
 
   /** Runs the work on a thread of this scope, again and again until it returns. */
-  public void keep(Retry retry, Retry.Work work) {
+  public void spawnWithRetry(Retry retry, Retry.Work work) {
     spawn(retry.subject(), () -> retry.run(work));
   }
 
   /**
-   * As {@link #keep}, for a chore that only looks or tells. It begins again a second after it
-   * returns or its database fails, and does not log that: whoever needs that database reports it.
+   * As {@link #spawnWithRetry}, for a chore that only looks or tells. It begins again a second
+   * after it returns or its database fails, and does not log that: whoever needs that database
+   * reports it.
    */
   public void keepQuietly(String name, Retry.Work work) {
     Retry retry = new Retry(name);
@@ -65,7 +66,7 @@ public final class Scope implements AutoCloseable {
     }
   }
 
-  /** As {@link #keep}, for a chore that should not slow down what starts with it. */
+  /** As {@link #spawnWithRetry}, for a chore that should not slow down what starts with it. */
   public void keepSoon(Retry retry, Retry.Work work) {
     keepAfter(SOON, retry, work);
   }
@@ -73,7 +74,7 @@ public final class Scope implements AutoCloseable {
   /** It has no thread until then: starting one waits for the processors, which may all be busy. */
   public void keepAfter(Duration delay, Retry retry, Retry.Work work) {
     CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
-        .execute(() -> keep(retry, work));
+        .execute(() -> spawnWithRetry(retry, work));
   }
 
   /** Closes the resource when the scope ends, latest first; at once if it has ended. */

@@ -30,14 +30,15 @@ record HeadSnapshot(DatabaseUri uri, Session session, Lsn lsn) {
     SQLException failure = new SQLException("the site has no head");
     for (DatabaseUri uri : site.heads()) {
       try {
-        Session session = new Database("head", uri).open(scope, "verify").impatient(timeout);
+        Session session =
+            new Database("head", uri).open(scope, "verify").withNetworkTimeout(timeout);
         awaitLsn(session, least, timeout);
         session.execute(Sql.BEGIN_SNAPSHOT);
         Lsn lsn = session.lsn("SELECT tidemark.consistent_lsn()");
         session.execute("SAVEPOINT unlocked");
         HeadSnapshot snapshot = new HeadSnapshot(uri, session, lsn);
         snapshot.query(HeadSnapshot::touchEachShard);
-        session.impatient(Duration.ZERO);
+        session.withNetworkTimeout(Duration.ZERO);
         return snapshot;
       } catch (SQLException e) {
         failure = e; // A spare head refuses.
@@ -46,7 +47,7 @@ record HeadSnapshot(DatabaseUri uri, Session session, Lsn lsn) {
     throw failure;
   }
 
-  <T> T query(Side.Query<T> query) throws SQLException {
+  <T> T query(ComparedDatabase.Query<T> query) throws SQLException {
     try {
       return query.run(session);
     } catch (IOException e) {

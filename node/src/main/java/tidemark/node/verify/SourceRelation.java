@@ -8,10 +8,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Parent;
+import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
-import tidemark.node.config.Selection;
+import tidemark.node.config.TableSelection;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.source.footprint.SourceCatalog;
@@ -27,7 +27,7 @@ record SourceRelation(
 
   record Attribute(String name, int typeOid, int typeModifier) {}
 
-  static Map<Integer, SourceRelation> readAll(Session session, Selection selection)
+  static Map<Integer, SourceRelation> readAll(Session session, TableSelection selection)
       throws SQLException {
     String query =
         Sql.template(
@@ -49,7 +49,7 @@ record SourceRelation(
   /** In what the replica's catalog at the same LSN says otherwise. */
   List<String> mismatchesWith(Catalog catalog) {
     Optional<Table> table = catalog.table(id);
-    Optional<Parent> parent = parentIn(catalog);
+    Optional<ParentTable> parent = parentIn(catalog);
     if (members.contains(id) ? table.isEmpty() : parent.isEmpty()) {
       return List.of("it is missing from the replica");
     }
@@ -59,7 +59,7 @@ record SourceRelation(
     }
     table.flatMap(found -> columnMismatch(allColumns(found))).ifPresent(mismatches::add);
     parent.flatMap(found -> columnMismatch(found.columns())).ifPresent(mismatches::add);
-    Set<Integer> replicated = Set.copyOf(parent.map(Parent::members).orElse(List.of(id)));
+    Set<Integer> replicated = Set.copyOf(parent.map(ParentTable::members).orElse(List.of(id)));
     if (!replicated.equals(members)) {
       mismatches.add(
           "it has the rows of %s on the source, but of %s on the replica"
@@ -71,11 +71,11 @@ record SourceRelation(
   /** Its columns, with the types that the catalog gives them on the replica. */
   List<Table.Column> columnsIn(Catalog catalog) {
     return parentIn(catalog)
-        .map(Parent::columns)
+        .map(ParentTable::columns)
         .orElseGet(() -> allColumns(catalog.table(id).orElseThrow()));
   }
 
-  private Optional<Parent> parentIn(Catalog catalog) {
+  private Optional<ParentTable> parentIn(Catalog catalog) {
     return catalog.parents().stream().filter(parent -> parent.id() == id).findAny();
   }
 

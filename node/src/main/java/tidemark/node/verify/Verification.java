@@ -23,9 +23,9 @@ public final class Verification {
   private static final long PAUSE_MILLIS = 1000;
 
   private final Config config;
-  private final Request request;
+  private final VerifyRequest request;
   private final Consumer<String> progress;
-  private final Map<Integer, Report.Outcome> outcomes = new HashMap<>();
+  private final Map<Integer, VerifyReport.Outcome> outcomes = new HashMap<>();
 
   /** What the last pass found wrong with a relation, other than single rows. */
   private final Map<Integer, List<String>> suspicions = new HashMap<>();
@@ -34,13 +34,13 @@ public final class Verification {
   private Optional<Set<Integer>> pending = Optional.empty();
 
   /** {@code progress} hears what is being done. */
-  public Verification(Config config, Request request, Consumer<String> progress) {
+  public Verification(Config config, VerifyRequest request, Consumer<String> progress) {
     this.config = config;
     this.request = request;
     this.progress = progress;
   }
 
-  public Report run() throws Exception {
+  public VerifyReport run() throws Exception {
     if (!(config.source() instanceof DatabaseUri source)) {
       throw new ConfigException("a generator cannot be verified", "", "Name a PostgreSQL source.");
     }
@@ -49,12 +49,12 @@ public final class Verification {
       Thread.sleep(number * PAUSE_MILLIS);
       progress.accept("taking a snapshot, which waits for the source's open transactions to end");
       try (Scope scope = new Scope()) {
-        Freeze freeze = new Freeze(scope, config, source, request);
-        Pass pass = new Pass(freeze, request.limit());
+        AlignedSnapshots snapshots = new AlignedSnapshots(scope, config, source, request);
+        VerifyPass pass = new VerifyPass(snapshots, request.limit());
         if (pass.hasAWholeSite()) {
           compare(pass);
-        } else if (!freeze.isUnlucky() || number == PASSES - 1) {
-          throw freeze.noCopy();
+        } else if (!snapshots.isUnlucky() || number == PASSES - 1) {
+          throw snapshots.noCopy();
         }
       } catch (SQLException | ProblemException e) {
         if (outcomes.isEmpty()) {
@@ -64,13 +64,15 @@ public final class Verification {
         break; // What has been found so far still holds.
       }
     }
-    return Report.of(
+    return VerifyReport.of(
         request.copiesIn(config).stream().map(Copy::name).toList(),
-        outcomes.values().stream().sorted(Comparator.comparing(Report.Outcome::table)).toList(),
+        outcomes.values().stream()
+            .sorted(Comparator.comparing(VerifyReport.Outcome::table))
+            .toList(),
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started));
   }
 
-  private void compare(Pass pass) throws Exception {
+  private void compare(VerifyPass pass) throws Exception {
     Set<Integer> ids = pending.orElseGet(() -> request.relationsIn(pass));
     pending = Optional.of(ids);
     Map<Integer, String> names = pass.names();
@@ -82,7 +84,7 @@ public final class Verification {
       for (int done = 0; done < relations.size(); done++) {
         int id = relations.get(done);
         bar.step((double) done / relations.size(), "comparing " + names.get(id));
-        Pass.Result result = confirmed(id, pass.compare(id, names.get(id)));
+        VerifyPass.Result result = confirmed(id, pass.compare(id, names.get(id)));
         outcomes.put(id, result.outcome());
         if (result.isFinal()) {
           ids.remove(id);
@@ -97,17 +99,18 @@ public final class Verification {
    * A view is looked up by its present name and definition, whatever the snapshot. So DDL during a
    * pass can fake a mismatch, and one counts only if the next pass finds it too.
    */
-  private Pass.Result confirmed(int id, Pass.Result result) {
-    Report.Outcome outcome = result.outcome();
+  private VerifyPass.Result confirmed(int id, VerifyPass.Result result) {
+    VerifyReport.Outcome outcome = result.outcome();
     List<String> earlier = suspicions.put(id, outcome.mismatches());
     if (outcome.mismatches().isEmpty()) {
       return result;
     }
     if (outcome.mismatches().equals(earlier)) {
-      return new Pass.Result(outcome, true);
+      return new VerifyPass.Result(outcome, true);
     }
     String reason = "seen once, and not confirmed: " + String.join("; ", outcome.mismatches());
-    return new Pass.Result(
-        Report.Outcome.notCompared(outcome.table(), Report.Verdict.INCOMPLETE, reason), false);
+    return new VerifyPass.Result(
+        VerifyReport.Outcome.notCompared(outcome.table(), VerifyReport.Verdict.INCOMPLETE, reason),
+        false);
   }
 }

@@ -14,8 +14,8 @@ import tidemark.core.schema.Table;
 import tidemark.core.schema.TypeOid;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
-import tidemark.node.verify.Freeze.Frozen;
-import tidemark.node.verify.Scan.Sum;
+import tidemark.node.verify.AlignedSnapshots.Frozen;
+import tidemark.node.verify.TableScan.Sum;
 
 /**
  * Checks what a site's readers get under a relation's name, on its one server or its head.
@@ -31,11 +31,11 @@ final class ViewCheck {
 
   private final Optional<HeadSnapshot> head;
   private final List<List<Frozen>> teams;
-  private final Hash hash;
+  private final RowHash hash;
   private final Map<Stored, Sum> sums = new HashMap<>();
 
   /** Each team has one copy of every shard. A head may read any of them. */
-  ViewCheck(Optional<HeadSnapshot> head, List<List<Frozen>> teams, Hash hash) {
+  ViewCheck(Optional<HeadSnapshot> head, List<List<Frozen>> teams, RowHash hash) {
     this.head = head;
     this.teams = teams;
     this.hash = hash;
@@ -54,7 +54,7 @@ final class ViewCheck {
       return Optional.of(
           "readers of %s get the columns %s, and not %s".formatted(place(), shown.get(), expected));
     }
-    Columns columns = Columns.of(relation, catalog, hash);
+    ComparedColumns columns = ComparedColumns.of(relation, catalog, hash);
     Sum read = asReader(session -> sumOf(relation, columns, session));
     List<Sum> stored = new ArrayList<>();
     for (List<Frozen> team : teams) {
@@ -86,7 +86,7 @@ final class ViewCheck {
     return teams.get(0).get(0);
   }
 
-  private <T> T asReader(Side.Query<T> query) throws SQLException {
+  private <T> T asReader(ComparedDatabase.Query<T> query) throws SQLException {
     return head.isPresent() ? head.get().query(query) : first().side().inSnapshot(query);
   }
 
@@ -100,7 +100,7 @@ final class ViewCheck {
   }
 
   /** Not as a prepared statement: the driver would keep one for each table. */
-  private static Sum sumOf(SourceRelation relation, Columns columns, Session session)
+  private static Sum sumOf(SourceRelation relation, ComparedColumns columns, Session session)
       throws SQLException {
     session.execute("SET LOCAL enable_seqscan = on");
     String query =
@@ -116,21 +116,23 @@ final class ViewCheck {
   }
 
   /** A partition is read once for itself and all the parents that have its columns. */
-  private Sum stored(SourceRelation relation, Catalog catalog, Columns columns, List<Frozen> team)
+  private Sum stored(
+      SourceRelation relation, Catalog catalog, ComparedColumns columns, List<Frozen> team)
       throws Exception {
     Sum total = Sum.NONE;
     for (int member : relation.members()) {
       Table table = catalog.table(member).orElseThrow();
-      Map<Scan, Stored> unread = new HashMap<>();
+      Map<TableScan, Stored> unread = new HashMap<>();
       for (Frozen copy : team) {
         Stored stored = new Stored(copy.copy().name(), member, columns.all());
         if (!sums.containsKey(stored)) {
           unread.put(
-              new Scan(copy.side(), Scan.Place.onCopy(table, columns, lsn()), columns), stored);
+              new TableScan(copy.side(), TableScan.Place.onCopy(table, columns, lsn()), columns),
+              stored);
         }
       }
       if (!unread.isEmpty()) {
-        Comparison.sideBySide(List.copyOf(unread.keySet()), Scan::total)
+        TableComparison.sideBySide(List.copyOf(unread.keySet()), TableScan::total)
             .forEach((scan, sum) -> sums.put(unread.get(scan), sum));
       }
       for (Frozen copy : team) {

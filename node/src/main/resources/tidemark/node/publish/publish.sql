@@ -1,4 +1,4 @@
--- Takes a Proposal. The progress rows that this statement sees were logged before it, so its synchronous commit
+-- Takes a PublishProposal. The progress rows that this statement sees were logged before it, so its synchronous commit
 -- makes them durable before anyone can see the new LSN. It always writes: a commit that did not would not flush.
 -- A lone server that waits for closed tables "withholds" the LSN from readers here; reveal.sql shows it to them.
 WITH proposal AS (

@@ -36,7 +36,7 @@ END $$;
 -- A crash empties an unlogged table, and any other restart changes the start time.
 CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL);
 
--- Each channel's Progress. "epoch" and "commits" are what a worker compares before it sets.
+-- Each channel's ChannelProgress. "epoch" and "commits" are what a worker compares before it sets.
 -- The key grows with every update, so the newest version is found at once, however many an old snapshot keeps.
 CREATE TABLE tidemark_data.channel (
   channel int, epoch int8, commits int8,
@@ -45,7 +45,7 @@ CREATE TABLE tidemark_data.channel (
   PRIMARY KEY (channel, applied_lsn, commits)
 ) WITH (vacuum_truncate = off);
 
--- What is done of a copy from the source, until it is whole (see Pieces). A negative "piece" is an index.
+-- What is done of a copy from the source, until it is whole (see FinishedPieces). A negative "piece" is an index.
 CREATE TABLE tidemark_data.piece (
   source_table int, piece int, stamp text, slot text, lsn int8, horizon int8, rows int8, places bytea, stale int8[],
   PRIMARY KEY (source_table, piece)
@@ -93,7 +93,7 @@ CREATE INDEX ON tidemark_data.catalog (number) WHERE NOT shown;
 -- Has a row while a site that waits for closed tables leaves views on the storage of an earlier catalog (see ViewDeferral).
 CREATE TABLE tidemark_data.view_deferral (pending bool PRIMARY KEY);
 
--- The last barrier that each channel has come to, and the length of its run from there (see Stage.Arrive).
+-- The last barrier that each channel has come to, and the length of its run from there (see StagedChanges.Arrive).
 -- As channel -1, the barriers whose revisions the last meeting has "made", and that all may pass.
 CREATE TABLE tidemark_data.arrival (channel int PRIMARY KEY, barrier int8, run_length int, made int8[]);
 

@@ -16,7 +16,8 @@ class ConfigFileCommandsTest {
   @Test
   void theDefaultDataDirectoryDoesNotDependOnTheCurrentFolder() throws IOException {
     Path file = write("replica = 'postgresql://db2/ledger'");
-    Location location = CommandLine.populateCommand(new Location(), "--config=" + file);
+    LocationOptions location =
+        CommandLine.populateCommand(new LocationOptions(), "--config=" + file);
 
     assertThat(location.dataDir()).isEqualTo(folder.resolve("tidemark-data"));
   }

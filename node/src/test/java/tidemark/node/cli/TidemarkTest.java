@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
-import tidemark.node.postgres.Pages;
+import tidemark.node.postgres.PageRanges;
 
 @Isolated
 class TidemarkTest {
@@ -18,7 +18,7 @@ class TidemarkTest {
 
       Tidemark.execute(new String[] {"--version"});
 
-      assertThat(Pages.between(1, 2)).isEqualTo("ctid >= '(1,0)' AND ctid < '(2,0)'");
+      assertThat(PageRanges.between(1, 2)).isEqualTo("ctid >= '(1,0)' AND ctid < '(2,0)'");
     } finally {
       Locale.setDefault(Locale.Category.FORMAT, before);
     }

@@ -9,7 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tidemark.core.log.Format;
+import tidemark.core.log.VersionedFormat;
 
 /** The bytes of each version of the messages, and of the frame in one of them, are on record. */
 class FormatsTest {
@@ -22,7 +22,7 @@ class FormatsTest {
         MessageFuzzTest.messages().stream()
             .map(each -> each.getClass().getSimpleName() + " " + HEX.formatHex(each.encode()))
             .toList();
-    Path record = record(Format.MESSAGE.written());
+    Path record = record(VersionedFormat.MESSAGE.written());
     Path draft = Files.write(Path.of("target").resolve(record.getFileName()), now);
 
     assertThat(draft)
@@ -34,7 +34,7 @@ class FormatsTest {
 
   @Test
   void everyVersionThatIsSaidToBeReadIs() throws IOException {
-    for (int version : IntStream.range(0, 256).filter(Format.MESSAGE::reads).toArray()) {
+    for (int version : IntStream.range(0, 256).filter(VersionedFormat.MESSAGE::reads).toArray()) {
       assertThat(Files.readAllLines(record(version)))
           .isNotEmpty()
           .map(line -> line.split(" "))

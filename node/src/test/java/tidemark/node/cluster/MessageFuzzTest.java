@@ -13,19 +13,21 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.CorruptException;
+import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
-import tidemark.core.log.Offset;
-import tidemark.core.log.Tail;
-import tidemark.core.publish.Reach;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.publish.ResolvedLsn;
 
 class MessageFuzzTest {
   private static final int SEEDS = 2000;
-  private static final Moment MOMENT = new Moment(Lsn.parse("16/B374D848"), 1_800_000_000_000_000L);
+  private static final TimedLsn MOMENT =
+      new TimedLsn(Lsn.parse("16/B374D848"), 1_800_000_000_000_000L);
   private static final List<QueueEnd> ENDS =
       List.of(
-          new QueueEnd(new Tail(300, 1L << 40, MOMENT), new QueueEnd.Segment(2, 9, 250)),
+          new QueueEnd(
+              new DurableWatermark(300, 1L << 40, MOMENT), new QueueEnd.Segment(2, 9, 250)),
           QueueEnd.UNKNOWN);
   private static final List<Message.Trouble> TROUBLES =
       List.of(new Message.Trouble(999, "its queue is slow"));
@@ -45,7 +47,7 @@ class MessageFuzzTest {
         new Message.StatusAnswer("{}"),
         new Message.Marks(
             MOMENT,
-            Moment.ZERO,
+            TimedLsn.ZERO,
             List.of(new Message.End(999, ENDS.get(0))),
             TROUBLES,
             "the queues are full",
@@ -57,7 +59,7 @@ class MessageFuzzTest {
                 new Message.Cleared(
                     new Message.Placement("main/0/1", 3, List.of(998, 999), 16),
                     MOMENT,
-                    Moment.MAX,
+                    TimedLsn.MAX,
                     ENDS))),
         new Message.Reaches(
             List.of(
@@ -65,12 +67,12 @@ class MessageFuzzTest {
                     "main/0/1",
                     3,
                     200,
-                    List.of(new Reach(MOMENT, Lsn.ZERO), Reach.NONE),
+                    List.of(new ResolvedLsn(MOMENT, Lsn.ZERO), ResolvedLsn.NONE),
                     TROUBLES))),
         new Message.FeedHello(-5),
         new Message.Wanted(List.of(0, 999)),
         new Message.Fed(
-            List.of(new Frame(3, 7, Offset.start(MOMENT), MOMENT, false, new byte[] {1, 2}))));
+            List.of(new Frame(3, 7, QueueOffset.start(MOMENT), MOMENT, false, new byte[] {1, 2}))));
   }
 
   @Test

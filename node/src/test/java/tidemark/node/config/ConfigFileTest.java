@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidemark.core.gate.Skew;
+import tidemark.core.gate.MaxSkew;
 
 class ConfigFileTest {
   private static final String DATABASES =
@@ -26,7 +26,7 @@ class ConfigFileTest {
     Config config = read("");
     assertThat(config.channels()).isEmpty();
     assertThat(config.queue().copies()).isEqualTo(1);
-    assertThat(config.apply().skew()).isEqualTo(Skew.UNLIMITED);
+    assertThat(config.apply().skew()).isEqualTo(MaxSkew.UNLIMITED);
   }
 
   @Test
@@ -57,7 +57,7 @@ class ConfigFileTest {
         .isEqualTo(Map.of("p.a", List.of(1, 2, 3), "p.b", List.of(0, 39), "p.c", List.of(5)));
     assertThat(config.queue().capBytes()).isEqualTo(2L << 30);
     assertThat(config.queue().copies()).isEqualTo(3);
-    assertThat(config.apply().skew()).isEqualTo(Skew.ofMicros(250_000));
+    assertThat(config.apply().skew()).isEqualTo(MaxSkew.ofMicros(250_000));
     assertThat(config.member("a").dataDir()).isEqualTo(folder.resolve("a"));
     assertThat(config.member("b").dataDir()).isEqualTo(folder.resolve("disks/b"));
   }

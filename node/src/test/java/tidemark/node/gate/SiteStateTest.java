@@ -10,7 +10,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.schema.Catalog;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
@@ -70,7 +70,7 @@ class SiteStateTest {
     return new Checkpoint(at(lsn), List.of(0L), List.of(0L));
   }
 
-  private static Moment at(long lsn) {
-    return new Moment(new Lsn(lsn), lsn);
+  private static TimedLsn at(long lsn) {
+    return new TimedLsn(new Lsn(lsn), lsn);
   }
 }

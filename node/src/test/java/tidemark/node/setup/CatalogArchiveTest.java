@@ -11,14 +11,14 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tidemark.core.log.Format;
 import tidemark.core.log.Lsn;
-import tidemark.core.revision.Revision;
+import tidemark.core.log.VersionedFormat;
+import tidemark.core.revision.SchemaChange;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure;
+import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.Table;
-import tidemark.node.cluster.Coordinator;
-import tidemark.node.cluster.server.CoordinationServer;
+import tidemark.node.cluster.ZooKeeperSession;
+import tidemark.node.cluster.server.EmbeddedZooKeeper;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.source.Source;
@@ -53,7 +53,7 @@ class CatalogArchiveTest {
     }
     Setup setup =
         new Setup(
-            Format.STATE.written(),
+            VersionedFormat.STATE.written(),
             "id",
             new Source.Slot("", ""),
             catalogs.get(0),
@@ -64,28 +64,28 @@ class CatalogArchiveTest {
             Lsn.ZERO);
 
     try (Scope scope = new Scope()) {
-      CoordinationServer.start(scope, config, config.member("z"));
-      Coordinator coordinator = scope.own(new Coordinator(config));
-      Archive deposed = new Archive(coordinator, setup);
-      Archive successor = new Archive(coordinator, setup);
+      EmbeddedZooKeeper.start(scope, config, config.member("z"));
+      ZooKeeperSession zooKeeper = scope.own(new ZooKeeperSession(config));
+      SchemaHistory deposed = new SchemaHistory(zooKeeper, setup);
+      SchemaHistory successor = new SchemaHistory(zooKeeper, setup);
       add(deposed, catalogs, 1, 90);
       add(successor, catalogs, 80, COMMITS);
       add(deposed, catalogs, 91, 150);
 
       for (int commit = COMMITS - 30; commit <= COMMITS; commit++) {
-        assertThat(new Archive(coordinator, setup).at(new Lsn(commit)))
+        assertThat(new SchemaHistory(zooKeeper, setup).at(new Lsn(commit)))
             .isEqualTo(catalogs.get(commit));
       }
-      assertThat(coordinator.children("/catalogs/1"))
+      assertThat(zooKeeper.children("/catalogs/1"))
           .contains(COMMITS + "+")
           .doesNotContain("1", "2+");
     }
   }
 
-  private static void add(Archive archive, List<Catalog> catalogs, int from, int to)
+  private static void add(SchemaHistory schemaHistory, List<Catalog> catalogs, int from, int to)
       throws Exception {
     for (int commit = from; commit <= to; commit++) {
-      archive.add(
+      schemaHistory.add(
           new Lsn(commit),
           catalogs.get(commit),
           List.of(revision(commit)),
@@ -93,7 +93,7 @@ class CatalogArchiveTest {
     }
   }
 
-  private static Revision revision(int commit) {
-    return new Revision.Close(List.of(1), Closure.Cause.REQUESTED, "commit " + commit);
+  private static SchemaChange revision(int commit) {
+    return new SchemaChange.Close(List.of(1), ClosureReason.Cause.REQUESTED, "commit " + commit);
   }
 }

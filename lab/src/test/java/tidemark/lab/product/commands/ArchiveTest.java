@@ -18,7 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Scratch;
 
@@ -66,7 +66,7 @@ class ArchiveTest {
     source.execute("CREATE TABLE t AS SELECT 1 AS k");
     Path file = writeExampleFile(source, replica);
     String unit = Files.readString(release.resolve("deploy/tidemark.service"));
-    Child run =
+    ChildProcess run =
         start(
             matches("ExecStart=(.*)", unit)
                 .get(0)
@@ -164,9 +164,9 @@ class ArchiveTest {
     return finish(start("bash", "-c", script), exitCode);
   }
 
-  private static Child start(String... command) {
+  private static ChildProcess start(String... command) {
     List<String> words = new ArrayList<>(List.of("env", "TIDEMARK_OPTS=-XX:TieredStopAtLevel=1"));
     words.addAll(List.of(command));
-    return Child.start(scratch, "command" + COMMANDS.incrementAndGet(), words);
+    return ChildProcess.start(scratch, "command" + COMMANDS.incrementAndGet(), words);
   }
 }

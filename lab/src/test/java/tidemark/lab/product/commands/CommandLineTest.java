@@ -19,7 +19,7 @@ import tidemark.lab.product.fixture.Commands;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
@@ -215,7 +215,7 @@ class CommandLineTest {
     }
   }
 
-  private static String outcome(Child command, int exitCode) {
+  private static String outcome(ChildProcess command, int exitCode) {
     String said = finish(command, exitCode);
     assertThat(said).doesNotContain("\tat ", "Exception", SECRET);
     return said;

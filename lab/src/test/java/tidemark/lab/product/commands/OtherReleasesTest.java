@@ -17,12 +17,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.ByteWriter;
-import tidemark.core.log.Format;
 import tidemark.core.log.Frame;
 import tidemark.core.log.VersionException;
+import tidemark.core.log.VersionedFormat;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.SideBySide;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.node.Json;
 
 /** What is too new to be read is refused in words, and is left as it was. */
@@ -63,7 +63,7 @@ class OtherReleasesTest {
           "UPDATE tidemark_data.setup SET setup = setup::jsonb || '{\"format\": %d, \"novelty\": 1}'";
       replication.replica().execute(change.formatted(99));
       assertStartRefused(replication, 2, "state format is 99");
-      replication.replica().execute(change.formatted(Format.STATE.written()));
+      replication.replica().execute(change.formatted(VersionedFormat.STATE.written()));
 
       replication.run().restart();
       replication.assertSameAfter("INSERT INTO t VALUES (1)");
@@ -77,14 +77,14 @@ class OtherReleasesTest {
         Json.read(Files.readString(folder.resolve("run.json")), JsonNode.class).get("port").asInt();
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
       sendFromTheFuture(socket);
-      assertThat(receive(socket)[0]).isEqualTo((byte) Format.MESSAGE.written());
+      assertThat(receive(socket)[0]).isEqualTo((byte) VersionedFormat.MESSAGE.written());
     }
     eventually(() -> assertThat(replication.run().log()).contains(NEWER, "message format is 99"));
     replication.run().stop();
 
     try (ServerSocket gate = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       gate.setSoTimeout((int) PATIENCE.toMillis());
-      Child status = replication.cluster().command("status");
+      ChildProcess status = replication.cluster().command("status");
       try (Socket socket = gate.accept()) {
         receive(socket);
         sendFromTheFuture(socket);
@@ -98,7 +98,7 @@ class OtherReleasesTest {
     assertRefuses(replication.run(), exitCode, detail);
   }
 
-  private static void assertRefuses(Child command, int exitCode, String detail) {
+  private static void assertRefuses(ChildProcess command, int exitCode, String detail) {
     assertThat(finish(command, exitCode))
         .contains(NEWER, detail, "upgrading.md")
         .doesNotContain("Exception");

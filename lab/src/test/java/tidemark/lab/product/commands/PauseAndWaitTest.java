@@ -25,11 +25,11 @@ import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.product.fixture.Transfers;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Shape;
 
 /** {@code pause}, {@code resume} and {@code wait}. */
 class PauseAndWaitTest {
@@ -59,7 +59,7 @@ class PauseAndWaitTest {
           .contains("not reached", "to go");
       assertThat(refusal(replica, waitFor(replication.sourceLsn(), "50 ms"))).isEqualTo("57014");
 
-      Child waiting = cluster.command("wait");
+      ChildProcess waiting = cluster.command("wait");
       eventually(() -> assertThat(waiting.log()).contains("Paused by an operator"));
       assertThat(finish(cluster.command("resume"), 0)).contains("Resumed from " + at);
       finish(waiting, 0);
@@ -77,7 +77,7 @@ class PauseAndWaitTest {
   void aPauseOutlastsAFailoverOfTheGateUnderLoad() throws SQLException {
     Database source = Servers.newDatabase();
     source.execute(Transfers.SCHEMA);
-    Shape twoGates = Shape.parse("coordination+queue+capture+apply,2xgate");
+    ClusterShape twoGates = ClusterShape.parse("coordination+queue+capture+apply,2xgate");
     try (Pairing.Running running =
         Pairing.NEW_TO_OLD_SHARDS.start(source, cluster -> cluster.shape(twoGates))) {
       Replication replication = running.replication();
@@ -86,7 +86,7 @@ class PauseAndWaitTest {
       try (Transfers transfers = new Transfers(replication)) {
         transfers.awaitProgress();
         Lsn at = pause(cluster);
-        Child leader =
+        ChildProcess leader =
             cluster.nodesWith("gate").stream()
                 .filter(gate -> gate.log().contains("paused at"))
                 .findAny()

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import tidemark.lab.product.fixture.Replication;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.node.Json;
 
@@ -20,11 +20,11 @@ final class Verifications {
   static JsonNode verify(Replication replication, int exitCode, String... options) {
     List<String> arguments = new ArrayList<>(List.of("verify", "--json"));
     arguments.addAll(List.of(options));
-    Child command = replication.cluster().command(arguments.toArray(String[]::new));
+    ChildProcess command = replication.cluster().command(arguments.toArray(String[]::new));
     return Json.read(outcome(command, exitCode), JsonNode.class);
   }
 
-  static String outcome(Child command, int exitCode) {
+  static String outcome(ChildProcess command, int exitCode) {
     String said = finish(command, exitCode);
     assertThat(said).doesNotContain("\tat ");
     return said;

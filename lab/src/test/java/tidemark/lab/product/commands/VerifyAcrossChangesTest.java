@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.SideBySide;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.Json;
@@ -69,7 +69,7 @@ class VerifyAcrossChangesTest {
       replication.catchUp();
       verify(replication, 0);
 
-      Child verify = verifyAcrossTheChanges(replication, copy);
+      ChildProcess verify = verifyAcrossTheChanges(replication, copy);
       JsonNode report = Json.read(outcome(verify, 0), JsonNode.class);
       Map<String, String> lsns = new HashMap<>();
       report
@@ -88,14 +88,14 @@ class VerifyAcrossChangesTest {
     }
   }
 
-  private static Child verifyAcrossTheChanges(Replication replication, Database copy)
+  private static ChildProcess verifyAcrossTheChanges(Replication replication, Database copy)
       throws SQLException {
     Database source = replication.source();
-    Child verify;
+    ChildProcess verify;
     try (Connection locker = source.connect();
         Statement statement = locker.createStatement()) {
       // Its copies have their snapshots by the time that it reads the first table.
-      Child run = replication.run();
+      ChildProcess run = replication.run();
       run.pause();
       verify = replication.cluster().command("verify", "--json");
       eventually(() -> assertThat(copy.rows(WAITING_FOR_THE_LSN)).isNotEmpty());

@@ -17,10 +17,10 @@ import tidemark.core.log.Lsn;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Shape;
 
 /** The ends of the ranges of tables and channels, and what a long run leaves behind. */
 class ScaleTest {
@@ -60,7 +60,7 @@ class ScaleTest {
   void nodesFollowThePlanInTheirFile() {
     Map<String, String> plan = Map.of("public.a", "0-2", "public.b", "3");
     try (Replication replication =
-        start(cluster -> cluster.shape(Shape.SMALL).channels(5).plan(plan))) {
+        start(cluster -> cluster.shape(ClusterShape.SMALL).channels(5).plan(plan))) {
       replication.assertSame();
       replication.assertSameAfter("INSERT INTO b VALUES (1)");
       assertThat(replication.cluster().status().path("channels").findValues("tables"))

@@ -8,14 +8,14 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
-import tidemark.core.publish.Proposal;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.publish.PublishProposal;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
-import tidemark.lab.rig.Shape;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigFile;
 import tidemark.node.config.DatabaseUri;
@@ -55,7 +55,9 @@ class ShortCutsTest {
     try (Replication replication =
         start(
             cluster ->
-                cluster.shape(Shape.SMALL).setFor("apply1", "nodes.capture1.port", "1100"))) {
+                cluster
+                    .shape(ClusterShape.SMALL)
+                    .setFor("apply1", "nodes.capture1.port", "1100"))) {
       replication.assertSameAfter("INSERT INTO busy SELECT generate_series(1, 100)");
       replication.assertSameAfter("INSERT INTO quiet TABLE busy; DELETE FROM busy");
     }
@@ -86,7 +88,7 @@ class ShortCutsTest {
               config.sites().get(0),
               List.of(0, 1),
               catalog -> {});
-      Lsn consistent = session.publish(Proposal.NONE).lsn();
+      Lsn consistent = session.publish(PublishProposal.NONE).lsn();
 
       assertThat(session.publish(proposal(consistent, next(applied))).lsn()).isEqualTo(consistent);
       assertThat(session.publish(proposal(next(consistent), applied)).lsn()).isEqualTo(consistent);
@@ -94,8 +96,9 @@ class ShortCutsTest {
     }
   }
 
-  private static Proposal proposal(Lsn from, Lsn applied) {
-    return new Proposal(from, new Moment(FAR, 0), List.of(new Proposal.Demand(0, applied)));
+  private static PublishProposal proposal(Lsn from, Lsn applied) {
+    return new PublishProposal(
+        from, new TimedLsn(FAR, 0), List.of(new PublishProposal.Demand(0, applied)));
   }
 
   private static Lsn next(Lsn lsn) {

@@ -24,7 +24,7 @@ import tidemark.lab.product.fixture.Tools;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.ReplicaLock;
-import tidemark.node.monitor.Gauge;
+import tidemark.node.monitor.MetricDefinition;
 import tidemark.node.monitor.Status;
 
 /** The shipped alerts, dashboard and documents fit the metrics that are served. */
@@ -97,7 +97,7 @@ class AlertsTest {
                 .filter(line -> line.startsWith("## Tidemark")))
         .containsExactlyElementsOf(Prometheus.alerts().stream().map(name -> "## " + name).toList());
     String guide = Files.readString(Path.of("..", "docs", "monitoring.md"));
-    assertThat(Gauge.values()).allMatch(gauge -> guide.contains("`" + gauge + "`"));
+    assertThat(MetricDefinition.values()).allMatch(metric -> guide.contains("`" + metric + "`"));
   }
 
   private static String awaitMetrics(URI page, String... parts) {

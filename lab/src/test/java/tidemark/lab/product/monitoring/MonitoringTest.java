@@ -23,12 +23,12 @@ import org.junit.jupiter.api.Test;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.ReplicaLock;
-import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 import tidemark.node.monitor.Status;
 
@@ -187,7 +187,7 @@ class MonitoringTest {
         Site far = Site.start("remote", Site.Layout.ONE_SERVER, Site::smallServer);
         LocalCluster cluster =
             Replication.usual(LocalCluster.between(source.uri(), main).site(far))
-                .shape(Shape.parse("coordination+queue+capture+gate,2xapply"))
+                .shape(ClusterShape.parse("coordination+queue+capture+gate,2xapply"))
                 .set("tls.dir", "certs")
                 .start()) {
       Database head = main.heads().get(0).database();
@@ -203,7 +203,7 @@ class MonitoringTest {
       main.heads().get(1).postgres().kill();
       eventually(
           () -> assertThat(status(page).warnings()).anyMatch(text -> text.contains("spare head")));
-      Child watch = cluster.command("status", "--watch=0.1", "--json");
+      ChildProcess watch = cluster.command("status", "--watch=0.1", "--json");
       eventually(() -> assertThat(watch.log()).contains("{\"state\":\"following\""));
       cluster.node("queue1").kill();
       eventually(() -> assertThat(watch.log()).contains("no gate is running"));

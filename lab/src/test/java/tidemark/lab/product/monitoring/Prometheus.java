@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import tidemark.lab.product.fixture.Tools;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Scratch;
 import tidemark.node.Json;
 
@@ -93,8 +93,9 @@ final class Prometheus {
       Path file = scratch.folder().resolve("cases.yml");
       Files.writeString(
           file, Json.write(Map.of("rule_files", List.of(RULES.toString()), "tests", cases)));
-      Child tool =
-          Child.start(scratch, "promtool", List.of(promtool, "test", "rules", file.toString()));
+      ChildProcess tool =
+          ChildProcess.start(
+              scratch, "promtool", List.of(promtool, "test", "rules", file.toString()));
       finish(tool, 0);
     }
   }

@@ -8,7 +8,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import tidemark.lab.product.fixture.Replication;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.node.Json;
 import tidemark.node.monitor.Status;
@@ -50,7 +50,7 @@ final class StatusPage {
 
   /** Starts {@code tidemark status --listen}, which ends with the cluster. */
   static URI serve(LocalCluster cluster) {
-    Child server = cluster.command("status", "--listen=127.0.0.1:0");
+    ChildProcess server = cluster.command("status", "--listen=127.0.0.1:0");
     eventually(() -> assertThat(server.log()).contains("Ctrl-C"));
     return URI.create(server.log().replaceAll("(?s).*(http://\\S+).*", "$1"));
   }

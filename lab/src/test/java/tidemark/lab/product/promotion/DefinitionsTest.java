@@ -16,7 +16,7 @@ import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
-import tidemark.node.promote.Report;
+import tidemark.node.promote.PromotionReport;
 
 /**
  * The source's definitions reach the replica outside the WAL, and so may be older than its rows.
@@ -77,7 +77,7 @@ class DefinitionsTest {
         reading.execute(
             "SET SESSION AUTHORIZATION stranger; SELECT pg_advisory_lock(hashtext('tidemark promote'))");
 
-        Report report =
+        PromotionReport report =
             promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
 
         assertThat(report.finalTime()).isNull();
@@ -144,7 +144,7 @@ class DefinitionsTest {
     }
   }
 
-  private static void checkTheTablesThatChanged(Database promoted, Report report) {
+  private static void checkTheTablesThatChanged(Database promoted, PromotionReport report) {
     assertThat(promoted.value("INSERT INTO swapped (id) VALUES (1) RETURNING v")).isEqualTo("7");
     assertThat(promoted.rows("SELECT id FROM loosened WHERE v IS NULL AND w < 0"))
         .containsExactly("1");

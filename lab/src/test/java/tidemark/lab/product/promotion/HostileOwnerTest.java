@@ -20,10 +20,10 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
-import tidemark.node.config.Selection;
+import tidemark.node.config.TableSelection;
 import tidemark.node.postgres.Sql;
-import tidemark.node.promote.Report;
-import tidemark.node.source.footprint.Delegation;
+import tidemark.node.promote.PromotionReport;
+import tidemark.node.source.footprint.DelegatedInstall;
 
 /** Whoever owns a table on the source does not get Tidemark's rights, there or on the replica. */
 class HostileOwnerTest {
@@ -66,7 +66,7 @@ class HostileOwnerTest {
           admitHeadLogins(site, "scram-sha-256");
         }
 
-        Report report = promote(replication.cluster());
+        PromotionReport report = promote(replication.cluster());
 
         assertThat(replica.rows("TABLE filled")).containsExactly("f");
         assertThat(replica.rows("TABLE keyed")).containsExactlyInAnyOrder("1", "11");
@@ -76,13 +76,13 @@ class HostileOwnerTest {
         assertThat(replica.value(MISUSED_LOANS)).isEqualTo("f|f");
         replica.execute("REFRESH MATERIALIZED VIEW given.trusting_rows");
         if (shards == 1) {
-          assertThat(report.leftOut().stream().map(Report.LeftOut::what))
+          assertThat(report.leftOut().stream().map(PromotionReport.LeftOut::what))
               .as(report::text)
               .containsExactly("validating constraint ours_k_fkey on public.ours", UNREFRESHED);
           replica.execute("ALTER TABLE ours VALIDATE CONSTRAINT ours_k_fkey");
           assertSameSchema(replica, source);
         } else {
-          assertThat(report.leftOut().stream().map(Report.LeftOut::what))
+          assertThat(report.leftOut().stream().map(PromotionReport.LeftOut::what))
               .as(report::text)
               .containsExactly(UNREFRESHED);
           assertShardsRunHerCodeWithoutOurRights(replica, site);
@@ -126,7 +126,7 @@ class HostileOwnerTest {
       source.execute(SCHEMA[0]);
       source.execute(
           "CREATE ROLE reading LOGIN; CREATE ROLE writing LOGIN; ALTER DATABASE replica OWNER TO writing",
-          Delegation.script("reading", new Selection(List.of(), List.of())));
+          DelegatedInstall.script("reading", new TableSelection(List.of(), List.of())));
       LocalCluster cluster =
           Replication.usual(LocalCluster.between(as("reading", source), replica))
               .set("replica", as("writing", replica))
@@ -147,7 +147,7 @@ class HostileOwnerTest {
         assertThat(refusal(replica, "TABLE shown")).isEqualTo("42P01");
         replica.execute("INSERT INTO t VALUES (51, 'a', true)", "GRANT mallory TO writing");
 
-        Report report = promote(cluster, "--source-lost");
+        PromotionReport report = promote(cluster, "--source-lost");
 
         assertThat(report.leftOut()).isEmpty();
         assertSameSchema(replica, source);

@@ -27,16 +27,16 @@ import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.node.config.DatabaseUri;
-import tidemark.node.promote.Basis;
-import tidemark.node.promote.Narrator;
+import tidemark.node.promote.ProgressListener;
 import tidemark.node.promote.Promotion;
-import tidemark.node.promote.Report;
+import tidemark.node.promote.PromotionInputs;
+import tidemark.node.promote.PromotionReport;
 import tidemark.node.task.Scope;
 
 /** A promoted replica is the source as of the final LSN, and can take its place. */
@@ -61,7 +61,7 @@ class PromotionTest {
       source.execute(
           "CREATE INDEX later ON orders (amount); GRANT SELECT ON seats TO pg_checkpoint");
 
-      Report report = promote(replication.cluster());
+      PromotionReport report = promote(replication.cluster());
 
       assertThat(trading.assertStateAt(Lsn.parse(report.finalLsn()), replica))
           .isGreaterThanOrEqualTo(trading.acknowledged());
@@ -102,7 +102,7 @@ class PromotionTest {
       trading.stopWriting();
 
       Set<String> reached = ConcurrentHashMap.newKeySet();
-      Optional<Report> report = Optional.empty();
+      Optional<PromotionReport> report = Optional.empty();
       while (report.isEmpty()) {
         report = promoteUntilANewStep(front, reached);
         if (reached.stream()
@@ -148,12 +148,12 @@ class PromotionTest {
         eventually(() -> assertThat(refusal(spare, "TABLE a")).isEqualTo("40001"));
         finish(cluster.command("promote", "--yes"), 2);
 
-        Report report = promote(cluster, "--source-lost", "--site=spare");
+        PromotionReport report = promote(cluster, "--source-lost", "--site=spare");
 
         assertThat(report.leftOut().toString()).contains("public.a", "copied again");
         assertThat(refusal(spare, "TABLE a")).isEqualTo("42P01");
         spare.execute("INSERT INTO b VALUES (2)");
-        Child planned = cluster.command("promote", "--yes", "--site=replica");
+        ChildProcess planned = cluster.command("promote", "--yes", "--site=replica");
         eventually(() -> assertThat(planned.log()).contains("waiting for [public.a]"));
         statement.execute("COMMIT");
         finish(planned, 0);
@@ -164,10 +164,10 @@ class PromotionTest {
   }
 
   /** Its connections are dropped as a killed process's are. */
-  private static Optional<Report> promoteUntilANewStep(Database front, Set<String> reached)
+  private static Optional<PromotionReport> promoteUntilANewStep(Database front, Set<String> reached)
       throws Exception {
-    Narrator crashing =
-        new Narrator() {
+    ProgressListener crashing =
+        new ProgressListener() {
           @Override
           public void say(String news) {}
 
@@ -181,7 +181,7 @@ class PromotionTest {
     try (Scope scope = new Scope()) {
       Promotion promotion =
           new Promotion(scope, Promotion.serversBehind(DatabaseUri.parse(front.uri())), crashing);
-      return Optional.of(promotion.run(promotion.begun().orElse(Basis.withoutQueues())));
+      return Optional.of(promotion.run(promotion.begun().orElse(PromotionInputs.withoutQueues())));
     } catch (Crash expected) {
       return Optional.empty();
     }

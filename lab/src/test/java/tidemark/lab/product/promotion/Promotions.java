@@ -16,11 +16,11 @@ import java.util.Map;
 import java.util.stream.Stream;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Schemas;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.node.Json;
-import tidemark.node.promote.Report;
+import tidemark.node.promote.PromotionReport;
 
 /** The steps and checks that the tests of promotion share. */
 final class Promotions {
@@ -77,14 +77,14 @@ final class Promotions {
     eventually(() -> assertThat(copy.rows(query)).isNotEmpty());
   }
 
-  static Report promote(LocalCluster cluster, String... options) {
+  static PromotionReport promote(LocalCluster cluster, String... options) {
     List<String> arguments = new ArrayList<>(List.of("promote", "--yes", "--json"));
     arguments.addAll(List.of(options));
-    Child command = cluster.command(arguments.toArray(String[]::new));
+    ChildProcess command = cluster.command(arguments.toArray(String[]::new));
     finish(command, 0);
     return Json.read(
         command.log().lines().filter(line -> line.startsWith("{")).findFirst().orElseThrow(),
-        Report.class);
+        PromotionReport.class);
   }
 
   static void assertSameSchema(Database promoted, Database source) {

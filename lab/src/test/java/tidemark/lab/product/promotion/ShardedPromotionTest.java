@@ -14,15 +14,15 @@ import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 import tidemark.node.config.DatabaseUri;
-import tidemark.node.promote.Basis;
 import tidemark.node.promote.Promotion;
-import tidemark.node.promote.Report;
+import tidemark.node.promote.PromotionInputs;
+import tidemark.node.promote.PromotionReport;
 import tidemark.node.task.Scope;
 
 /** Shards are promoted at one LSN, and are then written to through their head. */
@@ -37,7 +37,7 @@ class ShardedPromotionTest {
     try (Site site = Site.start(Site.Layout.of(2, 2), () -> Servers.small(Postgres.Version.V15));
         LocalCluster cluster =
             LocalCluster.between(source.uri(), site)
-                .shape(Shape.RUN)
+                .shape(ClusterShape.RUN)
                 .channels(8)
                 .set("apply.connections", "4")
                 .start()) {
@@ -51,7 +51,7 @@ class ShardedPromotionTest {
         trading.awaitSeen();
         assertRefusedWithOnlyTheStaleCopy(site, cluster);
 
-        Report report = promote(cluster);
+        PromotionReport report = promote(cluster);
 
         Database head =
             heads.stream()
@@ -68,11 +68,11 @@ class ShardedPromotionTest {
     }
   }
 
-  private static void assertReportsTheShards(Report report, Site site) {
+  private static void assertReportsTheShards(PromotionReport report, Site site) {
     assertThat(report.shards()).hasSize(2).contains(site.copiesOf(1).get(1).database().uri());
     assertThat(report.retired()).hasSize(2);
     // A head has no primary keys, and the view "spending" groups by one.
-    assertThat(report.leftOut().stream().map(Report.LeftOut::what))
+    assertThat(report.leftOut().stream().map(PromotionReport.LeftOut::what))
         .allMatch(what -> what.matches("constraint .*_fkey.*|.* public.(spending|top)"));
   }
 
@@ -96,7 +96,8 @@ class ShardedPromotionTest {
     cluster.node("run").kill();
     stale.postgres().restart();
     try (Scope scope = new Scope()) {
-      assertThatThrownBy(() -> new Promotion(scope, left, news -> {}).run(Basis.withoutQueues()))
+      assertThatThrownBy(
+              () -> new Promotion(scope, left, news -> {}).run(PromotionInputs.withoutQueues()))
           .hasMessageContaining("the copies that answer reach only");
     }
     stale.postgres().kill();

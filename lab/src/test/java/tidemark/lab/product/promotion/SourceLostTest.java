@@ -30,13 +30,13 @@ import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Schemas;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Shape;
 import tidemark.node.postgres.Sql;
-import tidemark.node.promote.Report;
+import tidemark.node.promote.PromotionReport;
 
 /** With the source lost, the replica is promoted as of what it or the queues have. */
 @StartsEarly
@@ -75,7 +75,8 @@ class SourceLostTest {
           "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'tidemark collect'");
       String before = replica.value(footprint);
 
-      Report report = promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
+      PromotionReport report =
+          promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
       eventually(() -> assertThat(sessions(replica, "tidemark promote")).isZero());
       assertThat(replica.value(footprint)).isEqualTo(before);
       replication.run().resume();
@@ -124,21 +125,21 @@ class SourceLostTest {
                   Servers.newDatabase(),
                   cluster ->
                       cluster
-                          .shape(Shape.parse(shape))
+                          .shape(ClusterShape.parse(shape))
                           .set("tls.dir", "certs")
                           .set("exclude", "[\"public.secret\"]"));
           Trading trading = trade(replication)) {
         LocalCluster cluster = replication.cluster();
         int queued = killAllWithDaysInTheQueues(server, replication, trading);
-        Child planned = cluster.command("promote", "--yes");
+        ChildProcess planned = cluster.command("promote", "--yes");
         assertThat(finish(planned, 1)).contains("add --source-lost");
 
-        Report report = promote(cluster, "--source-lost");
+        PromotionReport report = promote(cluster, "--source-lost");
 
         assertThat(report.finalLsn()).isEqualTo(report.gateLsn());
         assertThat(trading.assertStateAt(Lsn.parse(report.finalLsn()), replication.replica()))
             .isGreaterThanOrEqualTo(queued);
-        assertThat(report.leftOut().stream().map(Report.LeftOut::what))
+        assertThat(report.leftOut().stream().map(PromotionReport.LeftOut::what))
             .contains("table public.secret", "view public.leak");
         assertWritable(replication.replica());
       }
@@ -158,7 +159,7 @@ class SourceLostTest {
           () ->
               assertThat(Lsn.parse(cluster.status().path("gate_lsn").asText())).isGreaterThan(end));
       server.kill();
-      cluster.nodes().forEach(Child::kill);
+      cluster.nodes().forEach(ChildProcess::kill);
     }
     return queued;
   }
@@ -195,7 +196,8 @@ class SourceLostTest {
                     .anyMatch(name -> name.contains("newcomer")));
         awaitStored(first, "renamed", "extra = 'last'");
 
-        Report report = promote(replication.cluster(), "--source-lost", "--replica=" + front.uri());
+        PromotionReport report =
+            promote(replication.cluster(), "--source-lost", "--replica=" + front.uri());
 
         assertThat(report.leftOut()).isEmpty();
         assertThat(report.text()).doesNotContain("OUT OF DATE");
@@ -238,7 +240,8 @@ class SourceLostTest {
       String commit = replica.value(missed);
       assertThat(Lsn.parse(commit)).isLessThanOrEqualTo(after);
 
-      Report report = promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
+      PromotionReport report =
+          promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
 
       assertThat(report.definitionsProven()).isFalse();
       assertThat(report.text()).contains("WARNING", "OUT OF DATE", "committed at LSN " + commit);

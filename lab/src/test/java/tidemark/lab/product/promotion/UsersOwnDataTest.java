@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.rig.Database;
-import tidemark.node.promote.Report;
+import tidemark.node.promote.PromotionReport;
 
 /** What users have made on the replica outlasts a promotion, whatever it depends on. */
 class UsersOwnDataTest {
@@ -52,7 +52,7 @@ class UsersOwnDataTest {
       replica.execute(USERS_OWN);
       source.execute("ALTER TABLE closed ADD _tm_from int; CREATE TABLE namesake (id int)");
       eventually(() -> assertThat(refusal(replica, "TABLE closed")).isEqualTo("40001"));
-      Report report;
+      PromotionReport report;
       try (Connection blocker = holdCounter(replica)) {
         source.execute(TAKEN_BACK);
         awaitStored(replica, "plain", "id = 7");

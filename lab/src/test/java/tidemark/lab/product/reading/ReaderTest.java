@@ -18,7 +18,7 @@ import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.product.fixture.Tools;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
@@ -219,8 +219,8 @@ class ReaderTest {
         Scratch scratch = Scratch.create("psql")) {
       replication.catchUp();
       String query = "SELECT count(*), tidemark.consistent_lsn() > '0/0' FROM t";
-      Child client =
-          Child.start(
+      ChildProcess client =
+          ChildProcess.start(
               scratch,
               "psql",
               List.of(psql.toString(), "-XAtc", query, replication.replica().uri()));

@@ -21,12 +21,12 @@ import tidemark.lab.product.fixture.Copies;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
-import tidemark.lab.rig.Wire;
 
 /** Losses that are only partial, which the scenarios' whole machines do not show. */
 class LostCopyOrHeadTest {
@@ -62,7 +62,8 @@ class LostCopyOrHeadTest {
         Site.Server old = isOpen(site.heads().get(0)) ? site.heads().get(0) : site.heads().get(1);
         Site.Server copy = copyReadBy(old, site);
 
-        List.of(old, copy).forEach(server -> server.wire().orElseThrow().set(Wire.Cut.NODES));
+        List.of(old, copy)
+            .forEach(server -> server.wire().orElseThrow().set(CuttableProxy.Cut.NODES));
         old.database().execute("SELECT setval('setback', 3600)");
         assertThat(old.database().value("SELECT now() < true_now() - interval '59 min'"))
             .isEqualTo("t");
@@ -176,7 +177,7 @@ class LostCopyOrHeadTest {
       eventually(
           () -> assertThat(refusal(replication.replica(), "SELECT later FROM items")).isEmpty());
 
-      copy.wire().orElseThrow().set(Wire.Cut.NODES);
+      copy.wire().orElseThrow().set(CuttableProxy.Cut.NODES);
       copy.postgres().halt();
       disk.restoreImage();
       copy.postgres().restart();
@@ -185,7 +186,7 @@ class LostCopyOrHeadTest {
       try (Connection client = copy.database().connect();
           Statement lock = client.createStatement()) {
         lock.execute("BEGIN; LOCK tidemark_data.channel IN SHARE MODE");
-        copy.wire().orElseThrow().set(Wire.Cut.NONE);
+        copy.wire().orElseThrow().set(CuttableProxy.Cut.NONE);
         eventually(
             () -> assertThat(refusal(replication.replica(), "TABLE items")).isEqualTo("40001"));
       }

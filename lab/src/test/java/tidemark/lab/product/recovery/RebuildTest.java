@@ -27,12 +27,12 @@ import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.product.fixture.Transfers;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Disk;
 import tidemark.lab.rig.GeneratorProcess;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Shape;
 import tidemark.lab.rig.Site;
 import tidemark.lab.workload.Workload;
 
@@ -125,7 +125,7 @@ class RebuildTest {
   @SideBySide
   @Test
   void aCopyThatIsAheadOfTheGateDoesNotAnswer() {
-    Shape shape = Shape.parse("coordination+queue+gate+apply,capture");
+    ClusterShape shape = ClusterShape.parse("coordination+queue+gate+apply,capture");
     Workload workload = Workload.load("bank").withSize(0.001);
     try (GeneratorProcess generator = GeneratorProcess.start(workload);
         Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);

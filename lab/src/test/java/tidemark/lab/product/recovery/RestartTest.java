@@ -23,7 +23,7 @@ import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.product.fixture.Transfers;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
@@ -38,7 +38,7 @@ class RestartTest {
   void runIsKilledWhileItStartsCopiesAndFollows(int seed) {
     Random random = new Random(seed);
     try (Replication replication = Replication.of(Transfers.SCHEMA)) {
-      Child run = replication.run();
+      ChildProcess run = replication.run();
       try (Transfers load = new Transfers(replication)) {
         for (String phase :
             List.of(
@@ -203,7 +203,7 @@ class RestartTest {
       List<String> arguments =
           List.of(
               "run", "--config=" + replication.cluster().configFile(), "--data-dir=tidemark-data");
-      Child run = Commands.start(scratch, "run", arguments);
+      ChildProcess run = Commands.start(scratch, "run", arguments);
       replication.source().execute("INSERT INTO t VALUES (1)");
       eventually(() -> assertThat(replication.replica().rows("TABLE t")).hasSize(1));
       run.kill();
@@ -215,7 +215,8 @@ class RestartTest {
   }
 
   private static void copy(Scratch scratch, Path from, Path to) {
-    Child copy = Child.start(scratch, "cp", List.of("cp", "-a", from.toString(), to.toString()));
+    ChildProcess copy =
+        ChildProcess.start(scratch, "cp", List.of("cp", "-a", from.toString(), to.toString()));
     finish(copy, 0);
   }
 }

@@ -17,7 +17,7 @@ import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.postgres.Session;
-import tidemark.node.promote.Rewind;
+import tidemark.node.promote.RewindToLsn;
 
 /** A copy that is behind makes many schema changes in one transaction, and each keeps its LSN. */
 class DdlBacklogTest {
@@ -118,7 +118,7 @@ class DdlBacklogTest {
       Session session = new Session(holder.connection());
       for (Map.Entry<Lsn, Map<String, List<String>>> state : states.entrySet()) {
         session.execute("SAVEPOINT ahead");
-        new Rewind(session, state.getKey()).run(false);
+        new RewindToLsn(session, state.getKey()).run(false);
         assertThat(contents(session)).as("at %s", state.getKey()).isEqualTo(state.getValue());
         session.execute("ROLLBACK TO ahead");
       }

@@ -18,11 +18,11 @@ import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Shape;
 
 /**
  * When the WAL can no longer be followed, {@code resync --all} copies the tables again in place.
@@ -74,7 +74,7 @@ class FullResyncTest {
           replication.assertStoppedBecause("is gone from the source", "tidemark resync --all");
 
           slotWaits.execute("BEGIN; SELECT pg_current_xact_id()");
-          Child resync = cluster.command("resync", "--all", "--yes", "--json");
+          ChildProcess resync = cluster.command("resync", "--all", "--yes", "--json");
           eventually(() -> assertThat(cluster.status().toString()).contains("creating the slot"));
           replication.run().kill();
           slotWaits.execute("COMMIT");
@@ -131,7 +131,8 @@ class FullResyncTest {
           Pairing.NEW_TO_OLD_SHARDS.start(
               source,
               2,
-              cluster -> cluster.shape(Shape.parse("coordination+queue+capture,gate+apply")))) {
+              cluster ->
+                  cluster.shape(ClusterShape.parse("coordination+queue+capture,gate+apply")))) {
         Replication replication = running.replication();
         replication.catchUp();
         Copies.awaitFollowing(replication.cluster());

@@ -25,7 +25,7 @@ import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
 import tidemark.lab.product.fixture.SteadyWriter;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
@@ -122,7 +122,7 @@ class QuarantineTest {
                   .hasSizeGreaterThan(2));
       assertThat(waiting.rows("TABLE witness")).as("through two new copies").hasSize(1);
 
-      Child promotion =
+      ChildProcess promotion =
           replication.cluster().command("promote", "--yes", "--source-lost", "--site=promoted");
       Commands.finish(promotion, 0);
       assertThat(promotion.log()).contains("public.moods");

@@ -20,7 +20,7 @@ import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
@@ -48,7 +48,7 @@ class ResyncTest {
             Statement statement = open.createStatement()) {
           // An open writer keeps the snapshot from being taken, and so the table closed.
           statement.execute("BEGIN; DELETE FROM accounts WHERE id = 0");
-          Child resync = replication.cluster().command("resync", "public.accounts");
+          ChildProcess resync = replication.cluster().command("resync", "public.accounts");
           eventually(
               () ->
                   assertThat(refusal(replication.replica(), "SELECT FROM accounts WHERE id = 0"))

@@ -15,9 +15,9 @@ import tidemark.lab.product.fixture.Pairing;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
+import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
-import tidemark.lab.rig.Wire;
 
 /** A backlog is decoded in stretches, by several sessions, and nothing falls between them. */
 class BacklogTest {
@@ -108,19 +108,19 @@ class BacklogTest {
   @Test
   void aWalsenderThatFallsBehindIsGivenUpInMidStream() {
     try (Postgres server = Postgres.start();
-        Wire wire = new Wire(server::port)) {
+        CuttableProxy proxy = new CuttableProxy(server::port)) {
       Database source = create(server);
-      Database slowed = new Database(wire.port(), source.name());
+      Database slowed = new Database(proxy.port(), source.name());
       try (Replication replication = Replication.between(slowed, Servers.newDatabase())) {
         replication.catchUp();
         replication.assertSameAfter(WRITES);
 
         // Over a minute's worth for this link, and beyond that a long log.
-        wire.set(Wire.Cut.SLOW);
+        proxy.set(CuttableProxy.Cut.SLOW);
         source.execute(WRITES.replace("VALUES (i)", "VALUES (repeat('x', 150000))"));
         writeSegments(source, 18);
         eventually(() -> assertThat(replication.run().log()).contains("too far ahead"));
-        wire.set(Wire.Cut.NONE);
+        proxy.set(CuttableProxy.Cut.NONE);
 
         replication.assertSameAfter(WRITES);
         assertThat(replication.run().log())

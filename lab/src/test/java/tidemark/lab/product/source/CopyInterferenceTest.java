@@ -15,7 +15,7 @@ import tidemark.lab.product.fixture.OpenTransaction;
 import tidemark.lab.product.fixture.Replication;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.SideBySide;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.node.config.ConfigFile;
@@ -59,14 +59,14 @@ class CopyInterferenceTest {
         replication.assertSame();
 
         gate.execute("SELECT pg_advisory_lock(1)");
-        Child verify = replication.cluster().command("verify");
+        ChildProcess verify = replication.cluster().command("verify");
         awaitReaderAtTheGate(source);
         source.execute(LOCK);
         gate.execute("SELECT pg_advisory_unlock(1)");
         assertThat(finish(verify, 0)).contains("No difference");
 
         gate.execute("SELECT pg_advisory_lock(1)");
-        Child frozen = replication.cluster().command("verify");
+        ChildProcess frozen = replication.cluster().command("verify");
         freezeAtTheGate(source, gate, frozen);
         source.execute(LIMITED, "TRUNCATE t", "CREATE INDEX CONCURRENTLY ON t (v)");
         frozen.kill();
@@ -74,7 +74,7 @@ class CopyInterferenceTest {
     }
   }
 
-  private static void freezeAtTheGate(Database source, OpenTransaction gate, Child process)
+  private static void freezeAtTheGate(Database source, OpenTransaction gate, ChildProcess process)
       throws SQLException {
     awaitReaderAtTheGate(source);
     process.pause();

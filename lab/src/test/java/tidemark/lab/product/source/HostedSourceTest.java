@@ -16,8 +16,8 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
-import tidemark.node.config.Selection;
-import tidemark.node.source.footprint.Delegation;
+import tidemark.node.config.TableSelection;
+import tidemark.node.source.footprint.DelegatedInstall;
 
 /** A source on which nobody is a superuser; see {@link HostedService}. */
 class HostedSourceTest {
@@ -73,7 +73,7 @@ class HostedSourceTest {
         HostedService service = new HostedService(server)) {
       createApplication(service);
       service.execute("admin", "GRANT app TO admin; CREATE ROLE plain LOGIN");
-      String grants = Delegation.script("plain", new Selection(List.of(), List.of()));
+      String grants = DelegatedInstall.script("plain", new TableSelection(List.of(), List.of()));
       service.execute("admin", grants);
       try (Replication replication = replicate(service, "plain", Servers.newDatabase())) {
         service.execute("admin", grants); // For SELECT on the table that the migration made.

@@ -8,17 +8,17 @@ import static tidemark.lab.product.source.Sources.createSource;
 
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Postgres.Version;
-import tidemark.lab.rig.Wire;
 
 /** A primary, its standby, and an address that leads to one of them. */
 final class Pair implements AutoCloseable {
   final Postgres primary;
   final Postgres standby;
   final AtomicInteger port = new AtomicInteger();
-  private final Wire wire = new Wire(port::get);
+  private final CuttableProxy proxy = new CuttableProxy(port::get);
 
   /** {@code awaited} is the primary's {@code synchronized_standby_slots}. */
   Pair(Version version, String schema, String awaited) {
@@ -42,7 +42,7 @@ final class Pair implements AutoCloseable {
   }
 
   Database address() {
-    return new Database(wire.port(), NAME);
+    return new Database(proxy.port(), NAME);
   }
 
   /** With the standby first, so that it has to be passed over. */
@@ -72,7 +72,7 @@ final class Pair implements AutoCloseable {
   public void close() {
     try (primary;
         standby) {
-      wire.close();
+      proxy.close();
     }
   }
 }

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.lab.product.fixture.Servers;
 import tidemark.lab.product.fixture.Tools;
-import tidemark.lab.rig.Child;
+import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
@@ -155,7 +155,7 @@ class SigningSecretTest {
     try (Scratch scratch = Scratch.create("dump")) {
       String uri = source.uri().replace("postgres@", user + "@");
       List<String> command = List.of(Tools.require("pg_dump").toString(), uri);
-      return finish(Child.start(scratch, "pg_dump", command), 0);
+      return finish(ChildProcess.start(scratch, "pg_dump", command), 0);
     }
   }
 }

@@ -11,22 +11,22 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import tidemark.core.Problem;
 import tidemark.core.apply.Batch;
-import tidemark.core.apply.Stage;
+import tidemark.core.apply.StagedChanges;
 import tidemark.core.log.Tuple;
 import tidemark.core.quarantine.TableFailureException;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
-import tidemark.node.replica.Position;
+import tidemark.node.replica.ChannelPosition;
+import tidemark.node.replica.CopyNotBuiltException;
 import tidemark.node.replica.Replica;
-import tidemark.node.replica.UnbuiltException;
-import tidemark.node.replica.revision.Barriers;
+import tidemark.node.replica.revision.SchemaChangeBarriers;
 import tidemark.node.task.Scope;
 
 /**
  * A connection on which workers commit. Commits do not wait for the disk: the publisher's next
  * commit does that for all of them, before anything can be seen.
  */
-public final class ApplySession implements Stage {
+public final class ApplySession implements StagedChanges {
   /** A lock that is held longer than this sends its channel off to wait by itself. */
   private static final String SHORT_WAIT = "250ms";
 
@@ -34,9 +34,9 @@ public final class ApplySession implements Stage {
 
   private final Replica replica;
   private final Session session;
-  private final Handovers handovers;
+  private final MovedRowFetcher movedRows;
   private final long epoch;
-  private final Barriers barriers;
+  private final SchemaChangeBarriers barriers;
   private long plannedFor;
 
   /** All channels of a batch share one look at a barrier. */
@@ -44,10 +44,14 @@ public final class ApplySession implements Stage {
 
   /** {@code epoch} numbers the placement under which this node has its channels. */
   public ApplySession(
-      Scope scope, Replica replica, Barriers barriers, Handovers handovers, long epoch)
-      throws SQLException, UnbuiltException {
+      Scope scope,
+      Replica replica,
+      SchemaChangeBarriers barriers,
+      MovedRowFetcher movedRows,
+      long epoch)
+      throws SQLException, CopyNotBuiltException {
     this.barriers = barriers;
-    this.handovers = handovers;
+    this.movedRows = movedRows;
     this.replica = replica;
     this.epoch = epoch;
     session = replica.openForKeys(scope, "apply " + epoch);
@@ -55,14 +59,14 @@ public final class ApplySession implements Stage {
   }
 
   /** Takes the channels from any earlier worker, whose next commit will fail (rule 5). */
-  public List<Position> claim(List<Integer> channels, boolean patient) throws SQLException {
-    List<Position> claimed =
+  public List<ChannelPosition> claim(List<Integer> channels, boolean patient) throws SQLException {
+    List<ChannelPosition> claimed =
         session.list(
             "UPDATE tidemark_data.channel SET epoch = ?, commits = commits + 1"
                 + " WHERE channel = ANY (?) AND epoch <= ?"
                 + " AND (SELECT queues FROM tidemark_data.setup) = ?"
                 + " AND (SELECT set_config('lock_timeout', ?, true)) IS NOT NULL RETURNING *",
-            Position::read,
+            ChannelPosition::read,
             epoch,
             channels.stream().mapToInt(Integer::intValue).toArray(),
             epoch,
@@ -78,7 +82,7 @@ public final class ApplySession implements Stage {
   /** For channels that have been claimed by now. */
   public Batch newBatch() {
     meetings.clear();
-    Barriers.Current current = barriers.current();
+    SchemaChangeBarriers.Current current = barriers.current();
     return new Batch(current.catalog(), current.tables(), current.quarantined());
   }
 
@@ -92,7 +96,8 @@ public final class ApplySession implements Stage {
    * Commits the batch and the positions together, if each follows the one that is stored. The rows
    * are written at once, but the rest waits for {@code previous}, and fails with it.
    */
-  public void commit(Batch batch, List<Position> positions, boolean patient, Future<?> previous)
+  public void commit(
+      Batch batch, List<ChannelPosition> positions, boolean patient, Future<?> previous)
       throws SQLException, ExecutionException, InterruptedException {
     if (plannedFor != barriers.current().number()) {
       // PostgreSQL does not notice that a type in a prepared statement has been made anew.
@@ -102,7 +107,7 @@ public final class ApplySession implements Stage {
 
     String patience = patient ? LONG_WAIT : SHORT_WAIT;
     try {
-      Script script = new Script(session, barriers);
+      BatchScript script = new BatchScript(session, barriers);
       if (previous.isDone()) {
         // The positions go first, so that a deposed worker fails before it has locked any row.
         previous.get();
@@ -128,7 +133,7 @@ public final class ApplySession implements Stage {
    * For a batch that the server has rejected. Returns whether that was the fault of some tables or
    * indexes, which are now out of the way.
    */
-  public boolean contain(Batch batch, List<Position> positions) throws SQLException {
+  public boolean contain(Batch batch, List<ChannelPosition> positions) throws SQLException {
     try {
       return new FailedBatchAnalysis(session, barriers, epoch).removeCauses(batch, positions);
     } catch (SQLException e) {
@@ -163,8 +168,8 @@ public final class ApplySession implements Stage {
 
   @Override
   public Optional<Tuple> handedOver(long handover) {
-    return unchecked(() -> Handovers.read(session, handover))
-        .or(() -> handovers.fetch(handover, session));
+    return unchecked(() -> MovedRowFetcher.read(session, handover))
+        .or(() -> movedRows.fetch(handover, session));
   }
 
   public int backendPid() throws SQLException {

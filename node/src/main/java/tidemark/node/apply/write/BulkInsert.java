@@ -2,13 +2,13 @@ package tidemark.node.apply.write;
 
 import java.sql.SQLException;
 import java.util.List;
-import tidemark.core.apply.Writes;
+import tidemark.core.apply.TableWrites;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Tuple;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.CopyText;
 import tidemark.node.postgres.Session;
-import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.layout.TableLayout;
 
 /**
  * Many new rows, sent by {@code COPY}. That takes round trips of its own, but fills and logs a page
@@ -20,10 +20,10 @@ final class BulkInsert {
   private final String statement;
   private final byte[] rows;
 
-  BulkInsert(Table table, List<Writes.Version> inserted) {
-    statement = new Layout(table).copyInWithLsn();
+  BulkInsert(Table table, List<TableWrites.Version> inserted) {
+    statement = new TableLayout(table).copyInWithLsn();
     ByteWriter out = new ByteWriter(96 * inserted.size());
-    for (Writes.Version version : inserted) {
+    for (TableWrites.Version version : inserted) {
       Tuple row = version.row();
       for (int column = 0; column < row.columns(); column++) {
         if (row.hasValue(column)) {
@@ -38,7 +38,7 @@ final class BulkInsert {
     rows = out.toArray();
   }
 
-  static boolean suits(List<Writes.Version> inserted) {
+  static boolean suits(List<TableWrites.Version> inserted) {
     return inserted.size() >= WORTHWHILE_ROWS
         && inserted.stream().allMatch(version -> version.row().largeBytes() == 0);
   }

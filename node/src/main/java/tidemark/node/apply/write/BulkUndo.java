@@ -3,10 +3,10 @@ package tidemark.node.apply.write;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
-import tidemark.core.apply.Writes;
+import tidemark.core.apply.TableWrites;
 import tidemark.node.postgres.Session;
-import tidemark.node.replica.layout.Layout;
 import tidemark.node.replica.layout.RowArray;
+import tidemark.node.replica.layout.TableLayout;
 
 /**
  * Many replaced versions, which come back from the table's function and go to undo by {@code COPY}.
@@ -26,10 +26,10 @@ record BulkUndo(String statement, byte[] rows) {
    * Only for the writes of one large transaction. A backlog of small ones is limited by CPU and not
    * by the log, and this way takes more CPU.
    */
-  static boolean suits(Writes writes) {
+  static boolean suits(TableWrites writes) {
     return count(writes) >= WORTHWHILE_ROWS
         && Stream.concat(writes.deleted().stream(), writes.updated().stream())
-                .map(Writes.Version::to)
+                .map(TableWrites.Version::to)
                 .distinct()
                 .limit(2)
                 .count()
@@ -37,11 +37,11 @@ record BulkUndo(String statement, byte[] rows) {
   }
 
   /** Makes the writes, given as the lists that {@code arguments} has the placeholders for. */
-  static void write(Session session, Writes writes, String arguments, List<RowArray> lists)
+  static void write(Session session, TableWrites writes, String arguments, List<RowArray> lists)
       throws SQLException {
     String query =
         "SELECT * FROM %s(%s, ?)"
-            .formatted(new Layout(writes.table()).routines().applyInBulk(), arguments);
+            .formatted(new TableLayout(writes.table()).routines().applyInBulk(), arguments);
     Object[] parameters =
         Stream.concat(lists.stream(), Stream.of(MOST_BYTES / count(writes))).toArray();
     session
@@ -50,7 +50,7 @@ record BulkUndo(String statement, byte[] rows) {
         .copy(session);
   }
 
-  private static int count(Writes writes) {
+  private static int count(TableWrites writes) {
     return writes.deleted().size() + writes.updated().size();
   }
 

@@ -9,17 +9,17 @@ import tidemark.core.log.Lsn;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
-import tidemark.node.replica.Position;
-import tidemark.node.replica.layout.Indexes;
+import tidemark.node.replica.ChannelPosition;
+import tidemark.node.replica.layout.SecondaryIndexes;
 import tidemark.node.replica.quarantine.QuarantineTable;
-import tidemark.node.replica.revision.Barriers;
+import tidemark.node.replica.revision.SchemaChangeBarriers;
 
 /**
  * Finds the tables whose changes made the server reject a batch, by writing each table's changes
  * alone in a transaction that is rolled back. So nothing is concluded from an error's text, or from
  * an error that does not come again.
  */
-record FailedBatchAnalysis(Session session, Barriers barriers, long epoch) {
+record FailedBatchAnalysis(Session session, SchemaChangeBarriers barriers, long epoch) {
   private static final String LOCK_TIMEOUT = "1s";
 
   /** Raised by {@code tidemark_data.missing()}. No index is the cause of that. */
@@ -29,13 +29,14 @@ record FailedBatchAnalysis(Session session, Barriers barriers, long epoch) {
    * Drops the indexes that fail on a row, and quarantines the tables that fail for any other cause.
    * Returns whether it did either, so that the batch can be filled again.
    */
-  boolean removeCauses(Batch batch, List<Position> positions) throws SQLException {
+  boolean removeCauses(Batch batch, List<ChannelPosition> positions) throws SQLException {
     boolean found = false;
     for (Map.Entry<Integer, Lsn> each : batch.firstCommits().entrySet()) {
       Batch alone = batch.only(each.getKey());
       // The positions fail first for a worker that has been replaced, whose rows are out of date.
       Optional<SQLException> rejection =
-          rehearse(new Script(session, barriers).advance(positions, epoch, LOCK_TIMEOUT), alone);
+          rehearse(
+              new BatchScript(session, barriers).advance(positions, epoch, LOCK_TIMEOUT), alone);
       session.execute("ROLLBACK");
       if (rejection.isPresent()) {
         found = true;
@@ -62,8 +63,8 @@ record FailedBatchAnalysis(Session session, Barriers barriers, long epoch) {
     session.execute("BEGIN; SET LOCAL lock_timeout = '" + LOCK_TIMEOUT + "'");
     try {
       boolean fixed =
-          new Indexes(session, table)
-              .dropThoseThatFail(() -> rehearse(new Script(session, barriers), alone));
+          new SecondaryIndexes(session, table)
+              .dropThoseThatFail(() -> rehearse(new BatchScript(session, barriers), alone));
       session.execute(fixed ? "COMMIT" : "ROLLBACK");
       return fixed;
     } catch (SQLException e) {
@@ -76,7 +77,8 @@ record FailedBatchAnalysis(Session session, Barriers barriers, long epoch) {
   }
 
   /** Leaves the transaction for the caller to roll back. */
-  private static Optional<SQLException> rehearse(Script script, Batch batch) throws SQLException {
+  private static Optional<SQLException> rehearse(BatchScript script, Batch batch)
+      throws SQLException {
     try {
       script.write(batch).steps(batch.steps()).flush();
       return Optional.empty();

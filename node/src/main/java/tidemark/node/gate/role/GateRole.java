@@ -7,37 +7,37 @@ import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import tidemark.core.ProblemException;
-import tidemark.core.publish.Proposal;
+import tidemark.core.publish.PublishProposal;
 import tidemark.node.Json;
-import tidemark.node.cluster.Candidate;
-import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.LeaderElection;
 import tidemark.node.cluster.Leadership;
-import tidemark.node.cluster.Link;
 import tidemark.node.cluster.Message;
-import tidemark.node.cluster.Switchboard;
+import tidemark.node.cluster.NodeLink;
+import tidemark.node.cluster.NodeLinkServer;
+import tidemark.node.cluster.ZooKeeperSession;
 import tidemark.node.config.Config;
 import tidemark.node.config.Copy;
-import tidemark.node.config.Member;
+import tidemark.node.config.NodeConfig;
 import tidemark.node.config.Site;
-import tidemark.node.diagnosis.Diagnosis;
-import tidemark.node.diagnosis.Lookout;
+import tidemark.node.diagnosis.StatusBuilder;
 import tidemark.node.diagnosis.StatusPoster;
-import tidemark.node.gate.Exchange;
-import tidemark.node.gate.Hub;
-import tidemark.node.gate.Pause;
-import tidemark.node.gate.Placer;
+import tidemark.node.diagnosis.UpstreamPoller;
+import tidemark.node.gate.ChannelAssigner;
+import tidemark.node.gate.ControllerState;
+import tidemark.node.gate.GateLinkHandler;
+import tidemark.node.gate.LeaderTerm;
+import tidemark.node.gate.OperatorPause;
 import tidemark.node.gate.SiteState;
-import tidemark.node.gate.Term;
-import tidemark.node.monitor.Report;
-import tidemark.node.publish.CopyKeeper;
-import tidemark.node.publish.HeadKeeper;
+import tidemark.node.monitor.StatusReport;
+import tidemark.node.publish.CopyPublisher;
+import tidemark.node.publish.HeadPublisher;
 import tidemark.node.publish.PublishSession;
-import tidemark.node.queue.Ledgers;
+import tidemark.node.queue.LedgerClient;
 import tidemark.node.rebuild.CopyBuilder;
 import tidemark.node.rebuild.QuarantineRecovery;
+import tidemark.node.replica.CopyNotBuiltException;
 import tidemark.node.replica.Replica;
-import tidemark.node.replica.UnbuiltException;
-import tidemark.node.setup.Archive;
+import tidemark.node.setup.SchemaHistory;
 import tidemark.node.setup.Setup;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
@@ -48,36 +48,36 @@ public final class GateRole {
   private static final int MOST_TRIALS = 1000;
 
   /** A term from the time when it can serve links. They end with its scope. */
-  private record Open(Scope scope, Term term, Diagnosis diagnosis, Pause pause) {}
+  private record Open(Scope scope, LeaderTerm term, StatusBuilder diagnosis, OperatorPause pause) {}
 
   private final Config config;
-  private final Member self;
-  private final Coordinator coordinator;
-  private final Ledgers ledgers;
-  private final Candidate candidate;
+  private final NodeConfig self;
+  private final ZooKeeperSession zooKeeper;
+  private final LedgerClient ledgers;
+  private final LeaderElection election;
 
   /** Present while this node leads. */
-  private volatile Optional<Lookout> leading = Optional.empty();
+  private volatile Optional<UpstreamPoller> leading = Optional.empty();
 
   private volatile Optional<Open> open = Optional.empty();
 
   public GateRole(
       Config config,
-      Member self,
-      Coordinator coordinator,
-      Ledgers ledgers,
-      Switchboard switchboard) {
+      NodeConfig self,
+      ZooKeeperSession zooKeeper,
+      LedgerClient ledgers,
+      NodeLinkServer linkServer) {
     this.config = config;
     this.self = self;
-    this.coordinator = coordinator;
+    this.zooKeeper = zooKeeper;
     this.ledgers = ledgers;
-    candidate = new Candidate(config, self, Member.Role.GATE, coordinator).listen(switchboard);
-    switchboard.route(
+    election = new LeaderElection(config, self, NodeConfig.Role.GATE, zooKeeper).listen(linkServer);
+    linkServer.route(
         Message.StatusRequest.class::isInstance, (scope, link, hello) -> tellStatus(link));
-    switchboard.route(
+    linkServer.route(
         Message.PauseRequest.class::isInstance,
         (scope, link, hello) -> pause(scope, link, (Message.PauseRequest) hello));
-    switchboard.route(
+    linkServer.route(
         hello -> hello instanceof Message.CaptureHello || hello instanceof Message.ApplyHello,
         this::serve);
   }
@@ -87,34 +87,35 @@ public final class GateRole {
   }
 
   private void lead(Scope scope) throws Exception {
-    if (config.membersWith(Member.Role.GATE).size() > 1) {
-      scope.keep(new Retry("getting ready to be the gate"), this::rehearse);
+    if (config.membersWith(NodeConfig.Role.GATE).size() > 1) {
+      scope.spawnWithRetry(new Retry("getting ready to be the gate"), this::rehearse);
     }
-    Leadership leadership = candidate.lead(scope);
-    Lookout lookout = new Lookout(config, self);
-    leading = Optional.of(lookout);
+    Leadership leadership = election.lead(scope);
+    UpstreamPoller poller = new UpstreamPoller(config, self);
+    leading = Optional.of(poller);
     try {
-      lookout.start(scope, coordinator);
+      poller.start(scope, zooKeeper);
       StatusPoster.startAll(scope, config, this::news);
-      Hub hub = new Hub(Setup.await(coordinator).inForceFor(scope, coordinator), config);
-      Term term = new Term(config, coordinator, ledgers, leadership, hub);
-      lookout.identify(hub.setup().id());
-      Diagnosis diagnosis = new Diagnosis(config, hub, lookout);
-      Pause pause = new Pause(term);
+      ControllerState controller =
+          new ControllerState(Setup.await(zooKeeper).inForceFor(scope, zooKeeper), config);
+      LeaderTerm term = new LeaderTerm(config, zooKeeper, ledgers, leadership, controller);
+      poller.identify(controller.setup().id());
+      StatusBuilder statusBuilder = new StatusBuilder(config, controller, poller);
+      OperatorPause pause = new OperatorPause(term);
       startKeepers(scope, term);
       synchronized (this) {
-        open = Optional.of(new Open(scope, term, diagnosis, pause));
+        open = Optional.of(new Open(scope, term, statusBuilder, pause));
         notifyAll();
       }
-      scope.keep(new Retry("watching the lag"), unused -> diagnosis.keepObserving());
-      diagnosis
+      scope.spawnWithRetry(new Retry("watching the lag"), unused -> statusBuilder.keepObserving());
+      statusBuilder
           .textColumnWatches()
           .forEach(watch -> scope.keepQuietly("watching types", unused -> watch.keepWatching()));
       if (config.sites().stream().anyMatch(Site::waitsForClosedTables)) {
-        Archive archive = new Archive(coordinator, hub.setup());
-        scope.keep(
+        SchemaHistory schemaHistory = new SchemaHistory(zooKeeper, controller.setup());
+        scope.spawnWithRetry(
             new Retry("reading capture's catalog"),
-            unused -> lookout.keepReadingCatalog(archive, hub.intake()));
+            unused -> poller.keepReadingCatalog(schemaHistory, controller.intake()));
       }
       scope.join();
     } finally {
@@ -127,15 +128,16 @@ public final class GateRole {
    * Starting a thread waits until that has had a processor. So the copies' keepers begin together,
    * once all are there: the first ones at work would hold up the last by a second.
    */
-  private static void startKeepers(Scope scope, Term term) {
-    Placer placer = term.hub().placer();
-    scope.keep(new Retry("placing channels"), unused -> placer.run(term.leadership()::nextEpoch));
+  private static void startKeepers(Scope scope, LeaderTerm term) {
+    ChannelAssigner assigner = term.hub().placer();
+    scope.spawnWithRetry(
+        new Retry("placing channels"), unused -> assigner.run(term.leadership()::nextEpoch));
     CountDownLatch together = new CountDownLatch(1);
     for (SiteState site : term.hub().sites()) {
       if (!site.site().heads().isEmpty()) {
-        new HeadKeeper(term, site).start(scope); // At once, since it has the most steps to take.
+        new HeadPublisher(term, site).start(scope); // At once, since it has the most steps to take.
       }
-      site.copies().forEach(copy -> new CopyKeeper(term, site, copy).start(scope, together));
+      site.copies().forEach(copy -> new CopyPublisher(term, site, copy).start(scope, together));
       site.copies().forEach(copy -> new CopyBuilder(term, site, copy).start(scope));
     }
     together.countDown();
@@ -147,10 +149,13 @@ public final class GateRole {
    * which it takes for every copy at once. The more copies, the more of that is worth doing now.
    */
   private void rehearse(Scope scope) throws Exception {
-    coordinator.awaitConnection();
-    Setup setup = Setup.await(coordinator);
+    zooKeeper.awaitConnection();
+    Setup setup = Setup.await(zooKeeper);
     Json.write(setup);
-    Json.write(new Diagnosis(config, new Hub(setup, config), new Lookout(config, self)).report());
+    Json.write(
+        new StatusBuilder(
+                config, new ControllerState(setup, config), new UpstreamPoller(config, self))
+            .report());
     List<Copy> copies = config.copies();
     int trials = Math.min(MOST_TRIALS, copies.size() * (1 + copies.size() / 4));
     for (int i = 0; i < trials && leading.isEmpty(); i++) {
@@ -163,33 +168,33 @@ public final class GateRole {
                 config.site(copy.site()),
                 copy.shard().channels(setup.channels()),
                 unused -> {})
-            .checkpoint(Proposal.NONE);
-      } catch (SQLException | UnbuiltException | ProblemException e) {
+            .checkpoint(PublishProposal.NONE);
+      } catch (SQLException | CopyNotBuiltException | ProblemException e) {
         // That is for the gate that leads to report.
       }
     }
   }
 
   private boolean mayBeReplaced() {
-    return config.membersWith(Member.Role.GATE).size() > 1
+    return config.membersWith(NodeConfig.Role.GATE).size() > 1
         && open.filter(ready -> ready.term().leadership().isInDoubt()).isPresent();
   }
 
   /** A gate that may have been replaced lets the other answer first. */
-  private void tellStatus(Link link) throws IOException, InterruptedException {
+  private void tellStatus(NodeLink link) throws IOException, InterruptedException {
     if (mayBeReplaced()) {
       Thread.sleep(DOUBT_MILLIS);
     }
-    Optional<Lookout> lookout = leading;
+    Optional<UpstreamPoller> lookout = leading;
     if (lookout.isPresent()) {
-      Report report =
+      StatusReport report =
           open.map(ready -> ready.diagnosis().report())
-              .orElseGet(() -> Report.of(lookout.get().preparing()));
+              .orElseGet(() -> StatusReport.of(lookout.get().preparing()));
       link.send(new Message.StatusAnswer(Json.write(report)));
     }
   }
 
-  private void pause(Scope scope, Link link, Message.PauseRequest request) throws Exception {
+  private void pause(Scope scope, NodeLink link, Message.PauseRequest request) throws Exception {
     Optional<Open> ready = open;
     if (ready.isPresent()) {
       link.send(ready.get().pause().answer(scope, request));
@@ -201,7 +206,7 @@ public final class GateRole {
   private Optional<StatusPoster.News> news(int site, boolean withChannels) {
     Optional<Open> ready = open;
     if (ready.isEmpty()) {
-      return leading.map(lookout -> new StatusPoster.News(0, lookout.preparing()));
+      return leading.map(poller -> new StatusPoster.News(0, poller.preparing()));
     }
     long queues = ready.get().term().hub().setup().queues();
     return mayBeReplaced()
@@ -210,19 +215,19 @@ public final class GateRole {
             new StatusPoster.News(queues, ready.get().diagnosis().status(site, withChannels)));
   }
 
-  private void serve(Scope scope, Link link, Message hello) throws Exception {
+  private void serve(Scope scope, NodeLink link, Message hello) throws Exception {
     Optional<Open> ready = open;
     for (; ready.isEmpty(); ready = awaitOpen()) {
       link.send(new Message.Wait());
     }
     Scope term = ready.get().scope();
     scope.spawn("term", () -> endWith(term));
-    new Exchange(ready.get().term(), scope, link).serve(hello);
+    new GateLinkHandler(ready.get().term(), scope, link).serve(hello);
   }
 
   private synchronized Optional<Open> awaitOpen() throws InterruptedException {
     if (open.isEmpty()) {
-      TimeUnit.NANOSECONDS.timedWait(this, Link.REPEAT_NANOS);
+      TimeUnit.NANOSECONDS.timedWait(this, NodeLink.REPEAT_NANOS);
     }
     return open;
   }

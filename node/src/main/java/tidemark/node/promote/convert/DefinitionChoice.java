@@ -15,7 +15,8 @@ import tidemark.node.promote.definitions.DefinitionReading;
  *
  * @param caveat what the operator has to know about their age
  */
-public record DefinitionChoice(Outline outline, Certainty certainty, Optional<String> caveat) {
+public record DefinitionChoice(
+    PromotedTables outline, Certainty certainty, Optional<String> caveat) {
   /** What is known of the source's DDL between the reading and the final LSN. */
   public enum Certainty {
     /** There was none. */
@@ -28,7 +29,7 @@ public record DefinitionChoice(Outline outline, Certainty certainty, Optional<St
   /** For definitions that were read from a source which had stopped writing. */
   public static DefinitionChoice exact(Catalog catalog, String body) {
     return new DefinitionChoice(
-        new Outline(catalog, Definitions.parse(body)), Certainty.EXACT, Optional.empty());
+        new PromotedTables(catalog, Definitions.parse(body)), Certainty.EXACT, Optional.empty());
   }
 
   /**
@@ -42,7 +43,7 @@ public record DefinitionChoice(Outline outline, Certainty certainty, Optional<St
       List<DefinitionReading> readings, Lsn finalLsn, Catalog catalog, Lsn catalogSince) {
     DefinitionChoice best =
         new DefinitionChoice(
-            new Outline(catalog, new Definitions(List.of())),
+            new PromotedTables(catalog, new Definitions(List.of())),
             Certainty.UNKNOWN,
             Optional.of(
                 "The source's definitions had never been read, so the tables have only their"
@@ -55,18 +56,19 @@ public record DefinitionChoice(Outline outline, Certainty certainty, Optional<St
       } else if (!bodies.add(reading.body())) {
         continue;
       }
-      Outline outline = new Outline(catalog, Definitions.parse(reading.body()));
-      if (outline.mismatches().size() <= fewest) {
-        fewest = outline.mismatches().size();
+      PromotedTables promotedTables =
+          new PromotedTables(catalog, Definitions.parse(reading.body()));
+      if (promotedTables.mismatches().size() <= fewest) {
+        fewest = promotedTables.mismatches().size();
         boolean sameTables =
             fewest == 0
                 && reading.isExactAt(catalogSince.max(reading.lsn()))
                 && finalLsn.covers(reading.lsn());
         best =
             new DefinitionChoice(
-                outline,
+                promotedTables,
                 sameTables ? Certainty.SAME_TABLES : Certainty.UNKNOWN,
-                Optional.of(caveat(reading, finalLsn, outline.mismatches())));
+                Optional.of(caveat(reading, finalLsn, promotedTables.mismatches())));
       }
     }
     return best;

@@ -11,28 +11,28 @@ import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.promote.convert.Definitions.Column;
 import tidemark.node.promote.convert.Definitions.Relation;
-import tidemark.node.replica.layout.Layout;
 import tidemark.node.replica.layout.SafeDrop;
+import tidemark.node.replica.layout.TableLayout;
 
 /**
  * On a head, a table becomes a partitioned one, whose partitions are the shards' tables. One that
  * lives on a single shard is partitioned too, since a foreign table cannot have row security.
  */
-final class ForeignTables implements Home {
+final class ForeignTables implements TableConversion {
   private final Session session;
-  private final Spread spread;
+  private final TableShards tableShards;
   private final OwnerRights rights;
   private final ShardLogins logins;
 
-  ForeignTables(Session session, Spread spread, OwnerRights rights, ShardLogins logins) {
+  ForeignTables(Session session, TableShards tableShards, OwnerRights rights, ShardLogins logins) {
     this.session = session;
-    this.spread = spread;
+    this.tableShards = tableShards;
     this.rights = rights;
     this.logins = logins;
   }
 
   @Override
-  public String make(Relation relation, Table table, Steps steps) throws SQLException {
+  public String make(Relation relation, Table table, ConversionSteps steps) throws SQLException {
     List<String> columns = new ArrayList<>();
     for (Column column : relation.columns()) {
       columns.addAll(declare(column, table));
@@ -42,7 +42,7 @@ final class ForeignTables implements Home {
                 .formatted(relation.name(), column.name()));
       }
     }
-    Optional<Integer> only = spread.onlyShard(table);
+    Optional<Integer> only = tableShards.onlyShard(table);
     Column any =
         relation.columns().stream().filter(c -> c.generated().isEmpty()).findFirst().orElseThrow();
     List<String> sql = new ArrayList<>();
@@ -55,13 +55,13 @@ final class ForeignTables implements Home {
                     String.join(", ", columns),
                     only.isPresent()
                         ? "LIST ((" + any.name() + " IS NULL))"
-                        : "HASH (" + Spread.hashed(table) + ")")));
-    int count = spread.shard().count();
+                        : "HASH (" + TableShards.hashed(table) + ")")));
+    int count = tableShards.shard().count();
     for (int shard = only.orElse(0); shard <= only.orElse(count - 1); shard++) {
       sql.add(
           "CREATE FOREIGN TABLE tidemark.%s PARTITION OF %s %s SERVER %s OPTIONS (schema_name %s, table_name %s)"
               .formatted(
-                  new Layout(table).name("on" + shard),
+                  new TableLayout(table).name("on" + shard),
                   relation.name(),
                   only.isPresent()
                       ? "DEFAULT"
@@ -78,7 +78,7 @@ final class ForeignTables implements Home {
     if (routesRows(column, member)) {
       return List.of(column.plain());
     }
-    return column.virtual() && !Conversion.hasVirtualColumns(session)
+    return column.virtual() && !ConversionPlanner.hasVirtualColumns(session)
         ? List.of()
         : List.of(column.declaration());
   }
@@ -87,7 +87,7 @@ final class ForeignTables implements Home {
    * A row is routed before its generated columns are worked out, so such a one cannot be generated.
    */
   private boolean routesRows(Column column, Table table) {
-    return spread.onlyShard(table).isEmpty()
+    return tableShards.onlyShard(table).isEmpty()
         && Arrays.stream(PartitionHash.hashedColumns(table))
             .anyMatch(position -> table.columns().get(position).name().equals(column.unquoted()));
   }
@@ -95,7 +95,7 @@ final class ForeignTables implements Home {
   @Override
   public String clear(Table table) {
     return SafeDrop.of(
-        spread.onlyShard(table).isPresent() ? "FOREIGN TABLE" : "TABLE",
-        new Layout(table).versions());
+        tableShards.onlyShard(table).isPresent() ? "FOREIGN TABLE" : "TABLE",
+        new TableLayout(table).versions());
   }
 }

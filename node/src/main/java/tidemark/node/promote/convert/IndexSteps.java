@@ -14,7 +14,7 @@ import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.promote.convert.Definitions.Index;
 import tidemark.node.promote.convert.Definitions.Relation;
-import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.layout.TableLayout;
 
 /**
  * The steps that give tables their indexes. Most are there and only need their names. But the
@@ -24,9 +24,9 @@ final class IndexSteps {
   /** An index of the table of current rows, under the name that it has once the table has moved. */
   private record Existing(String name, boolean unique, String method) {}
 
-  private final Outline outline;
+  private final PromotedTables promotedTables;
   private final OwnerRights rights;
-  private final Steps steps;
+  private final ConversionSteps steps;
   private final Map<String, Index> byName = new HashMap<>();
   private final Map<Integer, List<Index>> byOwner;
   private final Map<Index, Existing> found = new HashMap<>();
@@ -34,18 +34,26 @@ final class IndexSteps {
   /** For each table, the indexes that it has and that the source has not. */
   private final Map<Integer, List<Existing>> spare = new HashMap<>();
 
-  /** The indexes that are not whole before {@link Phase#UNIQUE_INDEXES} has built something. */
+  /**
+   * The indexes that are not whole before {@link ConversionPhase#UNIQUE_INDEXES} has built
+   * something.
+   */
   private final Set<String> late = new HashSet<>();
 
-  IndexSteps(Session session, Outline outline, List<Index> indexes, OwnerRights rights, Steps steps)
+  IndexSteps(
+      Session session,
+      PromotedTables promotedTables,
+      List<Index> indexes,
+      OwnerRights rights,
+      ConversionSteps steps)
       throws SQLException {
-    this.outline = outline;
+    this.promotedTables = promotedTables;
     this.rights = rights;
     this.steps = steps;
     indexes.forEach(index -> byName.put(index.qualifiedName(), index));
     byOwner = indexes.stream().collect(Collectors.groupingBy(Index::owner));
     for (Index index : indexes) {
-      Optional<Table> table = outline.table(index.owner());
+      Optional<Table> table = promotedTables.table(index.owner());
       if (table.isPresent()) {
         if (!spare.containsKey(index.owner())) {
           spare.put(index.owner(), existing(session, table.get()));
@@ -72,8 +80,8 @@ final class IndexSteps {
     boolean closed = false;
     for (Relation relation : family) {
       List<Index> indexes = byOwner.getOrDefault(relation.owner(), List.of());
-      if (outline.table(relation.owner()).isEmpty()) {
-        indexes.forEach(index -> build(index, Phase.CONVERT));
+      if (promotedTables.table(relation.owner()).isEmpty()) {
+        indexes.forEach(index -> build(index, ConversionPhase.CONVERT));
         continue;
       }
       indexes.forEach(this::provide);
@@ -81,7 +89,7 @@ final class IndexSteps {
       for (Existing index : spare.getOrDefault(relation.owner(), List.of())) {
         // Readers use it until its successor is there.
         steps.add(
-            builds ? Phase.UNIQUE_INDEXES : Phase.OTHER_INDEXES,
+            builds ? ConversionPhase.UNIQUE_INDEXES : ConversionPhase.OTHER_INDEXES,
             "dropping " + index.name(),
             "DROP INDEX IF EXISTS " + index.name());
       }
@@ -94,8 +102,8 @@ final class IndexSteps {
   void addForMaterializedViews() {
     byOwner.forEach(
         (owner, indexes) -> {
-          if (outline.relation(owner).isEmpty()) {
-            indexes.forEach(index -> build(index, Phase.CONVERT));
+          if (promotedTables.relation(owner).isEmpty()) {
+            indexes.forEach(index -> build(index, ConversionPhase.CONVERT));
           }
         });
   }
@@ -116,24 +124,24 @@ final class IndexSteps {
     String subject = "index " + index.qualifiedName();
     if (found.containsKey(index)) {
       steps.add(
-          Phase.CONVERT,
+          ConversionPhase.CONVERT,
           subject,
           "ALTER INDEX %s RENAME TO %s".formatted(found.get(index).name(), index.name()));
-      complete(index, Phase.CONVERT);
+      complete(index, ConversionPhase.CONVERT);
     } else if (isLate(index.qualifiedName())) {
-      build(index, Phase.UNIQUE_INDEXES);
+      build(index, ConversionPhase.UNIQUE_INDEXES);
     } else if (rights.inheritsCode(index.owner())
         || (index.parsesOwnType() && rights.hasOtherOwner(index.owner()))) {
-      build(index, Phase.OTHER_INDEXES);
+      build(index, ConversionPhase.OTHER_INDEXES);
     } else {
       // This cannot be run as another role, but PostgreSQL does all but the parsing as the owner.
       steps.addConcurrent(
-          Phase.OTHER_INDEXES,
+          ConversionPhase.OTHER_INDEXES,
           subject,
           "CREATE INDEX CONCURRENTLY %s ON %s USING %s"
               .formatted(index.name(), index.table(), index.method()),
           "DROP INDEX CONCURRENTLY IF EXISTS " + index.qualifiedName());
-      complete(index, Phase.OTHER_INDEXES);
+      complete(index, ConversionPhase.OTHER_INDEXES);
     }
   }
 
@@ -147,9 +155,9 @@ final class IndexSteps {
     return method.replaceFirst(" WITH \\([^()]*\\)$", "");
   }
 
-  private void build(Index index, Phase phase) {
+  private void build(Index index, ConversionPhase phase) {
     boolean partitioned =
-        outline.relation(index.owner()).filter(Relation::isPartitioned).isPresent();
+        promotedTables.relation(index.owner()).filter(Relation::isPartitioned).isPresent();
     String subject = "index " + index.qualifiedName();
     if (index.exclusion() || (partitioned && !index.constraint().isEmpty())) {
       steps.add(phase, subject, addConstraint(index, index.constraint()));
@@ -165,7 +173,7 @@ final class IndexSteps {
   }
 
   /** A step of its own, since it needs a lock that the build did not, and may have to try again. */
-  private void complete(Index index, Phase phase) {
+  private void complete(Index index, ConversionPhase phase) {
     String constraint = index.constraint();
     if (!constraint.isEmpty()) {
       String timing = constraint.replaceFirst("(?s).*?( DEFERRABLE( INITIALLY DEFERRED)?)?$", "$1");
@@ -178,7 +186,7 @@ final class IndexSteps {
     attach(index, phase);
   }
 
-  private void attach(Index index, Phase phase) {
+  private void attach(Index index, ConversionPhase phase) {
     if (byName.containsKey(index.parent())) {
       steps.add(
           phase,
@@ -209,6 +217,6 @@ final class IndexSteps {
                 Sql.name(table.schema()) + "." + row.getString(1),
                 row.getBoolean(2),
                 row.getString(3)),
-        new Layout(table).current());
+        new TableLayout(table).current());
   }
 }

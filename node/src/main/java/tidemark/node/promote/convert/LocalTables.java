@@ -12,20 +12,20 @@ import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.promote.convert.Definitions.Column;
 import tidemark.node.promote.convert.Definitions.Relation;
-import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.layout.TableLayout;
 
 /** On a copy, the table of current rows becomes the table. */
-record LocalTables(Session session, Spread spread) implements Home {
+record LocalTables(Session session, TableShards spread) implements TableConversion {
   private record Stored(String type, boolean generated) {}
 
   @Override
-  public String make(Relation relation, Table table, Steps steps) throws SQLException {
+  public String make(Relation relation, Table table, ConversionSteps steps) throws SQLException {
     List<String> sql = new ArrayList<>();
     sql.add(
         "CREATE SCHEMA IF NOT EXISTS %s; SELECT tidemark.unveil(%s, %s, %s)"
             .formatted(
                 Sql.name(table.schema()),
-                Sql.literal(new Layout(table).current()),
+                Sql.literal(new TableLayout(table).current()),
                 Sql.literal(table.schema()),
                 Sql.literal(table.name())));
     List<Column> imitated = new ArrayList<>();
@@ -37,7 +37,7 @@ record LocalTables(Session session, Spread spread) implements Home {
         continue;
       }
       Optional<Boolean> generated = stored.map(Stored::generated);
-      if (generated.isEmpty() && Conversion.hasVirtualColumns(session)) {
+      if (generated.isEmpty() && ConversionPlanner.hasVirtualColumns(session)) {
         sql.add("ALTER TABLE %s ADD %s".formatted(relation.name(), column.declaration()));
       } else if (generated.isEmpty()) {
         steps.leaveOut(
@@ -58,7 +58,8 @@ record LocalTables(Session session, Spread spread) implements Home {
   }
 
   /** A widening above the final LSN is not taken back, since that would take a scan. */
-  private void noteWidening(Relation relation, Column column, Optional<Stored> stored, Steps steps)
+  private void noteWidening(
+      Relation relation, Column column, Optional<Stored> stored, ConversionSteps steps)
       throws SQLException {
     if (stored.isPresent() && !isOfType(column, stored.get())) {
       steps.note(
@@ -71,7 +72,9 @@ record LocalTables(Session session, Spread spread) implements Home {
   public List<String> declare(Column column, Table member) throws SQLException {
     Optional<Stored> stored = Optional.ofNullable(stored(member).get(column.unquoted()));
     if (stored.isEmpty()) {
-      return Conversion.hasVirtualColumns(session) ? List.of(column.declaration()) : List.of();
+      return ConversionPlanner.hasVirtualColumns(session)
+          ? List.of(column.declaration())
+          : List.of();
     }
     String type =
         column.type().startsWith(stored.get().type()) ? column.type() : stored.get().type();
@@ -82,7 +85,7 @@ record LocalTables(Session session, Spread spread) implements Home {
 
   @Override
   public String clear(Table table) {
-    return new Layout(table).drop();
+    return new TableLayout(table).drop();
   }
 
   /** A source may spell a type in another way than this server does. */
@@ -100,7 +103,7 @@ record LocalTables(Session session, Spread spread) implements Home {
     session.list(
         "SELECT attname, format_type(atttypid, atttypmod), attgenerated <> '' FROM pg_attribute WHERE attrelid = ?::regclass",
         row -> columns.put(row.getString(1), new Stored(row.getString(2), row.getBoolean(3))),
-        new Layout(table).current());
+        new TableLayout(table).current());
     return columns;
   }
 
@@ -114,6 +117,6 @@ record LocalTables(Session session, Spread spread) implements Home {
     return """
     CREATE FUNCTION tidemark.%1$s() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog AS %2$s;
     CREATE TRIGGER "~generated" BEFORE INSERT OR UPDATE ON %3$s FOR EACH ROW EXECUTE FUNCTION tidemark.%1$s()"""
-        .formatted(new Layout(table).name("generate"), Sql.literal(body), relation.name());
+        .formatted(new TableLayout(table).name("generate"), Sql.literal(body), relation.name());
   }
 }

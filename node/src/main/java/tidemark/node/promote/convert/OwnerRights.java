@@ -24,14 +24,14 @@ import tidemark.node.promote.convert.Definitions.Relation;
  * that does not. It is then <em>lent</em> to that role for each step.
  */
 final class OwnerRights {
-  private final Outline outline;
+  private final PromotedTables promotedTables;
   private final Map<Integer, List<Author>> authors;
 
   /** {@code trusted} are the roles that have Tidemark's rights on this server anyway. */
-  OwnerRights(Outline outline, Set<String> trusted) {
-    this.outline = outline;
+  OwnerRights(PromotedTables promotedTables, Set<String> trusted) {
+    this.promotedTables = promotedTables;
     authors =
-        outline.all(Author.class).stream()
+        promotedTables.all(Author.class).stream()
             .filter(author -> !trusted.contains(author.role()))
             .collect(Collectors.groupingBy(Author::owner));
   }
@@ -79,12 +79,12 @@ final class OwnerRights {
    * it.
    */
   boolean hasOtherOwner(int object) {
-    return authorOf(object, outline.withDescendants(object)).isPresent();
+    return authorOf(object, promotedTables.withDescendants(object)).isPresent();
   }
 
   /** For a statement that can do no harm as long as no other role's code exists. */
   String alter(int object, String sql) {
-    return wrap(object, outline.withDescendants(object), sql, "")
+    return wrap(object, promotedTables.withDescendants(object), sql, "")
         .map(wrapped -> lend(object) + wrapped + takeBack(object))
         .orElse(sql);
   }
@@ -98,7 +98,7 @@ final class OwnerRights {
 
   /** The same for one that creates the view or function. */
   String defineNew(int object, String sql) {
-    return wrap(object, outline.withDescendants(object), sql, ", code => true")
+    return wrap(object, promotedTables.withDescendants(object), sql, ", code => true")
         .map(wrapped -> wrapped + takeBack(object))
         .orElse("SELECT tidemark.run(" + Sql.literal(sql) + ")");
   }
@@ -106,15 +106,15 @@ final class OwnerRights {
   /** For one that needs to own both tables, and may create something beside the first. */
   String link(int parent, int child, String sql) {
     List<Relation> both =
-        Stream.of(parent, child).flatMap(id -> outline.relation(id).stream()).toList();
+        Stream.of(parent, child).flatMap(id -> promotedTables.relation(id).stream()).toList();
     return wrap(parent, both, sql, "").orElse(sql);
   }
 
   /** For one that adds a foreign key. */
   String refer(int table, int referenced, String sql) {
     String target =
-        outline.relation(referenced).map(Relation::name).map(Sql::literal).orElse("NULL");
-    return wrap(table, outline.withDescendants(table), sql, ", referenced => " + target)
+        promotedTables.relation(referenced).map(Relation::name).map(Sql::literal).orElse("NULL");
+    return wrap(table, promotedTables.withDescendants(table), sql, ", referenced => " + target)
         .orElse(sql);
   }
 
@@ -140,7 +140,8 @@ final class OwnerRights {
 
   /** Tables are lent by {@code run_as} itself, with their partitions. */
   private Optional<Author> borrower(int object) {
-    return author(object).filter(author -> !author.owns() && outline.relation(object).isEmpty());
+    return author(object)
+        .filter(author -> !author.owns() && promotedTables.relation(object).isEmpty());
   }
 
   private String lend(int object) {
@@ -184,15 +185,15 @@ final class OwnerRights {
 
   /** PostgreSQL evaluates their partition keys when it works on the table. */
   private Stream<Integer> partitionedAbove(int table) {
-    return outline.relation(table).stream()
-        .flatMap(relation -> outline.parents(relation).stream())
+    return promotedTables.relation(table).stream()
+        .flatMap(relation -> promotedTables.parents(relation).stream())
         .filter(Relation::isPartitioned)
         .flatMap(
             parent -> Stream.concat(Stream.of(parent.owner()), partitionedAbove(parent.owner())));
   }
 
   private String nameOf(int object) {
-    return outline
+    return promotedTables
         .relation(object)
         .map(Relation::name)
         .orElseGet(() -> author(object).orElseThrow().name());

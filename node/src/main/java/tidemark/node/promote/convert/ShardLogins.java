@@ -8,13 +8,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import tidemark.core.routing.Plan;
+import tidemark.core.routing.RoutingPlan;
 import tidemark.core.routing.Shard;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.promote.convert.Definitions.Relation;
-import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.layout.TableLayout;
 
 /**
  * The roles as which a promoted head logs in to its shards.
@@ -33,7 +33,7 @@ public final class ShardLogins {
   /** A foreign server of the head, and the role and password of its user mapping. */
   public record Login(String server, String role, String password) {}
 
-  private final Plan plan;
+  private final RoutingPlan plan;
   private final List<String> secrets;
   private final Map<Integer, List<String>> authorsByTable = new LinkedHashMap<>();
   private final Map<List<String>, List<Table>> tablesByAuthors = new LinkedHashMap<>();
@@ -44,18 +44,19 @@ public final class ShardLogins {
    * @param shard a session on any of the shards
    * @param secrets for each shard, a random text that no user can read
    */
-  public ShardLogins(Session shard, Outline outline, Plan plan, List<String> secrets)
+  public ShardLogins(
+      Session shard, PromotedTables promotedTables, RoutingPlan plan, List<String> secrets)
       throws SQLException {
     this.plan = plan;
     this.secrets = List.copyOf(secrets);
-    OwnerRights rights = new OwnerRights(outline, OwnerRights.trustedRoles(shard));
-    for (Relation relation : outline.families().stream().flatMap(List::stream).toList()) {
+    OwnerRights rights = new OwnerRights(promotedTables, OwnerRights.trustedRoles(shard));
+    for (Relation relation : promotedTables.families().stream().flatMap(List::stream).toList()) {
       List<String> authors = rights.rolesWithCodeIn(relation.owner());
-      if (!authors.isEmpty() && outline.table(relation.owner()).isPresent()) {
+      if (!authors.isEmpty() && promotedTables.table(relation.owner()).isPresent()) {
         authorsByTable.put(relation.owner(), authors);
         tablesByAuthors
             .computeIfAbsent(authors, key -> new ArrayList<>())
-            .add(outline.table(relation.owner()).orElseThrow());
+            .add(promotedTables.table(relation.owner()).orElseThrow());
       }
     }
   }
@@ -75,13 +76,13 @@ public final class ShardLogins {
   }
 
   /** The steps that create a shard's logins. They have to follow its conversion. */
-  public void createOn(Shard shard, Steps steps) {
+  public void createOn(Shard shard, ConversionSteps steps) {
     tablesByAuthors.forEach(
         (authors, tables) -> {
           Login login = login(authors, shard.number());
           String subject = "the head's login for the tables of " + String.join(", ", authors);
           steps.add(
-              Phase.CONVERT,
+              ConversionPhase.CONVERT,
               subject,
               "SELECT tidemark.create_head_login(%s, %s, %s, %s, ARRAY[%s]::regclass[])"
                   .formatted(
@@ -97,22 +98,23 @@ public final class ShardLogins {
   }
 
   /** The steps by which the head tries each login, so that the report names one that is refused. */
-  public void tryFromHead(Shard shard, Steps steps) {
-    Spread spread = new Spread(plan, shard);
+  public void tryFromHead(Shard shard, ConversionSteps steps) {
+    TableShards tableShards = new TableShards(plan, shard);
     tablesByAuthors.forEach(
         (authors, tables) ->
             tables.stream()
-                .filter(table -> spread.onlyShard(table).orElse(shard.number()) == shard.number())
+                .filter(
+                    table -> tableShards.onlyShard(table).orElse(shard.number()) == shard.number())
                 .findFirst()
                 .ifPresent(
                     table ->
                         steps.add(
-                            Phase.OPEN,
+                            ConversionPhase.OPEN,
                             "access to the tables of %s on shard %d"
                                 .formatted(String.join(", ", authors), shard.number()),
                             TableSteps.call(
                                 "try_head_login",
-                                "tidemark." + new Layout(table).name("on" + shard.number()),
+                                "tidemark." + new TableLayout(table).name("on" + shard.number()),
                                 GROUP))));
   }
 

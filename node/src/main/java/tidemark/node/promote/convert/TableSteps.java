@@ -12,10 +12,11 @@ import tidemark.core.schema.Table;
 import tidemark.node.postgres.Sql;
 import tidemark.node.promote.convert.Definitions.Column;
 import tidemark.node.promote.convert.Definitions.Relation;
-import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.layout.TableLayout;
 
 /** The steps that put tables in the place of Tidemark's views, and later let writers in. */
-record TableSteps(Outline outline, Home home, OwnerRights rights, Steps steps) {
+record TableSteps(
+    PromotedTables outline, TableConversion home, OwnerRights rights, ConversionSteps steps) {
   /** A family changes in one transaction, so that no reader finds a parent without a partition. */
   void convert(List<Relation> family) throws SQLException {
     boolean hasRows = family.stream().anyMatch(each -> !outline.rowsOf(each.owner()).isEmpty());
@@ -43,9 +44,9 @@ record TableSteps(Outline outline, Home home, OwnerRights rights, Steps steps) {
     }
     String script = String.join(";\n", sql);
     if (!hasRows) {
-      steps.add(Phase.CONVERT, "table " + family.get(0).name(), script);
+      steps.add(ConversionPhase.CONVERT, "table " + family.get(0).name(), script);
     } else {
-      steps.require(Phase.CONVERT, "table " + family.get(0).name(), script);
+      steps.require(ConversionPhase.CONVERT, "table " + family.get(0).name(), script);
     }
     for (Relation relation : family) {
       outline
@@ -53,21 +54,23 @@ record TableSteps(Outline outline, Home home, OwnerRights rights, Steps steps) {
           .ifPresent(
               table ->
                   steps.add(
-                      Phase.TIDY, "the old versions of " + relation.name(), home.clear(table)));
+                      ConversionPhase.TIDY,
+                      "the old versions of " + relation.name(),
+                      home.clear(table)));
     }
   }
 
   /** No table is better than one that lacks rows, under a name that its users trust. */
   void setAsideIncomplete() {
     for (String parent : outline.incompleteParents()) {
-      steps.require(Phase.CONVERT, "view " + parent, call("withdraw_view", parent));
+      steps.require(ConversionPhase.CONVERT, "view " + parent, call("withdraw_view", parent));
       steps.leaveOut("table " + parent, "its partitions are not all there, or not all known");
     }
     for (Table table : outline.incomplete()) {
-      String aside = new Layout(table).name("incomplete");
-      String keep = call("unveil", new Layout(table).current(), "tidemark", aside);
+      String aside = new TableLayout(table).name("incomplete");
+      String keep = call("unveil", new TableLayout(table).current(), "tidemark", aside);
       steps.require(
-          Phase.CONVERT,
+          ConversionPhase.CONVERT,
           "setting aside " + table.qualifiedName(),
           call("withdraw_view", Sql.name(table))
               + (home instanceof LocalTables ? "; " + ifPresent(keep) : ""));
@@ -86,7 +89,7 @@ record TableSteps(Outline outline, Home home, OwnerRights rights, Steps steps) {
                 .formatted(Sql.literal(statement)));
   }
 
-  void open(List<Relation> family, Phase phase) {
+  void open(List<Relation> family, ConversionPhase phase) {
     steps.require(
         phase,
         "opening " + family.get(0).name(),
@@ -184,28 +187,30 @@ record TableSteps(Outline outline, Home home, OwnerRights rights, Steps steps) {
     if (!now.isEmpty()) {
       String check = checkNotNull(relation, "_tm_given", now);
       steps.add(
-          Phase.CONVERT, subject, withoutScan(relation, check, setNotNull(relation, now), asOwner));
+          ConversionPhase.CONVERT,
+          subject,
+          withoutScan(relation, check, setNotNull(relation, now), asOwner));
     }
     List<String> later = proven.get(false);
     if (later.isEmpty()) {
       return;
     }
     if (!storesRows(relation)) {
-      steps.add(Phase.VALIDATION, subject, asOwner.apply(setNotNull(relation, later)));
+      steps.add(ConversionPhase.VALIDATION, subject, asOwner.apply(setNotNull(relation, later)));
       return;
     }
     String alter = "ALTER TABLE " + relation.name() + " ";
     steps.add(
-        Phase.CONVERT,
+        ConversionPhase.CONVERT,
         "the check for " + subject,
         asOwner.apply(checkNotNull(relation, "_tm_not_null", later)));
     steps.add(
-        Phase.VALIDATION,
+        ConversionPhase.VALIDATION,
         "validating " + subject,
         asOwner.apply(alter + "VALIDATE CONSTRAINT _tm_not_null"));
-    steps.add(Phase.VALIDATION, subject, asOwner.apply(setNotNull(relation, later)));
+    steps.add(ConversionPhase.VALIDATION, subject, asOwner.apply(setNotNull(relation, later)));
     steps.add(
-        Phase.VALIDATION,
+        ConversionPhase.VALIDATION,
         "dropping the check for " + subject,
         asOwner.apply(alter + "DROP CONSTRAINT _tm_not_null"));
   }

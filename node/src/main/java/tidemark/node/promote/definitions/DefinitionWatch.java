@@ -55,7 +55,7 @@ public final class DefinitionWatch {
   }
 
   private static Session open(Scope scope, DatabaseUri uri) throws SQLException {
-    return new Database("database", uri).open(scope, "definitions").impatient(SILENCE);
+    return new Database("database", uri).open(scope, "definitions").withNetworkTimeout(SILENCE);
   }
 
   private void read(Session source) throws SQLException, InterruptedException {

@@ -6,7 +6,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import tidemark.core.log.Lsn;
-import tidemark.core.source.Event;
+import tidemark.core.source.WalEvent;
 
 /**
  * The commits with DDL that capture has decoded, and that no reading of the definitions covers yet.
@@ -33,14 +33,14 @@ public final class UnreadDdl {
   }
 
   /** Has to be given every event of the stream, before unsigned messages are dropped. */
-  public void see(Event event) {
-    if (event instanceof Event.Notice notice
+  public void see(WalEvent event) {
+    if (event instanceof WalEvent.Notice notice
         && notice.prefix().equals(prefix)
         && notice.content().equals("ddl")) {
       openTransactions.add(notice.context().xid());
-    } else if (event instanceof Event.Abort abort && abort.context().savepoint() == 0) {
+    } else if (event instanceof WalEvent.Abort abort && abort.context().savepoint() == 0) {
       openTransactions.remove(abort.context().xid());
-    } else if (event instanceof Event.Commit commit
+    } else if (event instanceof WalEvent.Commit commit
         && !openTransactions.isEmpty()
         && openTransactions.remove(commit.xid())) {
       add(new Commit(commit.commit().lsn(), commit.xid()));

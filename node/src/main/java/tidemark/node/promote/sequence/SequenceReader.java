@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
-import tidemark.node.postgres.Sandbox;
+import tidemark.node.postgres.RestrictedTableReader;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 import tidemark.node.promote.sequence.SequenceReading.Value;
@@ -112,7 +112,7 @@ public final class SequenceReader {
     source.execute(
         "BEGIN; %s CREATE TEMP VIEW tidemark_sequences AS %s"
             .formatted(
-                Sandbox.SILENCE_EVENT_TRIGGERS,
+                RestrictedTableReader.SILENCE_EVENT_TRIGGERS,
                 sequences.stream().map(Listed::byName).collect(Collectors.joining(" UNION ALL "))));
     if (!sequences.stream()
         .map(Listed::id)

@@ -56,7 +56,8 @@ public final class SequenceWatch {
   private static void keep(DatabaseUri uri, Work work) throws InterruptedException {
     while (true) {
       try (Scope scope = new Scope()) {
-        Session session = new Database("database", uri).open(scope, "sequences").impatient(SILENCE);
+        Session session =
+            new Database("database", uri).open(scope, "sequences").withNetworkTimeout(SILENCE);
         // Too short to be part of a deadlock, which could make a statement on the source fail.
         session.execute("SET lock_timeout = '100ms'; SET synchronous_commit = off");
         work.run(session);

@@ -34,7 +34,7 @@ final class EmbeddedBookie {
   private final ServerConfiguration settings;
   private final ByteBufAllocator allocator;
   private final LedgerDirsManager folders;
-  private final Storage storage = new Storage();
+  private final PatchedLedgerStorage storage = new PatchedLedgerStorage();
   private final BookieImpl bookie;
   private volatile boolean closing;
 

@@ -8,7 +8,7 @@ import java.security.GeneralSecurityException;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.Journal;
 import org.apache.bookkeeper.bookie.LogMark;
-import tidemark.node.queue.Ledgers;
+import tidemark.node.queue.LedgerClient;
 
 /**
  * Completes a ledger's key where the journal was cut short inside it.
@@ -25,7 +25,7 @@ final class JournalKeys {
 
   /** Must run before the journal is replayed. */
   static void mend(Journal journal) throws IOException, GeneralSecurityException {
-    byte[] key = Ledgers.key();
+    byte[] key = LedgerClient.key();
     byte[] whole =
         ByteBuffer.allocate(Integer.BYTES + key.length).putInt(key.length).put(key).array();
     LogMark mark = journal.getLastLogMark().getCurMark();

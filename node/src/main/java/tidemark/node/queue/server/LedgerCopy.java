@@ -18,7 +18,7 @@ import org.apache.bookkeeper.proto.BookieClient;
 import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.apache.bookkeeper.util.ByteBufList;
-import tidemark.node.queue.Ledgers;
+import tidemark.node.queue.LedgerClient;
 
 /** This node's copy of one ledger, and how to complete it from the other nodes' copies. */
 final class LedgerCopy {
@@ -48,7 +48,7 @@ final class LedgerCopy {
     this.metadata = metadata;
     ledger = metadata.getLedgerId();
     key = DigestManager.generateMasterKey(metadata.getPassword());
-    digest = Ledgers.digest(ledger);
+    digest = LedgerClient.digest(ledger);
   }
 
   /**

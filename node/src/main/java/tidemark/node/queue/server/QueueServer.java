@@ -10,14 +10,14 @@ import org.apache.bookkeeper.net.BookieId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ProblemException;
-import tidemark.node.cluster.Coordinator;
+import tidemark.node.cluster.ZooKeeperSession;
 import tidemark.node.config.Config;
 import tidemark.node.config.ConfigException;
-import tidemark.node.config.Member;
-import tidemark.node.queue.Ledgers;
+import tidemark.node.config.NodeConfig;
+import tidemark.node.queue.LedgerClient;
 import tidemark.node.queue.QueueClient;
 import tidemark.node.queue.UnpackedLibraries;
-import tidemark.node.security.QueueTls;
+import tidemark.node.security.BookKeeperTls;
 import tidemark.node.task.Retry;
 import tidemark.node.task.Scope;
 
@@ -30,15 +30,15 @@ public final class QueueServer {
   private static final long WATCH_MILLIS = 100;
 
   private final Config config;
-  private final Member self;
-  private final Ledgers ledgers;
-  private final Coordinator coordinator;
+  private final NodeConfig self;
+  private final LedgerClient ledgers;
+  private final ZooKeeperSession zooKeeper;
 
-  public QueueServer(Config config, Member self, Ledgers ledgers) {
+  public QueueServer(Config config, NodeConfig self, LedgerClient ledgers) {
     this.config = config;
     this.self = self;
     this.ledgers = ledgers;
-    coordinator = ledgers.coordinator();
+    zooKeeper = ledgers.coordinator();
   }
 
   public void run() throws InterruptedException {
@@ -57,20 +57,23 @@ public final class QueueServer {
     checkRoom(folder);
     ServerConfiguration settings = settings(folder);
     // The registration of our last run would linger until its session expires.
-    coordinator.deletePath("/ledgers/available/" + settings.getBookieId());
-    coordinator.deletePath("/ledgers/available/readonly/" + settings.getBookieId());
-    if (!coordinator.hasPath("/ledgers/INSTANCEID")) {
+    zooKeeper.deletePath("/ledgers/available/" + settings.getBookieId());
+    zooKeeper.deletePath("/ledgers/available/readonly/" + settings.getBookieId());
+    if (!zooKeeper.hasPath("/ledgers/INSTANCEID")) {
       BookKeeperAdmin.initNewCluster(settings);
     }
     checkFolder(folder, "/ledgers/cookies/" + settings.getBookieId());
     EmbeddedBookie server = new EmbeddedBookie(scope, settings);
     UnpackedLibraries.remove();
-    Cookies.sync(folder);
+    BookieCookies.sync(folder);
     if (config.queue().copies() > 1) {
-      Repair repair = new Repair(ledgers, server.bookie(), BookieId.parse(settings.getBookieId()));
+      LedgerRepair repair =
+          new LedgerRepair(ledgers, server.bookie(), BookieId.parse(settings.getBookieId()));
       server.start();
       // A scope of its own ends first, so the storage is not closed under it.
-      scope.own(new Scope()).keep(new Retry("repairing the queues"), unused -> repair.run());
+      scope
+          .own(new Scope())
+          .spawnWithRetry(new Retry("repairing the queues"), unused -> repair.run());
     } else {
       server.start();
     }
@@ -97,28 +100,28 @@ public final class QueueServer {
 
   /** BookKeeper refuses a node that it knows, if that comes back with an empty disk. */
   private void checkFolder(Path folder, String registeredCookie) throws Exception {
-    if (coordinator.hasPath(registeredCookie) && Cookies.isUnused(folder)) {
+    if (zooKeeper.hasPath(registeredCookie) && BookieCookies.isUnused(folder)) {
       if (config.queue().copies() > 1) {
         LOG.warn("queue: this node's disk is empty; it will be filled from the others");
-      } else if (coordinator.hasPath("/ledgers/idgen")) {
+      } else if (zooKeeper.hasPath("/ledgers/idgen")) {
         throw new ProblemException(
             "the only copy of the queues is gone",
             folder + " is empty, but coordination remembers frames in it.",
             "Stop all nodes and remove their data directories. The queues are then rebuilt from"
                 + " the source, and the replica is kept.");
       }
-      coordinator.deletePath(registeredCookie);
+      zooKeeper.deletePath(registeredCookie);
     }
-    if (!coordinator.hasPath(registeredCookie)) {
-      Cookies.removeIfUnused(folder);
+    if (!zooKeeper.hasPath(registeredCookie)) {
+      BookieCookies.removeIfUnused(folder);
     }
-    Cookies.checkNotMoved(folder);
+    BookieCookies.checkNotMoved(folder);
   }
 
   private ServerConfiguration settings(Path folder) throws IOException {
     ServerConfiguration settings = new ServerConfiguration();
     settings.setMetadataServiceUri(QueueClient.metadataUri(config));
-    settings.setZkTimeout(Coordinator.PATIENT_MILLIS);
+    settings.setZkTimeout(ZooKeeperSession.PATIENT_MILLIS);
     // By default it waits a whole session's length, so a node that is back would stay unused.
     settings.setZkRetryBackoffStartMs(100).setZkRetryBackoffMaxMs(500);
     settings.setBookieId(QueueClient.bookieId(config, self));
@@ -128,7 +131,7 @@ public final class QueueServer {
         .setAllowLoopback(true);
     // With any name here it listens on the advertised address; with none, on every address.
     settings.setListeningInterface("default");
-    QueueTls.secure(settings);
+    BookKeeperTls.secure(settings);
     settings.setServerNumIOThreads(2).setNumAddWorkerThreads(0).setNumReadWorkerThreads(2);
     settings.setNumHighPriorityWorkerThreads(2);
 

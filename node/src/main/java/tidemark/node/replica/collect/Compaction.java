@@ -158,7 +158,7 @@ final class Compaction {
     } finally {
       session.execute(
           "RESET statement_timeout; RESET seq_page_cost; SELECT pg_advisory_unlock_all(); "
-              + Collector.PATIENCE);
+              + OldVersionCollector.PATIENCE);
     }
   }
 

@@ -11,13 +11,14 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
-import tidemark.node.replica.layout.Layout;
-import tidemark.node.replica.revision.Revisions;
+import tidemark.node.replica.layout.TableLayout;
+import tidemark.node.replica.revision.CatalogVersions;
 
 /**
  * A snapshot of a copy in which its rows can be read as they were at a given LSN. That takes a
  * moment when the copy has published the LSN and not yet collected past it. On one server that
- * moment is over within a second, so a lock asks the {@link Collector} to stay back meanwhile.
+ * moment is over within a second, so a lock asks the {@link OldVersionCollector} to stay back
+ * meanwhile.
  */
 public final class PastSnapshot {
   /** "tm past" in ASCII. */
@@ -81,25 +82,27 @@ public final class PastSnapshot {
       throw new SQLException("it no longer has its rows as they were at " + lsn, "40001");
     }
     String name = holder.text("SELECT pg_export_snapshot()");
-    Revisions revisions = new Revisions(holder);
-    Revisions.Entry then = revisions.at(lsn);
-    Set<Integer> overtaken = new HashSet<>(revisions.touchedSince(then));
-    for (Revisions.Entry later : List.of(revisions.at(window.consistent()), revisions.latest())) {
+    CatalogVersions catalogVersions = new CatalogVersions(holder);
+    CatalogVersions.Entry then = catalogVersions.at(lsn);
+    Set<Integer> overtaken = new HashSet<>(catalogVersions.touchedSince(then));
+    for (CatalogVersions.Entry later :
+        List.of(catalogVersions.at(window.consistent()), catalogVersions.latest())) {
       Sets.symmetricDifference(
               Set.copyOf(then.catalog().parents()), Set.copyOf(later.catalog().parents()))
           .forEach(parent -> overtaken.add(parent.id()));
     }
-    return new Taken(Sql.beginIn(name), revisions.readableAt(lsn), overtaken, window.consistent());
+    return new Taken(
+        Sql.beginIn(name), catalogVersions.readableAt(lsn), overtaken, window.consistent());
   }
 
   /** The relations that hold the versions of a table's rows. */
   public static List<String> relations(Table table) {
-    return List.of(new Layout(table).current(), new Layout(table).undo());
+    return List.of(new TableLayout(table).current(), new TableLayout(table).undo());
   }
 
   /** A select list on those that gives these columns as the table's view does. */
   public static String columns(Table table, List<String> names) {
-    return new Layout(table).shown(names);
+    return new TableLayout(table).shown(names);
   }
 
   /** The condition that picks the versions that were current at the LSN. */

@@ -10,30 +10,30 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import tidemark.core.log.Format;
 import tidemark.core.log.Lsn;
+import tidemark.core.log.VersionedFormat;
 import tidemark.core.routing.PartitionHash;
-import tidemark.core.routing.Plan;
+import tidemark.core.routing.RoutingPlan;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.config.Site;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
-import tidemark.node.replica.layout.Difference;
-import tidemark.node.replica.layout.Layout;
-import tidemark.node.replica.revision.Retirement;
+import tidemark.node.replica.layout.CatalogDiff;
+import tidemark.node.replica.layout.TableLayout;
+import tidemark.node.replica.revision.RetiredObjects;
 import tidemark.node.replica.revision.ReversibleScript;
 import tidemark.node.replica.view.ReaderSchema;
+import tidemark.node.replica.view.ReaderViews;
 import tidemark.node.replica.view.ShardView;
 import tidemark.node.replica.view.TableView;
-import tidemark.node.replica.view.Views;
 
 /**
  * The SQL that makes an empty database a head. It holds no rows, so it can be made again at will.
  */
 public record HeadLayout(
-    Site site, Plan plan, String replicator, long queues, Duration evictAfter) {
+    Site site, RoutingPlan plan, String replicator, long queues, Duration evictAfter) {
 
   public String install() {
     String servers =
@@ -54,7 +54,7 @@ public record HeadLayout(
             "head.sql",
             Map.of(
                 "format",
-                Integer.toString(Format.LAYOUT.written()),
+                Integer.toString(VersionedFormat.LAYOUT.written()),
                 "replicator",
                 Sql.literal(replicator),
                 "queues",
@@ -79,29 +79,29 @@ public record HeadLayout(
   /**
    * Takes the head's tables from one catalog to another. They hold no rows, so they are made anew.
    */
-  void follow(Session session, Difference difference, Lsn since) throws SQLException {
-    Views views = new Views(difference);
+  void follow(Session session, CatalogDiff diff, Lsn since) throws SQLException {
+    ReaderViews views = new ReaderViews(diff);
     views.vacate(session);
-    session.execute(steps(difference, views, since).forward());
+    session.execute(steps(diff, views, since).forward());
     views.reattachDependents(session);
-    Retirement.sweep(session, Catalog.EMPTY, Lsn.MAX, Integer.MAX_VALUE);
+    RetiredObjects.sweep(session, Catalog.EMPTY, Lsn.MAX, Integer.MAX_VALUE);
   }
 
-  public ReversibleScript steps(Difference difference, Views views, Lsn since) {
-    Retirement retirement = new Retirement(since, 0);
+  public ReversibleScript steps(CatalogDiff diff, ReaderViews views, Lsn since) {
+    RetiredObjects retired = new RetiredObjects(since, 0);
     ReversibleScript steps = new ReversibleScript();
-    Set<Integer> changed = difference.tables();
-    for (Table table : difference.before().tables()) {
+    Set<Integer> changed = diff.tables();
+    for (Table table : diff.before().tables()) {
       if (changed.contains(table.id())) {
         remotes(table).forEach(remote -> steps.add(new TableView(table).dropPortion(remote), ""));
         // Views that are changed in place rest on them until then.
-        retirement.retire("TABLE", table.id(), objects(new Layout(table)), steps);
+        retired.retire("TABLE", table.id(), objects(new TableLayout(table)), steps);
       }
     }
-    retirement.changeTypes(difference, steps);
-    for (Table table : difference.after().tables()) {
+    retired.changeTypes(diff, steps);
+    for (Table table : diff.after().tables()) {
       if (changed.contains(table.id())) {
-        Layout layout = new Layout(table);
+        TableLayout layout = new TableLayout(table);
         steps.add(table(layout), "");
         String guards = views.portionReadable(table.id(), since, guard()) + guard();
         remotes(table)
@@ -112,7 +112,7 @@ public record HeadLayout(
     return steps;
   }
 
-  private List<String> objects(Layout layout) {
+  private List<String> objects(TableLayout layout) {
     return Stream.concat(Stream.of("versions"), remotes(layout.table()).stream())
         .distinct()
         .map(layout::object)
@@ -133,7 +133,7 @@ public record HeadLayout(
   /**
    * A sliced table is partitioned by the hash that routed its rows, so a key leads to one shard.
    */
-  private String table(Layout layout) {
+  private String table(TableLayout layout) {
     Table table = layout.table();
     List<Integer> slices = plan.slicesOf(table);
     String columns = "(" + new ShardView(table).columnDefinitions() + ")";
@@ -171,7 +171,7 @@ public record HeadLayout(
     return Sql.load(HeadLayout.class, "shard-guard.sql");
   }
 
-  private String remote(Layout layout, int channel) {
+  private String remote(TableLayout layout, int channel) {
     return " SERVER %s OPTIONS (schema_name 'tidemark_data', table_name '%s')"
         .formatted(
             ForeignServer.nameOf(channel % site.shards()), new ShardView(layout.table()).name());

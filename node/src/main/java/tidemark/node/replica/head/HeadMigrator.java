@@ -11,11 +11,11 @@ import tidemark.core.revision.CatalogSteps;
 import tidemark.core.schema.Catalog;
 import tidemark.node.Json;
 import tidemark.node.postgres.Session;
-import tidemark.node.replica.layout.Difference;
+import tidemark.node.replica.layout.CatalogDiff;
 import tidemark.node.replica.quarantine.ContainedChange;
 import tidemark.node.replica.quarantine.QuarantineTable;
+import tidemark.node.replica.revision.CatalogVersions;
 import tidemark.node.replica.revision.LockBudget;
-import tidemark.node.replica.revision.Revisions;
 
 /**
  * Takes a head to a catalog, in the caller's transaction, and quarantines the relations that the
@@ -37,7 +37,7 @@ final class HeadMigrator {
   private final Session session;
   private final HeadLayout layout;
   private final QuarantineTable quarantine;
-  private Difference attempted = new Difference(Catalog.EMPTY, Catalog.EMPTY, Set.of());
+  private CatalogDiff attempted = new CatalogDiff(Catalog.EMPTY, Catalog.EMPTY, Set.of());
 
   HeadMigrator(Session session, HeadLayout layout) {
     this.session = session;
@@ -46,7 +46,7 @@ final class HeadMigrator {
   }
 
   /** What the latest statements were about, and so whose readers may have been in their way. */
-  Difference attempted() {
+  CatalogDiff attempted() {
     return attempted;
   }
 
@@ -56,13 +56,13 @@ final class HeadMigrator {
    * @param goal at least {@link Reached#ALL_BUT_LAST_STEP}
    * @param retry whether to try the quarantined relations again
    */
-  Reached follow(Revisions.Entry revision, Reached goal, boolean retry) throws SQLException {
+  Reached follow(CatalogVersions.Entry revision, Reached goal, boolean retry) throws SQLException {
     Optional<Stored> older = storedUpTo(revision.since());
     if (older.isEmpty()) {
       if (retry) {
         // A site that waits for the quarantined relations stays below the catalog that has them.
         Stored later = storedUpTo(Lsn.MAX).orElseThrow();
-        follow(new Revisions.Entry(0, later.since(), later.source()), Reached.ALL, true);
+        follow(new CatalogVersions.Entry(0, later.since(), later.source()), Reached.ALL, true);
       }
       return Reached.ALL;
     }
@@ -118,11 +118,11 @@ final class HeadMigrator {
   private ReducedCatalog make(Catalog held, ReducedCatalog wanted, Lsn since) throws SQLException {
     ContainedChange.Ddl ddl =
         target -> {
-          attempted = new Difference(held, target.held(), Set.of());
+          attempted = new CatalogDiff(held, target.held(), Set.of());
           layout.follow(session, attempted, since);
         };
     return new ContainedChange(session, ddl)
-        .make(wanted, held, () -> new Difference(held, wanted.held(), Set.of()).views());
+        .make(wanted, held, () -> new CatalogDiff(held, wanted.held(), Set.of()).views());
   }
 
   private Optional<Stored> storedUpTo(Lsn lsn) throws SQLException {

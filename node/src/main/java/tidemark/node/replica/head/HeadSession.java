@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.quarantine.ExponentialBackoff;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.node.config.Copy;
@@ -17,15 +17,15 @@ import tidemark.node.config.DatabaseUri;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
-import tidemark.node.replica.Fitness;
 import tidemark.node.replica.Installation;
-import tidemark.node.replica.Promoted;
+import tidemark.node.replica.PromotedCheck;
+import tidemark.node.replica.ReplicaSuitability;
 import tidemark.node.replica.SiteLocaleCheck;
 import tidemark.node.replica.head.HeadMigrator.Reached;
 import tidemark.node.replica.quarantine.QuarantineTable;
-import tidemark.node.replica.revision.Barriers;
-import tidemark.node.replica.revision.Eviction;
-import tidemark.node.replica.revision.Revisions;
+import tidemark.node.replica.revision.CatalogVersions;
+import tidemark.node.replica.revision.ReaderEviction;
+import tidemark.node.replica.revision.SchemaChangeBarriers;
 import tidemark.node.task.Scope;
 
 /** The gate's connection to one head. */
@@ -36,7 +36,7 @@ public final class HeadSession {
   private final Session session;
   private final HeadLayout layout;
   private final Duration silence;
-  private final Eviction eviction;
+  private final ReaderEviction eviction;
 
   /** For each extent, the latest catalog that the head is known to have got that far with. */
   private final Map<Reached, Lsn> reached = new EnumMap<>(Reached.class);
@@ -52,7 +52,7 @@ public final class HeadSession {
   /** Connects, and installs the head if its database is empty. */
   public HeadSession(Scope scope, DatabaseUri uri, HeadLayout layout) throws SQLException {
     this.layout = layout;
-    eviction = new Eviction(new Database("head", uri), layout.evictAfter());
+    eviction = new ReaderEviction(new Database("head", uri), layout.evictAfter());
     silence = layout.site().heads().size() > 1 ? SILENCE_WITH_A_SPARE : SILENCE;
     Map<String, String> timeouts =
         Map.of(
@@ -63,12 +63,13 @@ public final class HeadSession {
         "SET client_min_messages = error; BEGIN;"
             // Any reader can hold this lock, so a head that has readers does without.
             + " SELECT pg_advisory_xact_lock(hashtext('tidemark head')) WHERE to_regclass('tidemark_data.head') IS NULL");
-    if (!session.has("tidemark_data.head") && new Fitness(session).contents().isEmpty()) {
+    if (!session.has("tidemark_data.head")
+        && new ReplicaSuitability(session).contents().isEmpty()) {
       new SiteLocaleCheck(layout.site()).admit(uri, session);
-      session.impatient(SILENCE).execute(layout.install());
+      session.withNetworkTimeout(SILENCE).execute(layout.install());
     }
-    session.impatient(silence).execute("COMMIT");
-    Promoted.refuse(session, uri, false);
+    session.withNetworkTimeout(silence).execute("COMMIT");
+    PromotedCheck.refuse(session, uri, false);
     // A gate that is lost in the middle of a transaction must not keep its successor waiting.
     session.execute("SET idle_in_transaction_session_timeout = " + silence.toMillis());
     if (!session.has("tidemark_data.head")
@@ -88,10 +89,10 @@ public final class HeadSession {
   }
 
   /** Begins a turn as the active head, not yet serving. It shuts out the gates of earlier turns. */
-  public Moment activate(long epoch) throws SQLException {
+  public TimedLsn activate(long epoch) throws SQLException {
     keeper = epoch;
     session.execute("BEGIN");
-    Moment consistent =
+    TimedLsn consistent =
         update(
             "UPDATE tidemark.consistent SET epoch = ?, keeper = ? WHERE keeper < ?",
             epoch,
@@ -107,7 +108,7 @@ public final class HeadSession {
    * Takes a turn over from earlier gates without a break for its readers. It is possible if the
    * head has served in that turn, and has not been restarted since.
    */
-  public Optional<Moment> resume(long turn, long epoch) throws SQLException {
+  public Optional<TimedLsn> resume(long turn, long epoch) throws SQLException {
     keeper = epoch;
     return session.first(
         "UPDATE tidemark.consistent SET keeper = ? WHERE keeper < ? AND epoch = ? AND epoch > 0"
@@ -124,7 +125,7 @@ public final class HeadSession {
    * its LSN is published. Returns false if it has to be called again, because readers were in the
    * way or the change is large.
    */
-  public boolean follow(Revisions.Entry revision) throws SQLException {
+  public boolean follow(CatalogVersions.Entry revision) throws SQLException {
     return followAndPublish(revision, Optional.empty());
   }
 
@@ -133,13 +134,13 @@ public final class HeadSession {
    * name goes before its LSN has come. It does not if the head has a table in quarantine, for which
    * its site may have to wait.
    */
-  public boolean followAndPublish(Revisions.Entry revision, Optional<Moment> next)
+  public boolean followAndPublish(CatalogVersions.Entry revision, Optional<TimedLsn> next)
       throws SQLException {
     return advance(revision, Reached.ALL, next);
   }
 
   /** Makes as much of a large change as will not fit into the transaction that publishes it. */
-  public boolean prepareAllButLastStep(Revisions.Entry revision) throws SQLException {
+  public boolean prepareAllButLastStep(CatalogVersions.Entry revision) throws SQLException {
     return advance(revision, Reached.ALL_BUT_LAST_STEP, Optional.empty());
   }
 
@@ -147,11 +148,11 @@ public final class HeadSession {
    * The same, but the tables that the catalog drops keep their names. For as long as its LSN may
    * not be published they still exist, and a head must not deny them.
    */
-  public boolean prepare(Revisions.Entry revision) throws SQLException {
+  public boolean prepare(CatalogVersions.Entry revision) throws SQLException {
     return advance(revision, Reached.ALL_BUT_DROPS, Optional.empty());
   }
 
-  private boolean advance(Revisions.Entry revision, Reached goal, Optional<Moment> next)
+  private boolean advance(CatalogVersions.Entry revision, Reached goal, Optional<TimedLsn> next)
       throws SQLException {
     boolean retry = !quarantined.isEmpty() && retries.isDue(System.nanoTime());
     if (has(revision, goal) && !retry) {
@@ -170,9 +171,10 @@ public final class HeadSession {
     }
   }
 
-  private void migrate(Revisions.Entry revision, Reached goal, boolean retry, Optional<Moment> next)
+  private void migrate(
+      CatalogVersions.Entry revision, Reached goal, boolean retry, Optional<TimedLsn> next)
       throws SQLException {
-    session.impatient(SILENCE).execute("BEGIN; " + Eviction.SHORT_SPELL);
+    session.withNetworkTimeout(SILENCE).execute("BEGIN; " + ReaderEviction.SHORT_SPELL);
     HeadMigrator migrator = new HeadMigrator(session, layout);
     Scope evicting = eviction.clearWayFor(session);
     Reached now;
@@ -181,13 +183,13 @@ public final class HeadSession {
       quarantined = new QuarantineTable(session).inForce();
     } catch (SQLException e) {
       if (!Database.isLockWait(e)) {
-        throw Database.isAway(e) ? e : Barriers.cannotFollow("on the head", e);
+        throw Database.isAway(e) ? e : SchemaChangeBarriers.cannotFollow("on the head", e);
       }
-      session.impatient(silence).execute("ROLLBACK");
+      session.withNetworkTimeout(silence).execute("ROLLBACK");
       eviction.blocked(session, migrator.attempted());
       return;
     }
-    session.impatient(silence);
+    session.withNetworkTimeout(silence);
     if (now == Reached.ALL && quarantined.isEmpty() && next.isPresent()) {
       publish(next.get());
     }
@@ -198,7 +200,7 @@ public final class HeadSession {
     reached.merge(now, revision.since(), Lsn::max);
   }
 
-  private boolean has(Revisions.Entry revision, Reached goal) {
+  private boolean has(CatalogVersions.Entry revision, Reached goal) {
     return Stream.of(Reached.values())
         .filter(extent -> extent.compareTo(goal) >= 0)
         .filter(reached::containsKey)
@@ -266,7 +268,7 @@ public final class HeadSession {
         ForeignServer.nameOf(shard));
   }
 
-  public Moment publish(Moment next) throws SQLException {
+  public TimedLsn publish(TimedLsn next) throws SQLException {
     return update(
         "UPDATE tidemark.consistent SET lsn = greatest(lsn, ?), micros = greatest(micros, ?) WHERE keeper = ?",
         next.lsn().bits(),
@@ -298,7 +300,7 @@ public final class HeadSession {
     return new ForeignServer(session, ForeignServer.nameOf(copy.shard().number()));
   }
 
-  private Moment update(String statement, Object... parameters) throws SQLException {
+  private TimedLsn update(String statement, Object... parameters) throws SQLException {
     return session
         .first(statement + " RETURNING lsn, micros", Session::moment, parameters)
         .orElseThrow(() -> new SQLException("another gate has taken this head over", "40001"));

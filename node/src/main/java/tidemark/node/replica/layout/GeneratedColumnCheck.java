@@ -23,7 +23,8 @@ public record GeneratedColumnCheck(Table table) {
     String create =
         "CREATE TABLE pg_temp.trial (%s)"
             .formatted(
-                Sql.list(new Layout(table).carriedDefinitions(), Layout.generated(computed)));
+                Sql.list(
+                    new TableLayout(table).carriedDefinitions(), TableLayout.generated(computed)));
     String textColumns =
         IntStream.range(0, table.columns().size())
             .filter(position -> table.columns().get(position).isKeptAsText())

@@ -5,7 +5,7 @@ import java.util.stream.Collectors;
 import tidemark.core.schema.Table;
 
 /** The SQL for a table's indexes: those of its key, and the source's others. */
-public record IndexLayout(Layout layout) {
+public record IndexLayout(TableLayout layout) {
   private static final int MOST_INDEX_COLUMNS = 32;
 
   /**

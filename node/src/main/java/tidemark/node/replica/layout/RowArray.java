@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.postgresql.util.PGBinaryObject;
 import org.postgresql.util.PGobject;
-import tidemark.core.apply.Writes;
+import tidemark.core.apply.TableWrites;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.LargeValue;
 import tidemark.core.log.Lsn;
@@ -37,7 +37,7 @@ public final class RowArray extends PGobject implements PGBinaryObject {
   }
 
   /** The versions as the table's {@code write} type; SQL's null if there are none. */
-  public static RowArray of(List<Writes.Version> versions) {
+  public static RowArray of(List<TableWrites.Version> versions) {
     RowArray array = new RowArray(versions.size());
     versions.forEach(array::add);
     return array;
@@ -51,7 +51,7 @@ public final class RowArray extends PGobject implements PGBinaryObject {
     end(start);
   }
 
-  private void add(Writes.Version version) {
+  private void add(TableWrites.Version version) {
     int start = begin();
     Tuple row = version.row();
     for (int column = 0; column < row.columns(); column++) {

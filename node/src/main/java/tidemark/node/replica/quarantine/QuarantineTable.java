@@ -7,7 +7,7 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.quarantine.StorageForm;
@@ -54,7 +54,7 @@ public record QuarantineTable(Session session) {
         row ->
             new QuarantinedRelation(
                 row.getInt(1),
-                new Moment(new Lsn(row.getLong(2)), row.getLong(3)),
+                new TimedLsn(new Lsn(row.getLong(2)), row.getLong(3)),
                 new Lsn(row.getLong(6)),
                 StorageForm.valueOf(row.getString(4)),
                 row.getString(5)));

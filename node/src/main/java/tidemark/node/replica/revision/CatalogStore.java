@@ -11,10 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidemark.core.log.Lsn;
-import tidemark.core.revision.Revision;
+import tidemark.core.revision.SchemaChange;
 import tidemark.core.schema.Catalog;
 import tidemark.node.Json;
-import tidemark.node.Notices;
+import tidemark.node.SourceMessageCodec;
 import tidemark.node.postgres.Session;
 import tidemark.node.postgres.Sql;
 
@@ -53,7 +53,7 @@ final class CatalogStore {
   }
 
   /** The entry of the first row that {@code choice}, a WHERE or ORDER BY clause, gives. */
-  Optional<Revisions.Entry> first(String choice) throws SQLException {
+  Optional<CatalogVersions.Entry> first(String choice) throws SQLException {
     Map<Long, Content> known = Map.copyOf(KNOWN.asMap());
     List<Row> chain =
         session.list(
@@ -71,14 +71,15 @@ final class CatalogStore {
     Columns start = chain.get(0).columns();
     Content content = known.containsKey(start.stamp()) ? known.get(start.stamp()) : parse(start);
     for (Row row : chain.subList(1, chain.size())) {
-      Revision revision = (Revision) Notices.CODEC.read(row.columns().revision());
-      Catalog next = revision.applyTo(content.source()).catalog();
+      SchemaChange schemaChange =
+          (SchemaChange) SourceMessageCodec.CODEC.read(row.columns().revision());
+      Catalog next = schemaChange.applyTo(content.source()).catalog();
       content = new Content(next, next);
     }
     Row last = chain.get(chain.size() - 1);
     KNOWN.put(last.columns().stamp(), content);
     return Optional.of(
-        new Revisions.Entry(last.number(), last.since(), content.held(), content.source()));
+        new CatalogVersions.Entry(last.number(), last.since(), content.held(), content.source()));
   }
 
   private static Content parse(Columns whole) {
@@ -88,19 +89,19 @@ final class CatalogStore {
   }
 
   /** For an entry that does not follow from the one before it by a revision alone. */
-  static Columns whole(Revisions.Entry entry) {
+  static Columns whole(CatalogVersions.Entry entry) {
     String catalog = Json.write(entry.catalog());
     String source = entry.source().equals(entry.catalog()) ? "" : Json.write(entry.source());
     return remember(entry, new Columns(hash(catalog + source), "", catalog, source));
   }
 
   /** For the next entries. Only the last is kept in memory: readers seldom ask for the others. */
-  List<Columns> columnsFor(List<Revisions.Addition> additions) throws SQLException {
+  List<Columns> columnsFor(List<CatalogVersions.Addition> additions) throws SQLException {
     List<Columns> all = new ArrayList<>();
     long stamp =
         session.number("SELECT stamp FROM tidemark_data.catalog ORDER BY number DESC LIMIT 1");
-    for (Revisions.Addition addition : additions) {
-      Revisions.Entry entry = addition.entry();
+    for (CatalogVersions.Addition addition : additions) {
+      CatalogVersions.Entry entry = addition.entry();
       Columns columns =
           addition.revision().isPresent() && entry.source().equals(entry.catalog())
               ? following(stamp, entry, addition.revision().get())
@@ -113,15 +114,16 @@ final class CatalogStore {
   }
 
   /** For an entry whose catalog is what the revision makes of the one with that stamp. */
-  private static Columns following(long previousStamp, Revisions.Entry entry, Revision revision) {
-    String text = Notices.CODEC.write(revision);
+  private static Columns following(
+      long previousStamp, CatalogVersions.Entry entry, SchemaChange schemaChange) {
+    String text = SourceMessageCodec.CODEC.write(schemaChange);
     long stamp = hash(previousStamp + text);
     return entry.number() % LONGEST_CHAIN == 0
         ? new Columns(stamp, "", Json.write(entry.catalog()), "")
         : new Columns(stamp, text, "", "");
   }
 
-  private static Columns remember(Revisions.Entry entry, Columns columns) {
+  private static Columns remember(CatalogVersions.Entry entry, Columns columns) {
     KNOWN.put(columns.stamp(), new Content(entry.catalog(), entry.source()));
     return columns;
   }

@@ -8,22 +8,22 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import tidemark.core.apply.Stage;
+import tidemark.core.apply.StagedChanges;
 import tidemark.core.log.Lsn;
-import tidemark.core.log.Moment;
+import tidemark.core.log.TimedLsn;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.revision.CatalogSteps;
-import tidemark.core.revision.Revision;
+import tidemark.core.revision.SchemaChange;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
-import tidemark.node.replica.layout.Difference;
+import tidemark.node.replica.layout.CatalogDiff;
 import tidemark.node.replica.quarantine.ContainedChange;
 import tidemark.node.replica.quarantine.QuarantineTable;
+import tidemark.node.replica.view.ReaderViews;
 import tidemark.node.replica.view.ShardView;
-import tidemark.node.replica.view.Views;
 import tidemark.node.task.Scope;
 
 /**
@@ -33,15 +33,15 @@ import tidemark.node.task.Scope;
 public final class CopyMigrator {
   private final Session session;
   private final boolean behindHead;
-  private final Revisions revisions;
+  private final CatalogVersions catalogVersions;
   private final QuarantineTable quarantine;
   private final ViewDeferral deferral;
-  private final Revisions.Entry before;
+  private final CatalogVersions.Entry before;
   private final List<QuarantinedRelation> quarantined;
   private final ReducedCatalog present;
 
   /** What the latest statements were about, and so whose readers may have been in their way. */
-  private Difference attempted;
+  private CatalogDiff attempted;
 
   /**
    * What is asked of the copy, whatever catalog it turns out to be able to hold.
@@ -51,7 +51,7 @@ public final class CopyMigrator {
    */
   private record Request(
       Lsn commit,
-      Revision.Outcome outcome,
+      SchemaChange.Outcome outcome,
       Map<Integer, Map<Integer, String>> fills,
       Set<Integer> released,
       boolean show,
@@ -63,19 +63,19 @@ public final class CopyMigrator {
    * @param whole the revision, if this is all of it
    * @param advanced how many tables it will have changed so far; 0 once it is finished
    */
-  private record Step(Optional<Revision> whole, int advanced) {}
+  private record Step(Optional<SchemaChange> whole, int advanced) {}
 
-  /** The caller holds {@link Revisions#EXCLUSIVELY}. */
+  /** The caller holds {@link CatalogVersions#EXCLUSIVELY}. */
   CopyMigrator(Session session, boolean behindHead) throws SQLException {
     this.session = session;
     this.behindHead = behindHead;
-    revisions = new Revisions(session);
+    catalogVersions = new CatalogVersions(session);
     quarantine = new QuarantineTable(session);
     deferral = new ViewDeferral(session, behindHead);
-    before = revisions.latest();
+    before = catalogVersions.latest();
     quarantined = quarantine.inForce();
     present = ReducedCatalog.of(before.source(), before.catalog(), quarantined);
-    attempted = new Difference(before.catalog(), before.catalog(), Set.of());
+    attempted = new CatalogDiff(before.catalog(), before.catalog(), Set.of());
   }
 
   /**
@@ -86,11 +86,11 @@ public final class CopyMigrator {
       throws SQLException {
     session.execute(
         "BEGIN; SET LOCAL lock_timeout = '100ms'; SET LOCAL client_min_messages = error; "
-            + Revisions.EXCLUSIVELY);
+            + CatalogVersions.EXCLUSIVELY);
     CopyMigrator migrator = new CopyMigrator(session, behindHead);
     Set<Integer> restorable = new HashSet<>();
-    if (migrator.revisions.unshown().isEmpty()) {
-      Revision.Outcome unchanged = new Revision.Outcome(migrator.before.source(), Set.of());
+    if (migrator.catalogVersions.unshown().isEmpty()) {
+      SchemaChange.Outcome unchanged = new SchemaChange.Outcome(migrator.before.source(), Set.of());
       Request request =
           new Request(
               migrator.before.since(),
@@ -110,20 +110,22 @@ public final class CopyMigrator {
    * For a site that no longer waits for closed tables: gives a copy the views that it has deferred,
    * if any. Readers that are in the way are ended, as for any schema change.
    */
-  public static void showDeferredViews(Session session, boolean behindHead, Eviction eviction)
+  public static void showDeferredViews(Session session, boolean behindHead, ReaderEviction eviction)
       throws SQLException {
     while (new ViewDeferral(session, behindHead).isPending()) {
       Scope evicting = eviction.clearWayFor(session);
       try (evicting) {
-        session.execute("BEGIN; SET LOCAL client_min_messages = error; " + Revisions.EXCLUSIVELY);
-        session.execute("UPDATE tidemark.consistent SET waits = false; " + Eviction.SHORT_SPELL);
+        session.execute(
+            "BEGIN; SET LOCAL client_min_messages = error; " + CatalogVersions.EXCLUSIVELY);
+        session.execute(
+            "UPDATE tidemark.consistent SET waits = false; " + ReaderEviction.SHORT_SPELL);
         CopyMigrator migrator = new CopyMigrator(session, behindHead);
         Lsn since = migrator.before.since();
-        Revision end = new Revision.End(new Moment(since, 0));
+        SchemaChange end = new SchemaChange.End(new TimedLsn(since, 0));
         migrator.follow(
             end,
             since,
-            new Revision.Outcome(migrator.before.source(), Set.of()),
+            new SchemaChange.Outcome(migrator.before.source(), Set.of()),
             new Step(Optional.of(end), 0));
         session.execute("COMMIT");
       } catch (SQLException e) {
@@ -131,12 +133,12 @@ public final class CopyMigrator {
           throw e;
         }
         session.execute("ROLLBACK");
-        eviction.blocked(session, new Difference(Catalog.EMPTY, Catalog.EMPTY, Set.of()));
+        eviction.blocked(session, new CatalogDiff(Catalog.EMPTY, Catalog.EMPTY, Set.of()));
       }
     }
   }
 
-  Difference attempted() {
+  CatalogDiff attempted() {
     return attempted;
   }
 
@@ -144,41 +146,42 @@ public final class CopyMigrator {
    * Makes the revision, or as much more of it as fits into one transaction. Returns whether it is
    * finished; if not, it is to be called again in the next.
    */
-  boolean follow(Revision revision, Lsn commit) throws SQLException {
-    int done = revisions.tablesAdvanced(commit);
-    Catalog start = (done == 0 ? before : revisions.latestFinished()).source();
-    Revision.Outcome whole = revision.applyTo(start);
+  boolean follow(SchemaChange schemaChange, Lsn commit) throws SQLException {
+    int done = catalogVersions.tablesAdvanced(commit);
+    Catalog start = (done == 0 ? before : catalogVersions.latestFinished()).source();
+    SchemaChange.Outcome whole = schemaChange.applyTo(start);
     CatalogSteps steps = new CatalogSteps(start, whole.catalog());
     List<Integer> independent = steps.independentTables(whole.emptied());
     int advanced = independent.isEmpty() ? 0 : done + LockBudget.tablesOnCopy(session);
     Set<Integer> emptied = new TreeSet<>(whole.emptied());
     independent.subList(0, done).forEach(emptied::remove);
     if (advanced >= independent.size()) {
-      Step last = new Step(done == 0 ? Optional.of(revision) : Optional.empty(), 0);
-      follow(revision, commit, new Revision.Outcome(whole.catalog(), emptied), last);
+      Step last = new Step(done == 0 ? Optional.of(schemaChange) : Optional.empty(), 0);
+      follow(schemaChange, commit, new SchemaChange.Outcome(whole.catalog(), emptied), last);
       return true;
     }
     emptied.retainAll(Set.copyOf(independent.subList(done, advanced)));
     Catalog between = steps.advancing(independent.subList(0, advanced));
     follow(
-        revision,
+        schemaChange,
         commit,
-        new Revision.Outcome(between, emptied),
+        new SchemaChange.Outcome(between, emptied),
         new Step(Optional.empty(), advanced));
     return false;
   }
 
-  private void follow(Revision revision, Lsn commit, Revision.Outcome outcome, Step step)
+  private void follow(
+      SchemaChange schemaChange, Lsn commit, SchemaChange.Outcome outcome, Step step)
       throws SQLException {
-    Set<Integer> released = released(revision, outcome);
+    Set<Integer> released = released(schemaChange, outcome);
     ReducedCatalog made =
         make(
             new Request(
                 commit,
                 outcome,
-                revision.fills(),
+                schemaChange.fills(),
                 released,
-                revision instanceof Revision.End,
+                schemaChange instanceof SchemaChange.End,
                 step));
     Set<Integer> failedAgain = made.reductions().keySet();
     quarantine.end(released.stream().filter(id -> !failedAgain.contains(id)).toList(), commit);
@@ -187,7 +190,7 @@ public final class CopyMigrator {
   }
 
   /** A table needs new rows. A parent has none, so any request for a new copy will do for it. */
-  private Set<Integer> released(Revision revision, Revision.Outcome outcome) {
+  private Set<Integer> released(SchemaChange schemaChange, SchemaChange.Outcome outcome) {
     if (quarantined.isEmpty()) {
       return Set.of();
     }
@@ -199,7 +202,7 @@ public final class CopyMigrator {
             id ->
                 tables.contains(id)
                     ? outcome.emptied().contains(id)
-                    : !relations.contains(id) || revision instanceof Revision.Close)
+                    : !relations.contains(id) || schemaChange instanceof SchemaChange.Close)
         .collect(Collectors.toSet());
   }
 
@@ -207,11 +210,11 @@ public final class CopyMigrator {
    * This goes by the source's catalog: a quarantined table keeps its deferred changes, since other
    * shards may wait for the rows that they hand over.
    */
-  private void discardDeferredChanges(Revision.Outcome outcome) throws SQLException {
+  private void discardDeferredChanges(SchemaChange.Outcome outcome) throws SQLException {
     long[] streams =
         before.source().closed().keySet().stream()
             .filter(id -> outcome.emptied().contains(id) || outcome.catalog().table(id).isEmpty())
-            .mapToLong(Stage::deferredStream)
+            .mapToLong(StagedChanges::deferredStream)
             .toArray();
     if (streams.length > 0) {
       session.call("DELETE FROM tidemark_data.stage WHERE stream = ANY (?)", streams);
@@ -221,17 +224,17 @@ public final class CopyMigrator {
   private ReducedCatalog make(Request request) throws SQLException {
     ReducedCatalog wanted =
         present.restoring(request.released()).following(request.outcome().catalog());
-    Optional<Difference> unshown = request.show() ? revisions.unshown() : Optional.empty();
+    Optional<CatalogDiff> unshown = request.show() ? catalogVersions.unshown() : Optional.empty();
     return new ContainedChange(session, target -> migrate(request, target))
         .make(wanted, before.catalog(), () -> suspects(request, wanted, unshown));
   }
 
   private Set<Integer> suspects(
-      Request request, ReducedCatalog wanted, Optional<Difference> unshown) {
+      Request request, ReducedCatalog wanted, Optional<CatalogDiff> unshown) {
     Set<Integer> suspects = new HashSet<>(request.released());
     suspects.addAll(
-        new Difference(before.catalog(), wanted.held(), request.outcome().emptied()).views());
-    unshown.ifPresent(difference -> suspects.addAll(difference.views()));
+        new CatalogDiff(before.catalog(), wanted.held(), request.outcome().emptied()).views());
+    unshown.ifPresent(diff -> suspects.addAll(diff.views()));
     return suspects;
   }
 
@@ -239,30 +242,31 @@ public final class CopyMigrator {
     Lsn commit = request.commit();
     long number = before.number() + 1;
     Catalog held = target.held();
-    Migration migration = new Migration(session, behindHead, new Retirement(commit, number));
+    StorageMigration migration =
+        new StorageMigration(session, behindHead, new RetiredObjects(commit, number));
     // As closed, so that a released table gets new storage, which refuses older snapshots.
-    Difference difference =
+    CatalogDiff diff =
         migration.plan(
             ReducedCatalog.close(before.catalog(), request.released()),
-            new Revision.Outcome(held, emptied(request, target, held)));
-    boolean freesName = !behindHead && Views.holdsNameOfNewType(session, difference);
+            new SchemaChange.Outcome(held, emptied(request, target, held)));
+    boolean freesName = !behindHead && ReaderViews.holdsNameOfNewType(session, diff);
     boolean defers = !freesName && request.step().advanced() == 0 && deferral.isPossible();
     if (defers) {
-      deferral.beginOrContinue(difference, commit);
+      deferral.beginOrContinue(diff, commit);
     } else {
       deferral.end(present, commit);
     }
     if (freesName) {
       show(commit);
     }
-    attempted = difference;
+    attempted = diff;
     if (behindHead) {
       session.execute(ShardView.retireStandIns(present, target, commit));
     }
     String revert =
         defers
-            ? migration.runUnderViews(difference, request.fills())
-            : migration.run(difference, revisions.shown().catalog(), request.fills());
+            ? migration.runUnderViews(diff, request.fills())
+            : migration.run(diff, catalogVersions.shown().catalog(), request.fills());
     if (behindHead) {
       session.execute(ShardView.createStandIns(present, target));
     }
@@ -271,10 +275,11 @@ public final class CopyMigrator {
         || !revert.isEmpty()
         || !held.equals(before.catalog())
         || !target.source().equals(before.source())) {
-      Revisions.Entry entry = new Revisions.Entry(number, commit, held, target.source());
-      revisions.add(
+      CatalogVersions.Entry entry =
+          new CatalogVersions.Entry(number, commit, held, target.source());
+      catalogVersions.add(
           List.of(
-              new Revisions.Addition(entry, step.whole(), step.advanced(), revert, difference)));
+              new CatalogVersions.Addition(entry, step.whole(), step.advanced(), revert, diff)));
     }
     if (request.show() && (!defers || target.source().closed().isEmpty())) {
       if (defers) {
@@ -302,11 +307,11 @@ public final class CopyMigrator {
   }
 
   private void show(Lsn commit) throws SQLException {
-    Optional<Difference> unshown = revisions.unshown();
+    Optional<CatalogDiff> unshown = catalogVersions.unshown();
     if (unshown.isPresent()) {
       attempted = unshown.get();
-      new Migration(session, behindHead, new Retirement(commit, 0)).show(unshown.get());
-      revisions.markShown();
+      new StorageMigration(session, behindHead, new RetiredObjects(commit, 0)).show(unshown.get());
+      catalogVersions.markShown();
     }
   }
 }

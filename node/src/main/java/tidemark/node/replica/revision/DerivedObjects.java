@@ -9,9 +9,9 @@ import java.util.Set;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Session;
-import tidemark.node.replica.layout.Difference;
-import tidemark.node.replica.layout.Indexes;
-import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.layout.CatalogDiff;
+import tidemark.node.replica.layout.SecondaryIndexes;
+import tidemark.node.replica.layout.TableLayout;
 
 /**
  * The functions and indexes that changed tables lack. They follow from a table's definition alone,
@@ -22,17 +22,17 @@ final class DerivedObjects {
   private final Set<Integer> lackingIndexes = new HashSet<>();
 
   /** For a change that has dropped the routines of the changed tables. */
-  void addRoutines(Difference difference) {
-    lackingRoutines.addAll(difference.tables());
+  void addRoutines(CatalogDiff diff) {
+    lackingRoutines.addAll(diff.tables());
   }
 
   /** The same, and the indexes that the change brings. */
-  void add(Difference difference) {
-    addRoutines(difference);
-    Map<Integer, Table> before = difference.before().tablesById();
-    for (Table table : difference.after().tables()) {
+  void add(CatalogDiff diff) {
+    addRoutines(diff);
+    Map<Integer, Table> before = diff.before().tablesById();
+    for (Table table : diff.after().tables()) {
       if (!table.indexes().isEmpty()
-          && (difference.renewed().contains(table.id())
+          && (diff.renewed().contains(table.id())
               || !before.containsKey(table.id())
               || !before.get(table.id()).indexes().equals(table.indexes()))) {
         lackingIndexes.add(table.id());
@@ -45,11 +45,12 @@ final class DerivedObjects {
     List<String> routines = new ArrayList<>();
     for (Table table : catalog.tables()) {
       if (lackingRoutines.contains(table.id())) {
-        Layout layout = new Layout(table);
-        routines.add(layout.routines().create(Retirement.parkedIn(session, layout)));
+        TableLayout layout = new TableLayout(table);
+        routines.add(layout.routines().create(RetiredObjects.parkedIn(session, layout)));
       }
-      if (lackingIndexes.contains(table.id()) && Migration.isSmall(session, new Layout(table))) {
-        new Indexes(session, table).createMissing();
+      if (lackingIndexes.contains(table.id())
+          && StorageMigration.isSmall(session, new TableLayout(table))) {
+        new SecondaryIndexes(session, table).createMissing();
       }
     }
     if (!routines.isEmpty()) {

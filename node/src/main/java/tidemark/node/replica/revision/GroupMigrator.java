@@ -9,15 +9,15 @@ import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.core.apply.Stage;
+import tidemark.core.apply.StagedChanges;
 import tidemark.core.log.Lsn;
-import tidemark.core.revision.Revision;
 import tidemark.core.revision.RevisionGroup;
+import tidemark.core.revision.SchemaChange;
 import tidemark.core.schema.Catalog;
-import tidemark.node.Notices;
+import tidemark.node.SourceMessageCodec;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
-import tidemark.node.replica.layout.Difference;
+import tidemark.node.replica.layout.CatalogDiff;
 import tidemark.node.replica.quarantine.QuarantineTable;
 
 /**
@@ -38,31 +38,32 @@ final class GroupMigrator {
 
   private final Session session;
   private final boolean behindHead;
-  private final Revisions revisions;
-  private Revisions.Entry latest;
+  private final CatalogVersions catalogVersions;
+  private CatalogVersions.Entry latest;
 
-  /** The caller holds {@link Revisions#EXCLUSIVELY}. */
+  /** The caller holds {@link CatalogVersions#EXCLUSIVELY}. */
   GroupMigrator(Session session, boolean behindHead) throws SQLException {
     this.session = session;
     this.behindHead = behindHead;
-    revisions = new Revisions(session);
-    latest = revisions.latest();
+    catalogVersions = new CatalogVersions(session);
+    latest = catalogVersions.latest();
   }
 
   /** The first revisions of the run that can be made together. There may be none. */
-  List<RevisionGroup.Member> groupFrom(List<Stage.Barrier> run) throws SQLException {
+  List<RevisionGroup.Member> groupFrom(List<StagedChanges.Barrier> run) throws SQLException {
     ViewDeferral deferral = new ViewDeferral(session, behindHead);
     if (!latest.catalog().equals(latest.source())
         || deferral.isPending()
         || !new QuarantineTable(session).inForce().isEmpty()
-        || revisions.tablesAdvanced(run.get(0).commit()) > 0) {
+        || catalogVersions.tablesAdvanced(run.get(0).commit()) > 0) {
       return List.of();
     }
     RevisionGroup group =
         new RevisionGroup(
             latest.source(), Math.min(MOST_CHANGES, LockBudget.tablesOnCopy(session)));
-    for (Stage.Barrier barrier : run) {
-      if (!group.offer((Revision) Notices.CODEC.read(barrier.revision()), barrier.commit())) {
+    for (StagedChanges.Barrier barrier : run) {
+      if (!group.offer(
+          (SchemaChange) SourceMessageCodec.CODEC.read(barrier.revision()), barrier.commit())) {
         break;
       }
     }
@@ -80,7 +81,7 @@ final class GroupMigrator {
   /** How many of the members belong to transactions that end among them. */
   private static int throughLastEnd(List<RevisionGroup.Member> members) {
     int ended = members.size();
-    while (ended > 0 && !(members.get(ended - 1).revision() instanceof Revision.End)) {
+    while (ended > 0 && !(members.get(ended - 1).revision() instanceof SchemaChange.End)) {
       ended--;
     }
     return ended;
@@ -107,49 +108,49 @@ final class GroupMigrator {
       session.execute("ROLLBACK TO together; RELEASE together");
       return false;
     }
-    session.execute("RELEASE together; " + Eviction.SHORT_SPELL);
+    session.execute("RELEASE together; " + ReaderEviction.SHORT_SPELL);
     return true;
   }
 
   private void changeStorage(List<RevisionGroup.Member> members) throws SQLException {
-    Catalog shown = revisions.shown().catalog();
+    Catalog shown = catalogVersions.shown().catalog();
     Catalog last = members.get(members.size() - 1).outcome().catalog();
     // Readers' locks are taken first, so that it waits for no reader while others wait for it.
     Set<Integer> suspended =
-        new HashSet<>(new Difference(latest.catalog(), last, Set.of()).views());
+        new HashSet<>(new CatalogDiff(latest.catalog(), last, Set.of()).views());
     migration(members.get(0).commit(), 0).suspendViews(shown, suspended);
     DerivedObjects derived = new DerivedObjects();
-    List<Revisions.Addition> additions = new ArrayList<>();
+    List<CatalogVersions.Addition> additions = new ArrayList<>();
     for (RevisionGroup.Member member : members) {
       Catalog after = member.outcome().catalog();
       if (member.outcome().emptied().isEmpty() && after.equals(latest.catalog())) {
         continue;
       }
-      Migration migration = migration(member.commit(), latest.number() + 1);
-      Difference difference = migration.plan(latest.catalog(), member.outcome());
-      migration.suspendViews(shown, Sets.difference(difference.views(), suspended));
-      suspended.addAll(difference.views());
-      String revert = migration.changeStorage(difference, member.revision().fills());
-      derived.add(difference);
+      StorageMigration migration = migration(member.commit(), latest.number() + 1);
+      CatalogDiff diff = migration.plan(latest.catalog(), member.outcome());
+      migration.suspendViews(shown, Sets.difference(diff.views(), suspended));
+      suspended.addAll(diff.views());
+      String revert = migration.changeStorage(diff, member.revision().fills());
+      derived.add(diff);
       if (!revert.isEmpty() || !after.equals(latest.catalog())) {
-        latest = new Revisions.Entry(latest.number() + 1, member.commit(), after);
+        latest = new CatalogVersions.Entry(latest.number() + 1, member.commit(), after);
         additions.add(
-            new Revisions.Addition(latest, Optional.of(member.revision()), 0, revert, difference));
+            new CatalogVersions.Addition(latest, Optional.of(member.revision()), 0, revert, diff));
       }
     }
     derived.create(session, last);
-    revisions.add(additions);
+    catalogVersions.add(additions);
   }
 
   private void show(Lsn commit) throws SQLException {
-    Optional<Difference> unshown = revisions.unshown();
+    Optional<CatalogDiff> unshown = catalogVersions.unshown();
     if (unshown.isPresent()) {
-      migration(commit, 0).show(unshown.get(), revisions.lastUnshownChanges());
-      revisions.markShown();
+      migration(commit, 0).show(unshown.get(), catalogVersions.lastUnshownChanges());
+      catalogVersions.markShown();
     }
   }
 
-  private Migration migration(Lsn commit, long number) {
-    return new Migration(session, behindHead, new Retirement(commit, number));
+  private StorageMigration migration(Lsn commit, long number) {
+    return new StorageMigration(session, behindHead, new RetiredObjects(commit, number));
   }
 }

@@ -10,9 +10,9 @@ import java.util.Set;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.Session;
+import tidemark.node.replica.CopyNotBuiltException;
 import tidemark.node.replica.Replica;
-import tidemark.node.replica.UnbuiltException;
-import tidemark.node.replica.layout.Indexes;
+import tidemark.node.replica.layout.SecondaryIndexes;
 import tidemark.node.task.Scope;
 
 /**
@@ -23,7 +23,7 @@ public final class IndexBuilder {
   private static final long RETRY_MILLIS = 2000;
 
   private final Session session;
-  private final Revisions revisions;
+  private final CatalogVersions catalogVersions;
 
   /** The ids of the tables whose indexes may differ from their definitions. */
   private final Set<Integer> due = new LinkedHashSet<>();
@@ -32,10 +32,10 @@ public final class IndexBuilder {
   private Map<Integer, Table> tables = Map.of();
   private Set<String> seenIndexes = Set.of();
 
-  public IndexBuilder(Scope scope, Replica replica) throws SQLException, UnbuiltException {
+  public IndexBuilder(Scope scope, Replica replica) throws SQLException, CopyNotBuiltException {
     session = replica.open(scope, "index");
     session.execute("SET maintenance_work_mem = '256MB'; SET client_min_messages = error");
-    revisions = new Revisions(session);
+    catalogVersions = new CatalogVersions(session);
   }
 
   public void run() throws SQLException, InterruptedException {
@@ -56,7 +56,7 @@ public final class IndexBuilder {
   /** It holds no lock, so a barrier may change or drop the table at any point. */
   private boolean reconcile(Table table) throws SQLException {
     try {
-      return new Indexes(session, table).reconcile(() -> isCurrent(table));
+      return new SecondaryIndexes(session, table).reconcile(() -> isCurrent(table));
     } catch (SQLException e) {
       if (Database.isAway(e) || isCurrent(table)) {
         throw e;
@@ -71,7 +71,7 @@ public final class IndexBuilder {
   }
 
   private void followCatalog() throws SQLException {
-    Optional<Revisions.Entry> latest = revisions.latestAfter(seenRevision);
+    Optional<CatalogVersions.Entry> latest = catalogVersions.latestAfter(seenRevision);
     if (latest.isEmpty()) {
       return;
     }
@@ -82,7 +82,7 @@ public final class IndexBuilder {
     }
     // An index that was created and dropped between two looks leaves its table as it was.
     // It has to go all the same: its expression may fail on the rows that follow.
-    Map<String, Integer> indexes = Indexes.tablesByIndexName(session);
+    Map<String, Integer> indexes = SecondaryIndexes.tablesByIndexName(session);
     due.addAll(Maps.filterKeys(indexes, name -> !seenIndexes.contains(name)).values());
     seenIndexes = indexes.keySet();
     tables = latest.get().catalog().tablesById();

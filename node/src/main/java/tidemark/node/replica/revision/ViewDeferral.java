@@ -12,9 +12,9 @@ import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Session;
-import tidemark.node.replica.layout.Difference;
+import tidemark.node.replica.layout.CatalogDiff;
+import tidemark.node.replica.view.ReaderViews;
 import tidemark.node.replica.view.ShardView;
-import tidemark.node.replica.view.Views;
 
 /**
  * Keeps a site that waits for closed tables readable, by leaving its views as they are.
@@ -26,7 +26,7 @@ import tidemark.node.replica.view.Views;
  * deferral, and {@code publish.sql} refuses a gate that does not wait.
  *
  * <p>Whether a transaction closes a table is known only at its end, so every one begins deferred.
- * All methods run in the caller's transaction, which holds {@link Revisions#EXCLUSIVELY}.
+ * All methods run in the caller's transaction, which holds {@link CatalogVersions#EXCLUSIVELY}.
  */
 final class ViewDeferral {
   /** Making a view again takes far fewer locks than changing a table. */
@@ -34,12 +34,12 @@ final class ViewDeferral {
 
   private final Session session;
   private final boolean behindHead;
-  private final Revisions revisions;
+  private final CatalogVersions catalogVersions;
 
   ViewDeferral(Session session, boolean behindHead) {
     this.session = session;
     this.behindHead = behindHead;
-    revisions = new Revisions(session);
+    catalogVersions = new CatalogVersions(session);
   }
 
   boolean siteWaits() throws SQLException {
@@ -70,24 +70,22 @@ final class ViewDeferral {
    * Comes before a change of the storage that leaves the views alone. PostgreSQL changes no type of
    * a column that a view uses, so the views of such a table have to refuse all the same.
    */
-  void beginOrContinue(Difference difference, Lsn commit) throws SQLException {
+  void beginOrContinue(CatalogDiff diff, Lsn commit) throws SQLException {
     session.execute("INSERT INTO tidemark_data.view_deferral VALUES (true) ON CONFLICT DO NOTHING");
-    Set<Integer> retyped = retypedInPlace(difference);
+    Set<Integer> retyped = retypedInPlace(diff);
     if (!retyped.isEmpty()) {
-      Catalog shown = revisions.shown().catalog();
-      Set<Integer> views = new Difference(shown, shown, retyped).views();
+      Catalog shown = catalogVersions.shown().catalog();
+      Set<Integer> views = new CatalogDiff(shown, shown, retyped).views();
       refuseReaders(shown, behindHead ? retyped : views, commit);
     }
   }
 
-  private static Set<Integer> retypedInPlace(Difference difference) {
+  private static Set<Integer> retypedInPlace(CatalogDiff diff) {
     Set<Integer> retyped = new HashSet<>();
-    Map<Integer, Table> after = difference.after().tablesById();
-    for (Table before : difference.before().tables()) {
+    Map<Integer, Table> after = diff.after().tablesById();
+    for (Table before : diff.before().tables()) {
       int id = before.id();
-      if (difference.tables().contains(id)
-          && after.containsKey(id)
-          && !difference.renewed().contains(id)) {
+      if (diff.tables().contains(id) && after.containsKey(id) && !diff.renewed().contains(id)) {
         for (Table.Column column : before.columns()) {
           if (after
               .get(id)
@@ -112,18 +110,18 @@ final class ViewDeferral {
     if (!session.holds("DELETE FROM tidemark_data.view_deferral RETURNING true")) {
       return;
     }
-    Optional<Difference> unshown = revisions.unshown();
+    Optional<CatalogDiff> unshown = catalogVersions.unshown();
     if (unshown.isEmpty()) {
       return;
     }
-    Difference difference = unshown.get();
-    Set<Integer> changed = behindHead ? difference.tables() : difference.views();
-    refuseReaders(difference.before(), changed, commit);
+    CatalogDiff diff = unshown.get();
+    Set<Integer> changed = behindHead ? diff.tables() : diff.views();
+    refuseReaders(diff.before(), changed, commit);
     if (behindHead) {
       List<String> script = new ArrayList<>();
-      difference.after().tables().stream()
+      diff.after().tables().stream()
           .filter(table -> changed.contains(table.id()))
-          .forEach(table -> script.add(new ShardView(table).create(difference.after(), commit)));
+          .forEach(table -> script.add(new ShardView(table).create(diff.after(), commit)));
       script.add(ShardView.createStandIns(ReducedCatalog.of(Catalog.EMPTY), latest));
       session.execute(String.join(";\n", script));
     }
@@ -132,7 +130,7 @@ final class ViewDeferral {
   private void refuseReaders(Catalog shown, Set<Integer> relations, Lsn commit)
       throws SQLException {
     if (!behindHead) {
-      Views.suspend(session, shown, relations);
+      ReaderViews.suspend(session, shown, relations);
       return;
     }
     for (Table table : shown.tables()) {

@@ -6,13 +6,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Parent;
+import tidemark.core.schema.ParentTable;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Sql;
-import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.layout.TableLayout;
 
 /** The SQL for a parent on the replica: one view over the versions of all its members. */
-record ParentView(Parent parent, Catalog catalog) {
+record ParentView(ParentTable parent, Catalog catalog) {
   private static final List<String> BOUNDS = List.of("_tm_from", "_tm_to");
   private static final List<String> BOUNDS_AND_GUARD =
       List.of("_tm_from", "_tm_to", "_tm_lowest", "_tm_highest", "_tm_fence", "_tm_refuse");
@@ -30,7 +30,7 @@ record ParentView(Parent parent, Catalog catalog) {
     String union =
         catalog.tables().stream()
             .filter(table -> members.contains(table.id()))
-            .map(Layout::new)
+            .map(TableLayout::new)
             .map(member -> "SELECT " + member.shown(selected) + " FROM " + member.versions())
             .collect(Collectors.joining(" UNION ALL "));
     return Sql.template(

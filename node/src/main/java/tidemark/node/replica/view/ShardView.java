@@ -12,7 +12,7 @@ import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Sql;
-import tidemark.node.replica.layout.Layout;
+import tidemark.node.replica.layout.TableLayout;
 
 /** The view of a table on a shard, which a head's foreign table reads. */
 public record ShardView(Table table) {
@@ -31,7 +31,7 @@ public record ShardView(Table table) {
     return "shard_%s_%s"
         .formatted(
             Hashing.sha256()
-                .hashString(new Layout(table).definitions(), UTF_8)
+                .hashString(new TableLayout(table).definitions(), UTF_8)
                 .toString()
                 .substring(0, 16),
             table.oid());
@@ -53,7 +53,7 @@ public record ShardView(Table table) {
             "relation",
             "'" + table.id() + "'::int4",
             "versions",
-            new Layout(table).versions(),
+            new TableLayout(table).versions(),
             "columns",
             storedNames(),
             "since",
@@ -69,7 +69,7 @@ public record ShardView(Table table) {
 
   /** Its columns, as a head's foreign table declares them. */
   public String columnDefinitions() {
-    return Sql.list(new Layout(table).definitions(), GUARD_COLUMNS);
+    return Sql.list(new TableLayout(table).definitions(), GUARD_COLUMNS);
   }
 
   /**
@@ -88,7 +88,7 @@ public record ShardView(Table table) {
                         "tidemark_data." + name,
                         Sql.literal(table.qualifiedName()),
                         table.id(),
-                        new Layout(ReducedCatalog.plain(table)).definitions(),
+                        new TableLayout(ReducedCatalog.plain(table)).definitions(),
                         GUARD_COLUMNS)));
     return script.toString();
   }

@@ -3,15 +3,15 @@ package tidemark.node.replica.view;
 import java.util.Map;
 import tidemark.core.schema.Table;
 import tidemark.node.postgres.Sql;
-import tidemark.node.replica.layout.Layout;
 import tidemark.node.replica.layout.SafeDrop;
+import tidemark.node.replica.layout.TableLayout;
 
 /** The view under a table's own name, which shows its rows as they were at the consistent LSN. */
-public record TableView(Layout layout) {
+public record TableView(TableLayout layout) {
   private static final String PORTIONS = "tidemark_portions";
 
   public TableView(Table table) {
-    this(new Layout(table));
+    this(new TableLayout(table));
   }
 
   /** What readers use, on a lone server or a head. A head adds a condition for its shards. */

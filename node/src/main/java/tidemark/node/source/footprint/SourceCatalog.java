@@ -11,12 +11,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.core.Problem;
 import tidemark.core.revision.RelationState;
-import tidemark.core.revision.Revision;
+import tidemark.core.revision.SchemaChange;
 import tidemark.core.schema.Catalog;
-import tidemark.core.schema.Closure;
-import tidemark.core.schema.Type;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.UserType;
 import tidemark.node.Json;
-import tidemark.node.config.Selection;
+import tidemark.node.config.TableSelection;
 import tidemark.node.postgres.Database;
 import tidemark.node.postgres.DatabaseLocale;
 import tidemark.node.postgres.OwnFunctions;
@@ -48,9 +48,9 @@ public final class SourceCatalog {
               "true"));
 
   /** For a source on which nothing is installed yet. Every table counts as published. */
-  public SourceCatalog(Selection selection) {
-    values.put("included", array(Selection.asLike(selection.include())));
-    values.put("excluded", array(Selection.asLike(selection.exclude())));
+  public SourceCatalog(TableSelection selection) {
+    values.put("included", array(TableSelection.asLike(selection.include())));
+    values.put("excluded", array(TableSelection.asLike(selection.exclude())));
     values.put("named", array(selection.names()));
     values.put("relation", "c.oid");
     values.put("published_as", "1");
@@ -62,8 +62,8 @@ public final class SourceCatalog {
     values.put("name", footprint);
     values.put("is_selected", footprint + ".is_selected(c.oid)");
     values.put("transaction", "pg_current_xact_id()::text::int8");
-    values.put("publications", Integer.toString(Footprint.publications(footprint).size()));
-    values.put("publication_names", array(Footprint.publications(footprint)));
+    values.put("publications", Integer.toString(SourceObjects.publications(footprint).size()));
+    values.put("publication_names", array(SourceObjects.publications(footprint)));
     values.put("request_lock", Integer.toString(REQUEST_LOCK));
   }
 
@@ -115,9 +115,9 @@ public final class SourceCatalog {
    * The present state of these relations, and of their types and the given ones, all in one
    * snapshot. Within a transaction, the result holds only once that has committed.
    */
-  public Revision.Ddl describe(
+  public SchemaChange.Ddl describe(
       Session session,
-      Revision.Origin origin,
+      SchemaChange.Origin origin,
       Collection<Integer> relations,
       Collection<Integer> types)
       throws SQLException {
@@ -135,18 +135,18 @@ public final class SourceCatalog {
                     "SELECT unnest(types) FROM relation_states UNION SELECT unnest(types) FROM given"));
     return Json.read(
         UnconvertedText.readJson(session, query, origin.name(), ints(relations), ints(types)),
-        Revision.Ddl.class);
+        SchemaChange.Ddl.class);
   }
 
   /**
    * The same for a comparison, in a session with a lock timeout. If some relation is locked
    * exclusively, it is reported as invisible, and the others are described all the same.
    */
-  public Revision.Ddl describeUnlocked(
+  public SchemaChange.Ddl describeUnlocked(
       Session session, Collection<Integer> relations, Collection<Integer> types)
       throws SQLException {
     try {
-      return describe(session, Revision.Origin.COMPARISON, relations, types);
+      return describe(session, SchemaChange.Origin.COMPARISON, relations, types);
     } catch (SQLException e) {
       if (!Database.isLockWait(e)) {
         throw e;
@@ -157,7 +157,7 @@ public final class SourceCatalog {
               row -> row.getInt(1),
               (Object) ints(relations));
       List<Integer> others = relations.stream().filter(id -> !locked.contains(id)).toList();
-      return describe(session, Revision.Origin.COMPARISON, others, types).withInvisible(locked);
+      return describe(session, SchemaChange.Origin.COMPARISON, others, types).withInvisible(locked);
     }
   }
 
@@ -167,24 +167,24 @@ public final class SourceCatalog {
   }
 
   /** Every replicated relation. The session must be in a transaction with one snapshot. */
-  public Revision.Ddl describeAll(Session session) throws SQLException {
+  public SchemaChange.Ddl describeAll(Session session) throws SQLException {
     List<Integer> all =
         session.list(
             "SELECT oid::int4 FROM (%s) c ORDER BY nspname, relname"
                 .formatted(query("selected.sql")),
             row -> row.getInt(1));
-    return describe(session, Revision.Origin.FIRST_SNAPSHOT, all, List.of());
+    return describe(session, SchemaChange.Origin.FIRST_SNAPSHOT, all, List.of());
   }
 
   /**
    * The same outside a transaction. Names and definitions are printed as they are now, whatever the
    * snapshot, so under concurrent DDL it reads until two readings agree on the types.
    */
-  public Revision.Ddl describeAllSteadily(Session session) throws SQLException {
-    Optional<List<Type>> earlier = Optional.empty();
+  public SchemaChange.Ddl describeAllSteadily(Session session) throws SQLException {
+    Optional<List<UserType>> earlier = Optional.empty();
     for (int reading = 1; ; reading++) {
       try {
-        Revision.Ddl now = describeAll(session);
+        SchemaChange.Ddl now = describeAll(session);
         if (reading == MOST_READINGS || earlier.orElse(List.of()).equals(now.types())) {
           return now;
         }
@@ -222,12 +222,12 @@ public final class SourceCatalog {
   }
 
   /** The tables that cannot be replicated as they are, given the result of {@link #describeAll}. */
-  public static List<Problem> unfitTables(Revision.Ddl all) {
+  public static List<Problem> unfitTables(SchemaChange.Ddl all) {
     List<Problem> problems = new ArrayList<>();
-    Map<Integer, Closure> closed = all.applyTo(Catalog.EMPTY).catalog().closed();
+    Map<Integer, ClosureReason> closed = all.applyTo(Catalog.EMPTY).catalog().closed();
     for (RelationState relation : all.relations()) {
-      Closure closure = closed.get(relation.id());
-      if (closure != null && closure.cause() == Closure.Cause.UNSUPPORTED) {
+      ClosureReason closure = closed.get(relation.id());
+      if (closure != null && closure.cause() == ClosureReason.Cause.UNSUPPORTED) {
         String name = all.schemas().get(relation.schemaId()) + "." + relation.name();
         problems.add(
             new Problem(

@@ -31,7 +31,7 @@ public final class SourceRights {
         catalog.query("check-role.sql", Map.of()),
         isPermitted(session, REPLICATE),
         isPermitted(session, CREATE_EVENT_TRIGGER),
-        Delegation.find(session).map(Delegation::schema).orElse(""));
+        DelegatedInstall.find(session).map(DelegatedInstall::schema).orElse(""));
   }
 
   private static boolean isPermitted(Session session, String attempt) throws SQLException {

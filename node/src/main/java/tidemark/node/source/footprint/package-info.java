@@ -1,8 +1,8 @@
 /**
  * What Tidemark puts on a PostgreSQL source, and the SQL that reads its catalogs.
  *
- * <p>The WAL says nothing of schema changes, so a {@code Footprint} has event triggers beside its
- * slot and its publications; {@code install.sql} lists it all. After each DDL command, {@code
+ * <p>The WAL says nothing of schema changes, so a {@code SourceObjects} has event triggers beside
+ * its slot and its publications; {@code install.sql} lists it all. After each DDL command, {@code
  * after-ddl.sql} writes a notice into the WAL that describes the tables concerned, by the same
  * query ({@code describe.sql}) as {@code SourceCatalog} uses from outside. {@code prepare.sql}
  * publishes a table and keeps it updatable.

@@ -1,4 +1,4 @@
--- The event trigger on sql_drop and ddl_command_end. It writes a Revision.Ddl into the WAL, inside the user's transaction,
+-- The event trigger on sql_drop and ddl_command_end. It writes a SchemaChange.Ddl into the WAL, inside the user's transaction,
 -- with the state of all that the command may have changed. What that means for the replica is decided by CatalogUpdater.
 -- It never makes the command fail: a relation that cannot be described is reported as invisible, and so is closed.
 #variable_conflict use_column

@@ -9,7 +9,7 @@ GRANT USAGE ON SCHEMA {name} TO PUBLIC;
 -- Notices ---------------------------------------------------------------------------------------------------------------
 
 -- Writes a notice of kind $2 into the WAL. It begins with the number $1 of the present savepoint, because PostgreSQL streams
--- a message under the id of the whole transaction. Its prefix signs it for this transaction alone, as Seal expects.
+-- a message under the id of the whole transaction. Its prefix signs it for this transaction alone, as MessageSignature expects.
 CREATE FUNCTION {name}.write_notice(int8, text, json) RETURNS pg_lsn LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
   secret bytea := convert_to({name}.secret(), 'UTF8');

@@ -27,7 +27,7 @@ import org.apache.bookkeeper.versioning.Versioned;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidemark.node.queue.Ledgers;
+import tidemark.node.queue.LedgerClient;
 import tidemark.node.task.Scope;
 
 /**
@@ -48,7 +48,7 @@ class TornKeyTest {
     try (Scope scope = new Scope()) {
       Bookie bookie = start(scope);
       if (indexed) {
-        bookie.getLedgerStorage().setMasterKey(LEDGER, Ledgers.key());
+        bookie.getLedgerStorage().setMasterKey(LEDGER, LedgerClient.key());
         add(bookie, LEDGER + 1);
         bookie.getLedgerStorage().flush();
       }
@@ -59,7 +59,7 @@ class TornKeyTest {
       Bookie bookie = start(scope);
 
       assertThat(add(bookie, LEDGER)).isZero();
-      assertThat(bookie.fenceLedger(LEDGER, Ledgers.key()).get()).isTrue();
+      assertThat(bookie.fenceLedger(LEDGER, LedgerClient.key()).get()).isTrue();
     }
   }
 
@@ -70,13 +70,13 @@ class TornKeyTest {
         false,
         (code, same, entry, address, context) -> answer.complete(code),
         null,
-        Ledgers.key());
+        LedgerClient.key());
     return answer.get();
   }
 
   private void appendTornKey(int keyBytesWritten) throws Exception {
     ByteBuffer record = ByteBuffer.allocate(44).putInt(40).putLong(LEDGER);
-    record.putLong(BookieImpl.METAENTRY_ID_LEDGER_KEY).putInt(20).put(Ledgers.key());
+    record.putLong(BookieImpl.METAENTRY_ID_LEDGER_KEY).putInt(20).put(LedgerClient.key());
     File journals = folder.resolve("journal/current").toFile();
     long last = Collections.max(Journal.listJournalIds(journals, any -> true));
     byte[] header = new byte[512];

@@ -1,0 +1,34 @@
+package tidemark.core.apply;
+
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+
+/**
+ * How far a channel has come on one copy of the replica.
+ *
+ * @param applied the commit of the last part that is wholly in the replica
+ * @param ordinal how many changes of the next part are there too. With {@code applied} it is the
+ *     channel's <em>position</em>, which holds whatever frames the changes come in.
+ * @param reach no part is left to apply at or below this. A channel with nothing to write goes
+ *     further without storing that.
+ */
+public record ChannelProgress(TimedLsn applied, long ordinal, TimedLsn reach, Cursor cursor) {
+  /** A channel that holds the source's state at {@code copied}, and has read no frame. */
+  public static ChannelProgress start(TimedLsn copied, QueueOffset queueStart) {
+    return new ChannelProgress(copied, 0, copied, Cursor.start(queueStart));
+  }
+
+  /**
+   * Where to go on reading the queue.
+   *
+   * @param frame the first frame that is still needed; all before it may be trimmed
+   * @param item how many of that frame's items are done
+   * @param passed how many of the next part's changes were in chunks that are done
+   * @param attempt the capture attempt that the staged chunks came from
+   */
+  public record Cursor(QueueOffset frame, int item, long passed, long attempt) {
+    public static Cursor start(QueueOffset queueStart) {
+      return new Cursor(queueStart, 0, 0, 0);
+    }
+  }
+}

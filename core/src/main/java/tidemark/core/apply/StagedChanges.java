@@ -1,0 +1,110 @@
+package tidemark.core.apply;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.log.ByteReader;
+import tidemark.core.log.Change;
+import tidemark.core.log.FrameItem;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Tuple;
+import tidemark.core.log.XidSnapshot;
+import tidemark.core.schema.Table;
+
+/**
+ * What earlier, committed batches have set aside in the replica. Keeping it there, in the
+ * transaction that moves the cursor, lets the queue be trimmed under an open transaction of any
+ * size, and lets any worker take over.
+ */
+public interface StagedChanges {
+  /**
+   * A chunk as it was staged.
+   *
+   * @param number orders the chunks of a stream
+   * @param rolledBack changes with this savepoint or a higher one have been undone
+   */
+  record Staged(long number, int rolledBack, byte[] encoded) {
+    List<Change> changes() {
+      List<Change> changes = Change.readAll(new ByteReader("a staged chunk", encoded));
+      changes.removeIf(change -> change.savepoint() >= rolledBack);
+      return changes;
+    }
+
+    /** The changes of a deferred chunk that the snapshot does not have. */
+    List<Change> unseenBy(XidSnapshot snapshot) {
+      List<Change> changes = new ArrayList<>();
+      for (ByteReader in = new ByteReader("a deferred chunk", encoded); in.remaining() > 0; ) {
+        if (FrameItem.read(in) instanceof FrameItem.Part part && !snapshot.sees(part.xid())) {
+          changes.addAll(part.changes());
+        }
+      }
+      return changes;
+    }
+  }
+
+  /** How far a copy's channels are with a barrier. */
+  enum Meeting {
+    GATHERING,
+    COMPLETE,
+    OVER
+  }
+
+  /**
+   * The stream of a closed table's <em>deferred</em> changes. Its chunks hold whole parts, and it
+   * belongs to no capture attempt.
+   */
+  static long deferredStream(int table) {
+    return -Integer.toUnsignedLong(table);
+  }
+
+  Meeting meeting(long barrier);
+
+  /** The stream's first chunk with a number above {@code after}. */
+  Optional<Staged> nextChunk(int channel, long stream, long after);
+
+  /**
+   * The row that another channel, or this one, has handed over under that name, once it has. It has
+   * no columns if that channel did not have it.
+   */
+  Optional<Tuple> handedOver(long handover);
+
+  /** A change to the stage. A batch makes them in order, after its writes to rows. */
+  sealed interface Step {}
+
+  /** Stages a chunk, with nothing rolled back. */
+  record Put(int channel, long number, FrameItem.Chunk chunk) implements Step {}
+
+  /** Lowers {@code rolledBack} of the stream's chunks; at savepoint 0, removes them. */
+  record RollBack(int channel, long stream, int savepoint) implements Step {}
+
+  /** Removes a chunk that has been applied. */
+  record Remove(int channel, long stream, long number) implements Step {}
+
+  /** Removes all of the channel's chunks, but for the deferred ones. */
+  record Clear(int channel) implements Step {}
+
+  /** Copies the current row with this key, and keeps it until {@code commit} is published. */
+  record HandOver(Table table, Tuple key, long handover, Lsn commit) implements Step {}
+
+  /** Tells the new key's channel not to wait for a row, since its table is in quarantine here. */
+  record LoseHandover(long handover, Lsn commit) implements Step {}
+
+  /** Adds a chunk to the end of a deferred stream. */
+  record Defer(int channel, long stream, byte[] encoded) implements Step {}
+
+  /**
+   * The channel has applied all that lies before the barrier.
+   *
+   * @param runLength how many barriers, from this one on, it has with nothing between them
+   */
+  record Arrive(int channel, long barrier, int runLength) implements Step {}
+
+  /** A barrier, with the revision that is made at it. */
+  record Barrier(long name, Lsn commit, String revision) {}
+
+  /**
+   * Makes the first revisions of the run and ends the meeting for those, unless another channel has
+   * just done so. It may make as many as the shortest run with which a channel has arrived.
+   */
+  record Revise(List<Barrier> run) implements Step {}
+}

@@ -1,0 +1,46 @@
+package tidemark.core.capture;
+
+import java.util.HashMap;
+import java.util.Map;
+import tidemark.core.log.Lsn;
+import tidemark.core.revision.SourceMessage;
+import tidemark.core.routing.Router;
+import tidemark.core.schema.Catalog;
+
+/**
+ * The catalog as of the last commit that has been read, and the rows of tables being copied again.
+ */
+final class CapturedSchema {
+  private final Capture.Subject subject;
+  private final Map<SourceMessage.Piece, ResyncPiece> offered = new HashMap<>();
+  private Router committed;
+
+  CapturedSchema(Capture.Subject subject) {
+    this.subject = subject;
+    committed = new Router(subject.catalog(), subject.plan());
+  }
+
+  /** What routes a transaction's next change, given the revisions that it has made so far. */
+  Router routerOf(Transaction transaction) {
+    return transaction.draft().over(committed);
+  }
+
+  /** Takes over a committed transaction's revisions. */
+  void commit(Transaction transaction, Lsn commit) {
+
+    UncommittedSchemaChanges schemaChanges = transaction.draft();
+    Router revised = schemaChanges.over(committed);
+    if (!schemaChanges.isEmpty() && !revised.catalog().equals(committed.catalog())) {
+      subject.archive().add(commit, revised.catalog(), schemaChanges.revisions());
+      committed = revised;
+    }
+  }
+
+  Map<SourceMessage.Piece, ResyncPiece> offered() {
+    return offered;
+  }
+
+  Catalog catalog() {
+    return committed.catalog();
+  }
+}

@@ -1,0 +1,110 @@
+package tidemark.core.capture;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import tidemark.core.Invariant;
+import tidemark.core.log.ByteReader;
+import tidemark.core.log.Frame;
+import tidemark.core.log.FrameItem;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.routing.CapturePartition;
+
+/**
+ * Each channel's mark, from durable frames only (rule 1).
+ *
+ * <p>A channel's own frames prove its mark. So does the chain of manifests, up to the first range
+ * that names the channel and that its own frames have not reached: there the channel <em>owes</em>
+ * a frame, and its mark waits for it.
+ */
+public final class ChannelWatermarks {
+  /** Beyond this, debts are merged. That vouches for less, never for more. */
+  private static final int MAX_DEBTS = 64;
+
+  private record Debt(TimedLsn from, TimedLsn to) {}
+
+  private final CapturePartition partition;
+  private final List<TimedLsn> own;
+  private final List<Deque<Debt>> debts = new ArrayList<>();
+  private TimedLsn vouched;
+
+  /**
+   * Starts from what the queues hold; the caller then replays the manifests that are left.
+   *
+   * @param own the mark of the last frame of each of the share's channels
+   * @param firstManifest where the manifests begin. Earlier ones were trimmed, which happens only
+   *     below the gate, so no channel owes anything there.
+   */
+  public ChannelWatermarks(CapturePartition partition, List<TimedLsn> own, TimedLsn firstManifest) {
+    this.partition = partition;
+    this.own = new ArrayList<>(own);
+    own.forEach(mark -> debts.add(new ArrayDeque<>()));
+    vouched = firstManifest;
+  }
+
+  public CapturePartition share() {
+    return partition;
+  }
+
+  /** Counts a frame that is durable. Each queue's frames must come in order. */
+  public void durable(Frame frame) {
+    if (frame.queue() == partition.manifests()) {
+      vouch(frame);
+      return;
+    }
+    int index = partition.indexOf(frame.queue());
+    own.set(index, frame.mark());
+    Deque<Debt> owed = debts.get(index);
+    while (!owed.isEmpty() && frame.mark().covers(owed.getFirst().to())) {
+      owed.removeFirst();
+    }
+  }
+
+  public TimedLsn of(int channel) {
+    return at(partition.indexOf(channel));
+  }
+
+  public TimedLsn lowest() {
+    TimedLsn lowest = TimedLsn.MAX;
+    for (int index = 0; index < own.size(); index++) {
+      lowest = lowest.min(at(index));
+    }
+    return lowest;
+  }
+
+  /** How far the manifests reach: the least mark of any channel that owes nothing. */
+  public TimedLsn vouched() {
+    return vouched;
+  }
+
+  private TimedLsn at(int index) {
+    Debt first = debts.get(index).peekFirst();
+    return own.get(index).max(first == null ? vouched : first.from());
+  }
+
+  /** Whether the channel would still owe a frame after one with this mark. */
+  boolean owesBeyond(int channel, TimedLsn mark) {
+    Debt last = debts.get(partition.indexOf(channel)).peekLast();
+    return last != null && !mark.covers(last.to());
+  }
+
+  private void vouch(Frame frame) {
+    Invariant.check(frame.start().mark().equals(vouched), "manifests form a chain");
+    ByteReader body = new ByteReader("a manifest", frame.body());
+    if (!(FrameItem.read(body) instanceof FrameItem.Manifest manifest)
+        || manifest.channels().length() > own.size()) {
+      throw body.corrupt("it is not a list of channels");
+    }
+    manifest.channels().stream().forEach(index -> owe(index, frame.mark()));
+    vouched = frame.mark();
+  }
+
+  private void owe(int index, TimedLsn to) {
+    if (!own.get(index).covers(to)) {
+      Deque<Debt> owed = debts.get(index);
+      TimedLsn from = owed.size() < MAX_DEBTS ? vouched : owed.removeLast().from();
+      owed.addLast(new Debt(from, to));
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package tidemark.core.capture;
+
+import java.util.function.Consumer;
+import tidemark.core.Invariant;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Frame;
+import tidemark.core.log.FrameItem;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+
+/** Chains one queue's items into frames, and knows how many of those are durable. */
+final class FrameSender {
+  /** With this many frames unanswered, another that only repeats the news is of no use. */
+  private static final int CONGESTED_FRAMES = 32;
+
+  private final int queue;
+  private final long attempt;
+  private ByteWriter open = new ByteWriter(0);
+  private QueueOffset sent;
+  private QueueOffset durable;
+
+  FrameSender(int queue, long attempt, QueueOffset recovered) {
+    this.queue = queue;
+    this.attempt = attempt;
+    sent = recovered;
+    durable = recovered;
+  }
+
+  /** Adds an item to the next frame, and returns its size. */
+  int add(FrameItem item) {
+    int before = open.size();
+    item.writeTo(open);
+    return open.size() - before;
+  }
+
+  boolean hasItems() {
+    return open.size() > 0;
+  }
+
+  /** Whether earlier frames hold this channel's part of the commit, if it has one. */
+  boolean hasSent(TimedLsn commit) {
+    return sent.mark().covers(commit);
+  }
+
+  boolean isCongested() {
+    return sent.frames() - durable.frames() >= CONGESTED_FRAMES;
+  }
+
+  /** Frames the open items, which must be all of this channel's parts up to {@code read}. */
+  void cut(TimedLsn read, Consumer<Frame> queues) {
+    int from = 0;
+    do {
+      int to = Math.min(open.size(), from + Frame.MAX_BODY_BYTES);
+      boolean continues = to < open.size();
+      TimedLsn mark = continues ? sent.mark() : sent.mark().max(read);
+      Frame frame = new Frame(queue, attempt, sent, mark, continues, open.slice(from, to));
+      sent = frame.end();
+      queues.accept(frame);
+      from = to;
+    } while (from < open.size());
+    open = new ByteWriter(0);
+  }
+
+  void acknowledged(Frame frame) {
+    Invariant.check(frame.start().equals(durable), "frames become durable in order");
+    durable = frame.end();
+  }
+
+  QueueOffset sent() {
+    return sent;
+  }
+
+  QueueOffset durable() {
+    return durable;
+  }
+}

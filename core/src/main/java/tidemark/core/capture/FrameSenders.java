@@ -1,0 +1,96 @@
+package tidemark.core.capture;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import tidemark.core.log.Frame;
+import tidemark.core.log.FrameItem;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.routing.CapturePartition;
+
+/**
+ * The sender of every channel of a share and of its manifests, and what they hold between them.
+ * What is meant for another channel is dropped: another capture reads it too.
+ */
+final class FrameSenders {
+  private final CapturePartition partition;
+  private final List<FrameSender> channels = new ArrayList<>();
+  private final FrameSender manifests;
+
+  /** The channels that have had a part since the last manifest. */
+  private final BitSet named = new BitSet();
+
+  private long openBytes;
+
+  /** {@code ends} has an offset for each channel, and then one for the manifests. */
+  FrameSenders(
+      CapturePartition partition, long attempt, List<QueueOffset> ends, TimedLsn resumeAt) {
+    this.partition = partition;
+    int count = partition.size();
+    for (int index = 0; index < count; index++) {
+      channels.add(new FrameSender(partition.queue(index), attempt, ends.get(index)));
+    }
+    manifests = new FrameSender(partition.manifests(), attempt, ends.get(count));
+    if (!manifests.hasSent(resumeAt)) {
+      // The next manifest spans log that this attempt will not read, so it can vouch for no one.
+      named.set(0, count);
+    }
+  }
+
+  /** Queues a part, unless an earlier attempt did. Returns whether it was new. */
+  boolean commit(int channel, FrameItem.Part part) {
+    if (!partition.holds(channel)) {
+      return false;
+    }
+    if (!manifests.hasSent(part.commit())) {
+      named.set(partition.indexOf(channel));
+    }
+    if (of(channel).hasSent(part.commit())) {
+      return false;
+    }
+    add(channel, part);
+    return true;
+  }
+
+  void add(int channel, FrameItem item) {
+    openBytes += partition.holds(channel) ? of(channel).add(item) : 0;
+  }
+
+  /**
+   * Frames all open items. A channel without any gets a heartbeat if {@code wantsHeartbeat} says so
+   * and it has something new to tell.
+   */
+  void cut(TimedLsn read, IntPredicate wantsHeartbeat, Consumer<Frame> queues) {
+    for (int index = 0; index < channels.size(); index++) {
+      FrameSender sender = channels.get(index);
+      if (sender.hasItems()
+          || (canTell(sender, read) && wantsHeartbeat.test(partition.queue(index)))) {
+        sender.cut(read, queues);
+      }
+    }
+    openBytes = 0;
+  }
+
+  void cutManifest(TimedLsn read, Consumer<Frame> queues) {
+    if (canTell(manifests, read)) {
+      manifests.add(new FrameItem.Manifest(named));
+      manifests.cut(read, queues);
+      named.clear();
+    }
+  }
+
+  private static boolean canTell(FrameSender sender, TimedLsn read) {
+    return !sender.hasSent(read) && !sender.isCongested();
+  }
+
+  FrameSender of(int queue) {
+    return queue == partition.manifests() ? manifests : channels.get(partition.indexOf(queue));
+  }
+
+  long openBytes() {
+    return openBytes;
+  }
+}

@@ -1,0 +1,130 @@
+package tidemark.core.capture;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import tidemark.core.Problem;
+import tidemark.core.log.Change;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.log.Tuple;
+import tidemark.core.revision.SchemaChange;
+import tidemark.core.revision.SourceMessage;
+import tidemark.core.routing.Router;
+import tidemark.core.schema.ObjectKind;
+import tidemark.core.source.WalEvent;
+
+/** Turns notices and truncations into barriers on every channel. */
+final class SchemaMessageHandler {
+  private static final Tuple NOTHING = Tuple.of(List.of());
+
+  private final Capture.Subject subject;
+  private final CapturedSchema schema;
+
+  SchemaMessageHandler(Capture.Subject subject, CapturedSchema schema) {
+    this.schema = schema;
+    this.subject = subject;
+  }
+
+  /**
+   * Adds what a transaction gets only once it has committed. If it has made revisions, that
+   * includes a last barrier, whose name is negative so that no place in the log can have it too.
+   */
+  void complete(Transaction committed, TimedLsn commit) {
+    committed.prepare();
+    // A commit record is longer than there are barriers here, so no other commit has these names.
+    long name = -commit.lsn().bits();
+    Set<ObjectKind> kinds = committed.changedNames();
+    // Most sources have no table that prints names, and are spared the barrier.
+    if (!kinds.isEmpty()
+        && !Collections.disjoint(schema.routerOf(committed).catalog().printedKinds(), kinds)) {
+      raise(new SchemaChange.NamesChanged(List.copyOf(kinds)), 0, ++name, committed);
+    }
+    if (!committed.dropped().isEmpty()) {
+      for (SchemaChange.Close close :
+          committed.dropped().closing(schema.routerOf(committed).catalog())) {
+        raise(close, 0, ++name, committed);
+      }
+    }
+    if (!committed.draft().isEmpty()) {
+      raise(new SchemaChange.End(commit), 0, -commit.lsn().bits(), committed);
+    }
+  }
+
+  void truncate(WalEvent.Truncate event, Transaction into) {
+    raise(
+        new SchemaChange.Truncate(event.tables()),
+        event.context().savepoint(),
+        event.at().bits(),
+        into);
+  }
+
+  void notice(WalEvent.Notice event, Transaction into) {
+    int savepoint = event.savepoint();
+    SourceMessage message = subject.notices().read(event.body());
+    if (message instanceof SourceMessage.Obstacle obstacle) {
+      into.obstruct(
+          savepoint,
+          new Problem(
+              "cannot follow the source past a change to Tidemark's own publications",
+              obstacle.detail(),
+              "The replica stays readable at the last LSN before it. To go on, run \"tidemark resync --all\"."));
+    } else if (message instanceof SourceMessage.Piece piece) {
+      into.atCommit(() -> load(piece, into));
+    } else if (message instanceof SchemaChange.NamesChanged names) {
+      into.changedNames().addAll(names.kinds());
+    } else if (message instanceof SchemaChange.Open open) {
+      into.atCommit(() -> open(open, nameOf(event), into));
+    } else {
+      raise((SchemaChange) message, savepoint, nameOf(event), into);
+    }
+  }
+
+  /**
+   * Puts the rows of a piece into the part itself, never ahead in chunks. A worker could stop
+   * between two chunks, and that position would mean nothing to a later attempt, which does not
+   * have these rows.
+   */
+  private void load(SourceMessage.Piece piece, Transaction into) {
+    ResyncPiece load = schema.offered().remove(piece);
+    if (!schema.catalog().isCopying(piece.table(), piece.token())) {
+      return;
+    }
+    Router.Route route = schema.routerOf(into).route(piece.table()).orElseThrow();
+    if (load instanceof ResyncPiece.Rows some) {
+      for (Tuple row : some.rows()) {
+        into.add(route.channel(row), new Change(Change.Kind.LOAD, piece.table(), 0, 0, row));
+      }
+    } else if (load instanceof ResyncPiece.Ahead ahead) {
+      into.add(
+          route.channel(ahead.row()),
+          ahead.fragment().asChange(Change.Kind.LOAD_FRAGMENT, piece.table(), 0));
+    }
+  }
+
+  /** Each worker judges by the token whether a later revision has overtaken this copy. */
+  private void open(SchemaChange.Open open, long name, Transaction into) {
+    Change replay = open.snapshot().asReplay(open.table(), open.token());
+    IntStream.range(0, subject.plan().channels()).forEach(channel -> into.add(channel, replay));
+    raise(open, 0, name, into);
+  }
+
+  /** The first channel of each shard carries the revision. The others only have to wait. */
+  private void raise(SchemaChange schemaChange, int savepoint, long name, Transaction into) {
+    Tuple text = Tuple.of(List.of(Optional.of(subject.notices().write(schemaChange))));
+    for (int channel = 0; channel < subject.plan().channels(); channel++) {
+      Tuple carried = channel < subject.plan().shards() ? text : NOTHING;
+      into.add(channel, new Change(Change.Kind.BARRIER, 0, savepoint, name, carried));
+    }
+    into.draft().add(savepoint, schemaChange);
+  }
+
+  /**
+   * Names a barrier by the last byte of its notice. The byte after it could be the first of a
+   * TRUNCATE, whose barrier would then have the same name.
+   */
+  private static long nameOf(WalEvent.Notice event) {
+    return event.at().bits() - 1;
+  }
+}

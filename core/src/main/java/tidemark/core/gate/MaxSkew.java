@@ -1,0 +1,42 @@
+package tidemark.core.gate;
+
+import tidemark.core.Invariant;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+
+/**
+ * How far a channel may apply ahead of the slowest, in bytes of log and in source time.
+ *
+ * <p>It is counted from the consistent LSN, which is durable, so the bound holds after a crash too.
+ * That LSN moves up to just before the next unapplied commit, however far off that is. So the
+ * slowest channel's next part is always one byte and no time away: no skew can deadlock or crawl.
+ */
+public record MaxSkew(long bytes, long micros) {
+  public static final MaxSkew UNLIMITED = new MaxSkew(Long.MAX_VALUE, Long.MAX_VALUE);
+
+  public MaxSkew {
+    Invariant.check(bytes >= 1 && micros >= 0, "a skew leaves room for one transaction");
+  }
+
+  public static MaxSkew ofBytes(long bytes) {
+    return new MaxSkew(bytes, Long.MAX_VALUE);
+  }
+
+  public static MaxSkew ofMicros(long micros) {
+    return new MaxSkew(Long.MAX_VALUE, micros);
+  }
+
+  public TimedLsn limit(TimedLsn consistent) {
+    return new TimedLsn(
+        new Lsn(add(consistent.lsn().bits(), bytes)), add(consistent.micros(), micros));
+  }
+
+  /** Whether a limit is safe for a copy that has this consistent LSN. */
+  public boolean permits(TimedLsn limit, TimedLsn consistent) {
+    return limit.floor(limit(consistent)).equals(limit);
+  }
+
+  private static long add(long base, long distance) {
+    return base > Long.MAX_VALUE - distance ? Long.MAX_VALUE : base + distance;
+  }
+}

@@ -1,0 +1,24 @@
+package tidemark.core.log;
+
+/**
+ * A channel's mark with its proof: the first {@code frames} frames of its queue, {@code bytes} in
+ * all, are durable and hold every part up to {@code mark}. With a manifest's help, the mark can be
+ * higher than that of the last frame.
+ */
+public record DurableWatermark(long frames, long bytes, TimedLsn mark) {
+  public static final DurableWatermark UNKNOWN = new DurableWatermark(0, 0, TimedLsn.ZERO);
+
+  /** Both are true, and more frames never hold less, so the best of each is true as well. */
+  public DurableWatermark merge(DurableWatermark other) {
+    return new DurableWatermark(
+        Math.max(frames, other.frames), Math.max(bytes, other.bytes), mark.max(other.mark));
+  }
+
+  public void writeTo(ByteWriter out) {
+    mark.writeTo(out.varint(frames).varint(bytes));
+  }
+
+  public static DurableWatermark read(ByteReader in) {
+    return new DurableWatermark(in.varint(), in.varint(), TimedLsn.read(in));
+  }
+}

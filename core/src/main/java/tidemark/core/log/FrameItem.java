@@ -1,0 +1,78 @@
+package tidemark.core.log;
+
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * What a frame's body is a sequence of.
+ *
+ * <p>A transaction too large to hold in memory is a <em>stream</em>: its changes go ahead in
+ * chunks, and its part only names them. Stream numbers belong to the frame's capture attempt.
+ */
+public sealed interface FrameItem {
+  /** The stream number of a part that holds all its changes itself. */
+  long NO_STREAM = 0;
+
+  /**
+   * One transaction's changes on one channel: its stream's chunks, if any, and then these.
+   *
+   * @param xid the transaction's id on the source, which tells whether a snapshot has the changes
+   */
+  record Part(TimedLsn commit, int xid, long stream, List<Change> changes) implements FrameItem {
+    @Override
+    public void writeTo(ByteWriter out) {
+      commit.writeTo(out.int8('P'));
+      Change.writeAll(changes, out.int32(xid).varint(stream));
+    }
+  }
+
+  /** Changes of a transaction that may never commit. They stay encoded until it does. */
+  record Chunk(long stream, int newestSavepoint, byte[] encoded) implements FrameItem {
+    /** A chunk is applied in one batch, so it ends with the row that brings it to this size. */
+    public static final int FULL_BYTES = 128 << 10;
+
+    public static Chunk of(long stream, List<Change> changes) {
+      ByteWriter out = new ByteWriter(4096);
+      Change.writeAll(changes, out);
+      int newest = changes.stream().mapToInt(Change::savepoint).max().orElse(0);
+      return new Chunk(stream, newest, out.toArray());
+    }
+
+    @Override
+    public void writeTo(ByteWriter out) {
+      out.int8('C').varint(stream).varint(newestSavepoint).block(encoded);
+    }
+  }
+
+  /** Undoes the stream's changes so far from this savepoint on. Savepoint 0 undoes them all. */
+  record Rollback(long stream, int savepoint) implements FrameItem {
+    @Override
+    public void writeTo(ByteWriter out) {
+      out.int8('R').varint(stream).varint(savepoint);
+    }
+  }
+
+  /**
+   * Names every channel that may have a part between the frame's previous mark and its mark, by its
+   * place in its capture's share.
+   */
+  record Manifest(BitSet channels) implements FrameItem {
+    @Override
+    public void writeTo(ByteWriter out) {
+      out.int8('M').block(channels.toByteArray());
+    }
+  }
+
+  void writeTo(ByteWriter out);
+
+  static FrameItem read(ByteReader in) {
+    int tag = in.int8();
+    return switch (tag) {
+      case 'P' -> new Part(TimedLsn.read(in), in.int32(), in.varint(), Change.readAll(in));
+      case 'C' -> new Chunk(in.varint(), (int) in.varint(), in.block());
+      case 'R' -> new Rollback(in.varint(), (int) in.varint());
+      case 'M' -> new Manifest(BitSet.valueOf(in.block()));
+      default -> throw in.corrupt("an item has the unknown tag " + tag);
+    };
+  }
+}

@@ -1,0 +1,23 @@
+package tidemark.core.log;
+
+/**
+ * A place between two frames of a queue.
+ *
+ * @param frames how many frames lie before it, which is also the index of the next one
+ * @param bytes their total size
+ * @param mark the mark of the last of them
+ */
+public record QueueOffset(long frames, long bytes, TimedLsn mark) {
+  /** The start of a queue that follows the log from {@code mark} on. */
+  public static QueueOffset start(TimedLsn mark) {
+    return new QueueOffset(0, 0, mark);
+  }
+
+  public void writeTo(ByteWriter out) {
+    mark.writeTo(out.int64(frames).int64(bytes));
+  }
+
+  public static QueueOffset read(ByteReader in) {
+    return new QueueOffset(in.int64(), in.int64(), TimedLsn.read(in));
+  }
+}

@@ -1,0 +1,66 @@
+package tidemark.core.log;
+
+import java.util.Locale;
+import java.util.Optional;
+import tidemark.core.Problem;
+
+/**
+ * Everything that one process writes and another, perhaps of another release, reads.
+ *
+ * <p>A new version is brought in over two releases: the first only reads it, and the second also
+ * writes it. So neighbouring releases read each other, and an upgrade can roll either way. {@code
+ * docs/upgrading.md} has the rule in full.
+ */
+public enum VersionedFormat {
+  /** A message on a link. Its first byte is its version and its last four a checksum, for ever. */
+  MESSAGE(1, 1, 1),
+  /** A frame in a queue, with the same first and last bytes. */
+  FRAME(1, 1, 1),
+  /** The values in ZooKeeper, and the functions on the source with the notices that they write. */
+  STATE(1, 1, 1),
+  /** Tidemark's tables and functions on a copy or a head. */
+  LAYOUT(1, 1, 1),
+  /** A node's data directory. */
+  FOLDER(1, 1, 1);
+
+  private final int oldest;
+  private final int written;
+  private final int newest;
+
+  VersionedFormat(int oldest, int written, int newest) {
+    this.oldest = oldest;
+    this.written = written;
+    this.newest = newest;
+  }
+
+  public int written() {
+    return written;
+  }
+
+  public boolean reads(int version) {
+    return oldest <= version && version <= newest;
+  }
+
+  /** Why this release cannot use {@code what}, which is of this format in that version. */
+  public Optional<Problem> refusal(String what, int version) {
+    if (reads(version)) {
+      return Optional.empty();
+    }
+    boolean newer = version > newest;
+    return Optional.of(
+        new Problem(
+            "%s is from %s release of Tidemark".formatted(what, newer ? "a newer" : "an older"),
+            "Its %s format is %d, and this release reads %s.".formatted(this, version, range()),
+            "Only neighbouring releases may meet, so go through each in turn. See docs/upgrading.md."));
+  }
+
+  /** The versions that are read. */
+  public String range() {
+    return oldest == newest ? Integer.toString(oldest) : oldest + " to " + newest;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,52 @@
+package tidemark.core.routing;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+
+/**
+ * Which channels carry which table, for the transactions that commit above {@code since}.
+ *
+ * @param slices for each table id, the channel of each of its slices. A row's slice is its key's
+ *     hash modulo their number.
+ */
+public record RoutingPlan(Lsn since, int channels, int shards, Map<Integer, List<Integer>> slices) {
+  public static final int MAX_CHANNELS = 1000;
+
+  /** On so many channels of each shard lies a table that was created after the plan. */
+  private static final int SLICES_OF_A_NEWCOMER = 8;
+
+  /**
+   * The channel of each of the table's slices. It follows from the table alone, so that a schema
+   * change needs no new plan, and everyone who reads the log comes to the same answer.
+   */
+  public List<Integer> slicesOf(Table table) {
+    List<Integer> chosen = slices.getOrDefault(table.id(), List.of());
+    if (chosen.isEmpty()) {
+      int rows = channels / shards;
+      chosen =
+          IntStream.range(0, Math.min(rows, SLICES_OF_A_NEWCOMER) * shards)
+              .mapToObj(
+                  slice ->
+                      Math.floorMod(table.id() + slice / shards, rows) * shards + slice % shards)
+              .toList();
+    }
+    return PartitionHash.supports(table)
+        ? chosen
+        : List.of(chosen.get(Math.floorMod(table.id(), chosen.size())));
+  }
+
+  /** For each channel, the names of the tables that have a slice on it. */
+  public List<List<String>> tablesByChannel(Catalog catalog) {
+    List<List<String>> names = new ArrayList<>();
+    IntStream.range(0, channels).forEach(channel -> names.add(new ArrayList<>()));
+    for (Table table : catalog.tables()) {
+      slicesOf(table).stream().distinct().forEach(c -> names.get(c).add(table.qualifiedName()));
+    }
+    return names;
+  }
+}

@@ -1,0 +1,88 @@
+package tidemark.core.schema;
+
+import tidemark.core.log.TimedLsn;
+
+/**
+ * Why a table or a parent refuses readers, and since when.
+ *
+ * @param detail whole sentences that add to the cause's own reason; may be empty
+ * @param since the commit that closed it; {@link TimedLsn#ZERO} until that transaction has ended
+ * @param token names the copy of the table that is under way; {@link Catalog#STALE} if there is
+ *     none
+ */
+public record ClosureReason(Cause cause, String detail, TimedLsn since, long token) {
+  private static final String WAIT = "Nothing to do: Tidemark copies the table again by itself.";
+
+  /** The kinds of reasons, each with what an operator can do about it. */
+  public enum Cause {
+    REQUESTED("A new copy was asked for with \"tidemark resync\".", WAIT),
+    NOT_COPIED("The table's rows have not been copied yet.", WAIT),
+    VALUES_CHANGED("DDL on the source changed its rows in a way that the WAL does not show.", WAIT),
+    TYPE_CHANGED("A type that it uses was altered or renamed on the source.", WAIT),
+    NAMES_CHANGED(
+        "A column of regclass or a similar type may name an object that was renamed or dropped.",
+        WAIT),
+    FUNCTION_CHANGED("A function in one of its generated columns was altered on the source.", WAIT),
+    CONCURRENT_DDL("It was altered by a transaction whose snapshot had missed other DDL.", WAIT),
+    UNSEEN_DDL("It was altered without Tidemark's event trigger noticing.", WAIT),
+    DETACHING("A partition is being detached from it.", "Nothing to do: it opens in a moment."),
+    CHANGING(
+        "A large schema change is being made in steps.", "Nothing to do: it opens after the last."),
+    UNPUBLISHED("It was not in Tidemark's publications, so changes may have been missed.", WAIT),
+    UNSUPPORTED(
+        "It cannot be replicated as it is.",
+        "Change the table as described, or name it in \"exclude\". It then opens by itself."),
+    COPY_FAILED(
+        "Tidemark could not read it on the source.",
+        "Fix the error on the source. Tidemark keeps trying, or at once after \"tidemark resync\"."),
+    STALE_GENERATED_VALUE(
+        "A stored generated value differs from its expression, from which the replica computes it.",
+        "Have the source compute it again by updating a column that it is computed from, as in UPDATE t SET a = a,"
+            + " or keep the values with ALTER COLUMN ... DROP EXPRESSION. The table then opens by itself."),
+    UNDECODABLE_VALUE(
+        "One of its values has bytes that have no form in UTF-8.",
+        "Correct or delete that value on the source. The table then opens by itself."),
+    ROW_TOO_LARGE(
+        "One of its rows is too large for capture's heap.",
+        "Shorten or delete that row on the source, or give capture a larger heap with"
+            + " TIDEMARK_OPTS=-Xmx4g. The table then opens by itself."),
+    REPLICA_FAILED(
+        "The replica could not apply a change to it.",
+        "Fix the error on the replica. Tidemark copies the table again by itself.");
+
+    private final String reason;
+    private final String fix;
+
+    Cause(String reason, String fix) {
+      this.reason = reason;
+      this.fix = fix;
+    }
+
+    /** Whether the table may stay closed until somebody does what {@link #fix} says. */
+    public boolean needsOperator() {
+      return this != DETACHING && !fix.equals(WAIT);
+    }
+
+    public String fix() {
+      return fix;
+    }
+  }
+
+  /** A closure by the transaction at hand, with no copy under way. */
+  public static ClosureReason of(Cause cause, String detail) {
+    return new ClosureReason(cause, detail, TimedLsn.ZERO, Catalog.STALE);
+  }
+
+  /** The cause and the detail, for an operator. */
+  public String reason() {
+    return (cause.reason + " " + detail).strip();
+  }
+
+  public ClosureReason withToken(long other) {
+    return new ClosureReason(cause, detail, since, other);
+  }
+
+  public ClosureReason withSince(TimedLsn other) {
+    return new ClosureReason(cause, detail, other, token);
+  }
+}

@@ -1,0 +1,25 @@
+package tidemark.core.schema;
+
+import java.util.List;
+
+/**
+ * A name under which readers see the rows of several tables: a partitioned table, or one that
+ * others inherit from. The log never mentions it, and on the replica it is only a view.
+ *
+ * @param columns all that a reader sees; each member has them too, under the same names
+ * @param members the ids of the tables below it at any depth, and its own if it holds rows. A
+ *     partitioned table below it is among them while that is closed.
+ */
+public record ParentTable(
+    int id, String schema, String name, List<Table.Column> columns, List<Integer> members) {
+
+  public static ParentTable of(Table relation, List<Integer> members) {
+    return new ParentTable(
+        relation.id(), relation.schema(), relation.name(), relation.allColumns(), members);
+  }
+
+  /** Its name and columns, as a table without a key. */
+  public Table asTable() {
+    return new Table(id, schema, name, columns, List.of(), List.of(), List.of(), 0);
+  }
+}

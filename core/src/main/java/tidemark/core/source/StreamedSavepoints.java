@@ -1,0 +1,69 @@
+package tidemark.core.source;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The savepoints whose changes the source has streamed, and not taken back.
+ *
+ * <p>PostgreSQL does not report the rollback of a savepoint whose changes it had spilled to disk
+ * before it streamed them, as it does when reading begins inside one. So the source is asked before
+ * each block of a transaction and before its commit. A rollback can only lie between two blocks,
+ * and takes all later savepoints so far with it: hence the rolled-back ones are the highest.
+ *
+ * <p>The answer may tell of a rollback that is further on in the log. That does no harm: whatever
+ * else comes of that savepoint is asked about again.
+ */
+public final class StreamedSavepoints {
+  /** Asks the source. */
+  @FunctionalInterface
+  public interface Fate<E extends Exception> {
+    boolean isRolledBack(int subXid) throws E;
+  }
+
+  /** For each transaction, a bit for every id that the source has given out since its own. */
+  private final Map<Integer, BitSet> streamed = new HashMap<>();
+
+  public void streamed(WalEvent.Context context) {
+    if (context.savepoint() > 0) {
+      streamed.computeIfAbsent(context.xid(), xid -> new BitSet()).set(context.savepoint());
+    }
+  }
+
+  /** Savepoint 0 ends the transaction, whether it commits or not. */
+  public void ended(WalEvent.Context context) {
+    streamed.computeIfPresent(
+        context.xid(),
+        (xid, live) -> {
+          live.clear(Math.min(context.savepoint(), live.length()), live.length());
+          return live.isEmpty() ? null : live;
+        });
+  }
+
+  public boolean isEmpty() {
+    return streamed.isEmpty();
+  }
+
+  /** The oldest that has been rolled back without a word, if any. It then counts as ended. */
+  public <E extends Exception> Optional<WalEvent.Context> findRolledBack(int xid, Fate<E> fate)
+      throws E {
+    BitSet live = streamed.get(xid);
+    if (live == null || !fate.isRolledBack(xid + live.length() - 1)) {
+      return Optional.empty();
+    }
+    int low = 1;
+    for (int high = live.length() - 1; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (fate.isRolledBack(xid + live.nextSetBit(middle))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    WalEvent.Context oldest = new WalEvent.Context(xid, live.nextSetBit(low));
+    ended(oldest);
+    return Optional.of(oldest);
+  }
+}

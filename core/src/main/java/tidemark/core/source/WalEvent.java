@@ -1,0 +1,96 @@
+package tidemark.core.source;
+
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.log.CorruptException;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.log.Tuple;
+import tidemark.core.log.ValueFragment;
+import tidemark.core.schema.ClosureReason;
+
+/** Something that happened in the source's log. */
+public sealed interface WalEvent {
+  /** Where in a transaction something happened. See {@link Change#savepoint}. */
+  record Context(int xid, int savepoint) {}
+
+  /** Something inside a transaction. */
+  sealed interface Content extends WalEvent {
+    Context context();
+  }
+
+  /** A change to one row. */
+  sealed interface Row extends Content {
+    int table();
+
+    Tuple row();
+  }
+
+  record Insert(Context context, int table, Tuple row) implements Row {}
+
+  /**
+   * An update.
+   *
+   * @param before at least the old key; sent when the key changed, and sometimes when it did not
+   */
+  record Update(Context context, int table, Lsn at, Optional<Tuple> before, Tuple row)
+      implements Row {}
+
+  record Delete(Context context, int table, Tuple row) implements Row {}
+
+  /**
+   * Part of a large value of a change that follows.
+   *
+   * @param old only the row as it was before has that value
+   */
+  record Ahead(Row of, boolean old, ValueFragment fragment) implements Content {
+    @Override
+    public Context context() {
+      return of.context();
+    }
+  }
+
+  /** Stands for a change that is too large to read, or has a value without a UTF-8 form. */
+  record Undecodable(Context context, int table, ClosureReason.Cause cause) implements Content {}
+
+  record Truncate(Context context, Lsn at, List<Integer> tables) implements Content {}
+
+  /** How the source sees a table, sent before its first change. */
+  record Relation(Context context, int table, String name, List<Attribute> attributes)
+      implements Content {}
+
+  /** A column, as a {@link Relation} gives it. */
+  record Attribute(String name, int typeOid, int typeModifier) {}
+
+  /** A transactional {@code pg_logical_emit_message}. Only a signed one may be given to capture. */
+  record Notice(Context context, Lsn at, String prefix, String content) implements Content {
+    /**
+     * Its text begins with that, because PostgreSQL streams a message under the id of the whole
+     * transaction, and would not say that it has been rolled back.
+     */
+    public int savepoint() {
+      int blank = content.indexOf(' ');
+      if (blank < 0 || !content.substring(0, blank).matches("\\d{1,9}")) {
+        throw new CorruptException("a notice from the source", "It names no savepoint.");
+      }
+      return Integer.parseInt(content.substring(0, blank));
+    }
+
+    /** Where it was written, as opposed to where PostgreSQL files it. */
+    public Context origin() {
+      return new Context(context.xid(), savepoint());
+    }
+
+    public String body() {
+      return content.substring(content.indexOf(' ') + 1);
+    }
+  }
+
+  record Commit(int xid, TimedLsn commit) implements WalEvent {}
+
+  /** The rollback of a savepoint, or with savepoint 0 of the whole transaction. */
+  record Abort(Context context) implements WalEvent {}
+
+  /** Every transaction that commits at or below {@code lsn} has been sent. */
+  record Keepalive(Lsn lsn) implements WalEvent {}
+}

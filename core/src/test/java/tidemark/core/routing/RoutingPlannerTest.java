@@ -1,0 +1,78 @@
+package tidemark.core.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tidemark.core.Problem;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Table;
+
+class RoutingPlannerTest {
+  private static final int BIGINT = 20;
+  private static final int NUMERIC = 1700;
+
+  @Test
+  void tablesGetChannelsOfTheirOwnAndTheBusiestGetsMost() {
+    RoutingPlan plan =
+        plan(40, Map.of(), table(1, BIGINT, 9000), table(2, BIGINT, 1000), table(3, BIGINT, 0));
+
+    assertThat(plan.slices().values().stream().flatMap(List::stream))
+        .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 40).boxed().toList());
+    assertThat(plan.slices().get(1)).hasSizeGreaterThan(2 * plan.slices().get(2).size());
+    assertThat(plan.slices().get(3)).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void moreTablesThanChannelsShareThem() {
+    Table[] tables =
+        IntStream.rangeClosed(1, 50).mapToObj(id -> table(id, BIGINT, id)).toArray(Table[]::new);
+
+    assertThat(plan(3, Map.of(), tables).slices().values())
+        .hasSize(50)
+        .allSatisfy(slices -> assertThat(slices).containsExactlyInAnyOrder(0, 1, 2));
+  }
+
+  @Test
+  void anOverrideIsFollowedAndTheOthersTakeWhatIsLeft() {
+    RoutingPlan plan =
+        plan(4, Map.of("public.t1", List.of(0, 2)), table(1, BIGINT, 0), table(2, BIGINT, 0));
+
+    assertThat(plan.slices()).isEqualTo(Map.of(1, List.of(0, 2), 2, List.of(1, 3)));
+  }
+
+  @Test
+  void aKeyThatCanBeSpelledInTwoWaysIsNeverSliced() {
+    assertThat(plan(8, Map.of(), table(1, NUMERIC, 9000)).slices().get(1)).hasSize(1);
+  }
+
+  @Test
+  void everyOverrideThatCannotBeFollowedIsReported() {
+    RoutingPlanner planner =
+        new RoutingPlanner(4, 1, Map.of("public.t1", List.of(0, 1), "t9", List.of(2)));
+
+    assertThat(planner.problems(List.of(table(1, NUMERIC, 0))))
+        .extracting(Problem::message)
+        .containsExactlyInAnyOrder(
+            "cannot slice table public.t1", "the plan names the unknown table t9");
+  }
+
+  private static RoutingPlan plan(
+      int channels, Map<String, List<Integer>> overrides, Table... tables) {
+    return new RoutingPlanner(channels, 1, overrides).plan(List.of(tables), Lsn.ZERO);
+  }
+
+  private static Table table(int id, int keyType, long writes) {
+    return new Table(
+        id,
+        "public",
+        "t" + id,
+        List.of(new Table.Column(1, "id", keyType, -1, "")),
+        List.of(Table.KeyColumn.at(0)),
+        List.of(),
+        List.of(),
+        writes);
+  }
+}

@@ -1,0 +1,157 @@
+package tidemark.lab.bank;
+
+import static tidemark.lab.bank.BankTable.ACCOUNTS;
+import static tidemark.lab.bank.BankTable.HOLDS;
+import static tidemark.lab.bank.BankTable.POSTINGS;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import tidemark.core.log.Lsn;
+import tidemark.lab.checker.Read;
+import tidemark.lab.checker.ReadOracle;
+import tidemark.lab.workload.ReadKind;
+
+/** Judges reads by the {@link Ledger}, as soon as the log has been read up to their LSN. */
+final class BankReadOracle implements ReadOracle {
+  private static final int HOT_ACCOUNTS = 16;
+  private static final int RANGE = 100;
+
+  private record Question(String query, Function<Ledger, String> answer) {}
+
+  private record Waiting(long lsn, Runnable judgement) {}
+
+  private final BankLoad load;
+  private final List<BankBatch> batches;
+  private final List<BankTable> tables;
+  private final Ledger ledger;
+  private final PriorityQueue<Waiting> waiting =
+      new PriorityQueue<>(Comparator.comparingLong(Waiting::lsn));
+  private long knownThrough;
+
+  BankReadOracle(BankLoad load, List<BankBatch> batches) {
+    this.load = load;
+    this.batches = batches;
+    tables = batches.isEmpty() ? List.of(ACCOUNTS, POSTINGS, HOLDS) : List.of(BankTable.values());
+    ledger = new Ledger(load, batches);
+  }
+
+  synchronized void committed(long lsn, int number) {
+    ledger.committed(lsn, number);
+    knownThrough(lsn);
+  }
+
+  /** Every commit at or below the LSN has been reported. */
+  synchronized void knownThrough(long lsn) {
+    knownThrough = Math.max(knownThrough, lsn);
+    while (!waiting.isEmpty() && waiting.peek().lsn() <= knownThrough) {
+      waiting.poll().judgement().run();
+    }
+  }
+
+  synchronized int commits() {
+    return ledger.commits();
+  }
+
+  synchronized Lsn lastCommit() {
+    return new Lsn(ledger.lastCommitLsn());
+  }
+
+  /** A transfer that commits close to the LSN, on either side. */
+  synchronized Transfer transferNear(Lsn lsn, RandomGenerator random) {
+    // The replica moves on between the choice and the read, by about this many transfers.
+    int spread = 10 + (int) (load.rate() / 200);
+    return load.transfer(Math.max(1, ledger.numberAt(lsn.bits()) + random.nextInt(-10, spread)));
+  }
+
+  @Override
+  public Read choose(ReadKind kind, Lsn near, RandomGenerator random) {
+    Transfer transfer = transferNear(near, random);
+    int number = transfer.number();
+    int hot = load.account(random.nextInt(Math.min(HOT_ACCOUNTS, load.accounts())));
+    int any = 1 + random.nextInt(load.accounts());
+    return read(
+        switch (kind) {
+          case HOT -> List.of(row(ACCOUNTS, hot));
+          case RECENT ->
+              List.of(
+                  rows(POSTINGS, number - RANGE / 2, number + RANGE / 2),
+                  rows(HOLDS, number - RANGE / 2, number + RANGE / 2));
+          case ABSENT -> List.of(row(ACCOUNTS, load.accounts() + any), row(HOLDS, -number));
+          case RANGE -> List.of(rows(ACCOUNTS, any, any + RANGE));
+          case CROSS_TABLE -> crossTable(transfer, random);
+          case WHOLE_TABLE -> tables.stream().map(BankReadOracle::checksum).toList();
+        });
+  }
+
+  @Override
+  public List<Read> everything() {
+    return tables.stream().map(table -> read(List.of(checksum(table)))).toList();
+  }
+
+  @Override
+  public String probe() {
+    return "SELECT balance FROM accounts WHERE id = 2";
+  }
+
+  /** A transfer's rows, and of a batch the first, the last and some between. */
+  private List<Question> crossTable(Transfer transfer, RandomGenerator random) {
+    List<Question> questions = new ArrayList<>();
+    questions.add(row(ACCOUNTS, transfer.payer()));
+    questions.add(row(ACCOUNTS, transfer.payee()));
+    questions.add(row(POSTINGS, transfer.number()));
+    questions.add(row(HOLDS, transfer.number()));
+    if (!batches.isEmpty()) {
+      BankBatch batch = batches.get(random.nextInt(batches.size()));
+      int any = random.nextInt(batch.first(), batch.end());
+      for (int id : new int[] {batch.first(), any, batch.end() - 1}) {
+        questions.add(rows(BankTable.STATEMENTS, id - 5, id + 5));
+      }
+    }
+    return questions;
+  }
+
+  private static Question row(BankTable table, int key) {
+    return rows(table, key, key);
+  }
+
+  private static Question rows(BankTable table, int first, int last) {
+    return new Question(table.rowsQuery(first, last), ledger -> ledger.rows(table, first, last));
+  }
+
+  private static Question checksum(BankTable table) {
+    return new Question(table.checksumQuery(), ledger -> ledger.checksum(table));
+  }
+
+  private Read read(List<Question> questions) {
+    return new Read(
+        questions.stream().map(Question::query).toList(),
+        (lsn, answers) -> verdict(questions, lsn, answers));
+  }
+
+  private synchronized CompletableFuture<Optional<String>> verdict(
+      List<Question> questions, Lsn lsn, List<String> answers) {
+    CompletableFuture<Optional<String>> verdict = new CompletableFuture<>();
+    waiting.add(new Waiting(lsn.bits(), () -> verdict.complete(compare(questions, lsn, answers))));
+    knownThrough(knownThrough);
+    return verdict;
+  }
+
+  private Optional<String> compare(List<Question> questions, Lsn lsn, List<String> answers) {
+    ledger.moveTo(lsn.bits());
+    for (int i = 0; i < questions.size(); i++) {
+      String right = questions.get(i).answer().apply(ledger);
+      if (!right.equals(answers.get(i))) {
+        return Optional.of(
+            "%s gave [%s] where the source had [%s]"
+                .formatted(questions.get(i).query(), answers.get(i), right));
+      }
+    }
+    return Optional.empty();
+  }
+}

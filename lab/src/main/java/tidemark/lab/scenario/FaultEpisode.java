@@ -1,0 +1,225 @@
+package tidemark.lab.scenario;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import tidemark.core.log.Lsn;
+import tidemark.lab.checker.CheckedReader;
+import tidemark.lab.checker.LagReport;
+import tidemark.lab.rig.Postgres;
+
+/** One fault of one role, from a whole cluster to a whole cluster. */
+final class FaultEpisode {
+  private static final double REFUSAL_GOAL_SECONDS = 5;
+  private static final Duration AFTERMATH = Duration.ofSeconds(2);
+
+  private final ScenarioRun run;
+  private final String name;
+  private final RoleMachines crew;
+  private final Fault fault;
+
+  FaultEpisode(ScenarioRun run, String name, RoleMachines crew, Fault fault) {
+    this.run = run;
+    this.name = name;
+    this.crew = crew;
+    this.fault = fault;
+  }
+
+  void play(double lagGoalSeconds) {
+    crew.machines().forEach(crew::awaitReady);
+    if (fault == Fault.ROLLING) {
+      measure(run, name, lagGoalSeconds, this::restartEach);
+      return;
+    }
+    Machine machine = oneAtWork();
+    if (fault == Fault.OLD_DISK) {
+      ageImage(machine);
+    }
+    if (fault == Fault.SLOW_DISK) {
+      measure(run, name, lagGoalSeconds, () -> endure(machine));
+    } else if (crew instanceof SiteHeads heads) {
+      if (fault == Fault.OLD_DISK) {
+        putBackToWork(machine);
+      }
+      measure(run, name, lagGoalSeconds, () -> loseHead(heads, machine));
+    } else if (crew instanceof Copies copies) {
+      measure(run, name, lagGoalSeconds, () -> loseCopy(copies, machine));
+    } else {
+      measure(run, name, lagGoalSeconds, () -> lose(machine));
+    }
+    if (fault.losesData()) {
+      relyOn(machine);
+    }
+  }
+
+  /** Reports what readers suffered from a fault and from the return that ends it. */
+  static void measure(
+      ScenarioRun run, String name, double lagGoalSeconds, Runnable faultAndReturn) {
+    run.recover(run.now());
+    // Lag is kept by the whole second, so the fault begins in one that nothing else has touched.
+    double from = Math.ceil(run.now());
+    run.hold(from, Duration.ofMillis(100));
+    try (CheckedReader reader = run.checker().witness()) {
+      faultAndReturn.run();
+      run.hold(run.now(), AFTERMATH);
+      double to = run.now();
+      run.recover(from);
+      double worstMs =
+          run.lagBetween(from, to).stream().mapToDouble(LagReport.Second::maxMs).max().orElse(0);
+      run.sheet().atMost(name + ": worst lag", worstMs / 1000, lagGoalSeconds, "s");
+      run.sheet()
+          .atMost(
+              name + ": longest refusal", reader.longestGapSeconds(), REFUSAL_GOAL_SECONDS, "s");
+    }
+  }
+
+  private Machine oneAtWork() {
+    List<Machine> machines = new ArrayList<>(crew.machines());
+    Collections.shuffle(machines, new Random(run.seed() + name.hashCode()));
+    List<Machine> found = new ArrayList<>();
+    run.await(
+        "one of them to be at work",
+        () -> found.addAll(machines.stream().filter(crew::isAtWork).limit(1).toList()));
+    return found.get(0);
+  }
+
+  private void ageImage(Machine machine) {
+    machine.keepImage();
+    Lsn then = run.source().end();
+    run.hold(run.event("an image is made of the disk of " + machine.name()), outage());
+    crew.awaitReady(machine);
+    run.awaitLsn(run.source().end());
+    run.sheet()
+        .proof(
+            name + ": the image lacks what readers have seen",
+            !then.covers(run.consistent()),
+            "it ends before %s, and they are at %s".formatted(then, run.consistent()));
+  }
+
+  /** Making an image pauses a head, and if that takes two seconds it is rightly replaced. */
+  private void putBackToWork(Machine head) {
+    if (!crew.isAtWork(head)) {
+      for (Machine other :
+          crew.machines().stream().filter(each -> !each.name().equals(head.name())).toList()) {
+        run.event("restart " + other.name() + ", to hand the work back");
+        Fault.ROLLING.strike(other);
+        run.await(head.name() + " to be active again", () -> crew.isAtWork(head));
+        Fault.ROLLING.undo(other);
+        crew.awaitReady(other);
+      }
+    }
+  }
+
+  private void lose(Machine machine) {
+    long withheld = machine.cables().withheld();
+    double struck = run.event(fault + " " + machine.name());
+    fault.strike(machine);
+    goOnWithout(machine);
+    run.hold(struck, outage());
+    if (fault.isCut()) {
+      long times = machine.cables().withheld() - withheld;
+      run.sheet().proof(name + ": the cut held up traffic", times > 0, times + " times");
+    }
+    if (fault == Fault.GIVEN_UP && crew instanceof Copies copies) {
+      copies.awaitGivenUp(machine);
+      run.sheet().shown(name + ": it is given up", "after %.1f s".formatted(run.now() - struck));
+      run.hold(run.event(machine.name() + " is given up"), outage());
+    }
+    double returned = run.event(machine.name() + " returns");
+    fault.undo(machine);
+    crew.awaitReady(machine);
+    run.sheet().figure(name + ": ready again after", run.now() - returned, "s");
+  }
+
+  /** A slow machine may be replaced or not, as long as the consistent LSN goes on. */
+  private void endure(Machine machine) {
+    long withheld = machine.cables().withheld();
+    double struck = run.event(fault + " " + machine.name());
+    fault.strike(machine);
+    run.hold(struck, outage());
+    run.awaitLsn(run.source().end());
+    run.sheet().kept(name + ": the consistent LSN goes on", "");
+    run.await(
+        machine.name() + " to be seen slow",
+        () ->
+            machine
+                .server()
+                .map(Postgres::isSlowToCommit)
+                .orElse(machine.cables().withheld() > withheld));
+    run.sheet().shown(name + ": it was slow", "");
+    run.event(machine.name() + " is quick again");
+    fault.undo(machine);
+  }
+
+  private void goOnWithout(Machine machine) {
+    // Twice, since the first end may have been reached by what was on its way already.
+    run.awaitLsn(run.source().end());
+    run.await("another to take over from " + machine.name(), () -> crew.isReplaced(machine));
+    run.awaitLsn(run.source().end());
+    run.sheet().shown(name + ": " + machine.name() + " was at work, and others took over", "");
+    run.sheet().kept(name + ": the consistent LSN goes on without it", "");
+  }
+
+  private void loseCopy(Copies copies, Machine copy) {
+    long before = copies.timesBuilt(copy);
+    lose(copy);
+    long rebuilds = copies.timesBuilt(copy) - before;
+    if (fault == Fault.GIVEN_UP || fault == Fault.EMPTY_DISK) {
+      run.sheet().proof(name + ": it had to be rebuilt from its peer", rebuilds > 0, "");
+    } else {
+      run.sheet().figure(name + ": rebuilds", (double) rebuilds, "");
+    }
+  }
+
+  /** The checker holds whatever the old head says against what the new one has said before. */
+  private void loseHead(SiteHeads heads, Machine head) {
+    try (CheckedReader loyal = run.checker().stayOn(heads.server(head).database().uri())) {
+      run.await("the old head to be read", () -> loyal.answered() > 0);
+      long before = loyal.refused();
+      lose(head);
+      run.await("the old head to refuse", () -> loyal.refused() > before);
+      run.await("a driver to find the active head", () -> heads.driverFindsTheActiveOne(head));
+      run.hold(run.now(), AFTERMATH);
+      run.sheet()
+          .shown(
+              name + ": a reader kept asking the old head",
+              "%d answers, %d refusals".formatted(loyal.answered(), loyal.refused()));
+      run.sheet().kept(name + ": targetServerType=primary finds the active head", "");
+    }
+  }
+
+  private void restartEach() {
+    for (Machine machine : crew.machines()) {
+      run.event("restart " + machine.name());
+      fault.strike(machine);
+      fault.undo(machine);
+      crew.awaitReady(machine);
+      run.awaitLsn(run.source().end());
+    }
+    run.sheet().kept(name + ": progress after each", crew.machines().size() + " restarts");
+  }
+
+  /** A machine that came back wrong would go unnoticed for as long as nothing depends on it. */
+  private void relyOn(Machine returned) {
+    Machine other =
+        crew.machines().stream()
+            .filter(each -> !each.name().equals(returned.name()))
+            .findFirst()
+            .orElseThrow();
+    run.event("kill %s, so that %s is needed".formatted(other.name(), returned.name()));
+    Fault.KILL.strike(other);
+    run.await(returned.name() + " to be at work", () -> crew.isAtWork(returned));
+    run.awaitLsn(run.source().end());
+    run.compareEverything();
+    run.sheet().kept(name + ": it can then stand in for " + other.name(), "");
+    run.event(other.name() + " returns");
+    Fault.KILL.undo(other);
+    crew.awaitReady(other);
+  }
+
+  private Duration outage() {
+    return run.scale().outage();
+  }
+}

@@ -1,0 +1,31 @@
+package tidemark.lab.scenario;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tidemark.lab.rig.CuttableProxy;
+
+/** The wires by which others call a machine, and those by which it calls them. */
+record MachineProxies(List<CuttableProxy> inbound, List<CuttableProxy> outbound) {
+  static MachineProxies of(Optional<CuttableProxy> inFront) {
+    return new MachineProxies(inFront.stream().toList(), List.of());
+  }
+
+  List<CuttableProxy> all() {
+    return Stream.concat(inbound.stream(), outbound.stream()).toList();
+  }
+
+  /** All that the machine sends is lost, while it still hears the others. */
+  void mute() {
+    inbound.forEach(proxy -> proxy.set(CuttableProxy.Cut.ANSWERS));
+    outbound.forEach(proxy -> proxy.set(CuttableProxy.Cut.REQUESTS));
+  }
+
+  void set(CuttableProxy.Cut cut) {
+    all().forEach(proxy -> proxy.set(cut));
+  }
+
+  long withheld() {
+    return all().stream().mapToLong(CuttableProxy::withheld).sum();
+  }
+}

@@ -1,0 +1,55 @@
+package tidemark.lab.scenario;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import tidemark.lab.rig.ClusterShape;
+import tidemark.lab.rig.CuttableProxy;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.node.config.NodeConfig;
+
+/**
+ * Wires between nodes. A node that is cut off by them loses its links and coordination, but keeps
+ * the queues and the databases. That is worse than losing all, since it can still do harm.
+ */
+final class NodeProxies implements AutoCloseable {
+  private record Way(String from, String to, CuttableProxy wire) {}
+
+  private final List<Way> ways = new ArrayList<>();
+
+  /** Puts a wire in front of a node's queue. */
+  void queue(LocalCluster.Builder cluster, String node, Function<String, NodeConfig> members) {
+    CuttableProxy proxy = new CuttableProxy(() -> members.apply(node).queuePort());
+    ways.add(new Way("", node, proxy));
+    cluster.set("nodes." + node + ".queue-address", "127.0.0.1:" + proxy.port());
+  }
+
+  /** Gives each node a cluster file in which the way to or from a node of the role is a wire. */
+  void role(
+      LocalCluster.Builder cluster,
+      ClusterShape shape,
+      String role,
+      Function<String, NodeConfig> members) {
+    for (ClusterShape.Node from : shape.nodes()) {
+      for (ClusterShape.Node to : shape.nodes()) {
+        if (!from.equals(to) && (from.roles().contains(role) || to.roles().contains(role))) {
+          CuttableProxy proxy =
+              new CuttableProxy(() -> members.apply(to.name()).port(), NodeConfig.PORTS);
+          ways.add(new Way(from.name(), to.name(), proxy));
+          cluster.setFor(from.name(), "nodes." + to.name() + ".port", "" + proxy.port());
+        }
+      }
+    }
+  }
+
+  MachineProxies of(String node) {
+    return new MachineProxies(
+        ways.stream().filter(way -> way.to().equals(node)).map(Way::wire).toList(),
+        ways.stream().filter(way -> way.from().equals(node)).map(Way::wire).toList());
+  }
+
+  @Override
+  public void close() {
+    ways.forEach(way -> way.wire().close());
+  }
+}

@@ -1,0 +1,111 @@
+package tidemark.lab.scenario;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.lab.rig.ClusterShape;
+import tidemark.lab.rig.Site;
+import tidemark.lab.rig.SmallDisk;
+import tidemark.lab.workload.Batch;
+import tidemark.node.Json;
+
+/** What a variant needs. Unless it says more, that is the bank under load on a usual cluster. */
+final class ScenarioRequirements {
+  final Scale scale;
+  final Map<String, String> settings = new LinkedHashMap<>();
+  final Map<String, String> sourceSettings = new LinkedHashMap<>();
+  ClusterShape shape;
+  double rate;
+  boolean hasStatements;
+  List<Batch> batches = List.of();
+  Site.Layout site = Site.Layout.ONE_SERVER;
+  Optional<Site.Layout> secondSite = Optional.empty();
+  boolean proxied;
+  boolean queueWires;
+  Optional<String> wiredRole = Optional.empty();
+  long diskRoomBytes;
+  boolean busyElsewhere;
+
+  ScenarioRequirements(Scale scale) {
+    this.scale = scale;
+    shape =
+        scale.pick(ClusterShape.FULL, ClusterShape.parse("coordination+queue,capture+gate+apply"));
+    rate = scale.rate();
+  }
+
+  /** A setting of the cluster file. */
+  ScenarioRequirements set(String name, String value) {
+    settings.put(name, value);
+    return this;
+  }
+
+  /** A setting of the source, if that is PostgreSQL. */
+  ScenarioRequirements setOnSource(String name, String value) {
+    sourceSettings.put(name, value);
+    return this;
+  }
+
+  ScenarioRequirements shape(ClusterShape other) {
+    shape = other;
+    return this;
+  }
+
+  ScenarioRequirements site(Site.Layout layout) {
+    site = layout;
+    return this;
+  }
+
+  ScenarioRequirements secondSite(Site.Layout layout) {
+    secondSite = Optional.of(layout);
+    return this;
+  }
+
+  /** Puts a wire in front of each node's queue. */
+  ScenarioRequirements queueWires() {
+    queueWires = true;
+    return this;
+  }
+
+  /** Puts wires between the nodes of this role and all others. */
+  ScenarioRequirements wires(String role) {
+    wiredRole = Optional.of(role);
+    return this;
+  }
+
+  ScenarioRequirements rate(double perSecond) {
+    rate = perSecond;
+    return this;
+  }
+
+  /** Adds the table {@code statements} and batches that write it, on the channels of accounts. */
+  ScenarioRequirements batches(Batch... all) {
+    String channels = Json.write("0-" + (all[0].channels() - 1));
+    return statements(channels, all).set("plan.public.accounts", channels);
+  }
+
+  /** Adds the table {@code statements}, which only these batches write, on these channels. */
+  ScenarioRequirements statements(String channels, Batch... all) {
+    hasStatements = true;
+    batches = List.of(all);
+    return set("plan.public.statements", channels);
+  }
+
+  /** Puts a {@link QueueProxy} in front of the queue nodes. */
+  ScenarioRequirements proxied() {
+    proxied = true;
+    return this;
+  }
+
+  /** Puts the queue nodes on one {@link SmallDisk}. */
+  ScenarioRequirements smallDisk(long roomBytes) {
+    diskRoomBytes = roomBytes;
+    return this;
+  }
+
+  /** The load moves the source's log, but brings nothing to replicate. */
+  ScenarioRequirements busyElsewhere() {
+    busyElsewhere = true;
+    return this;
+  }
+}

@@ -1,0 +1,188 @@
+package tidemark.lab.scenario;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import tidemark.core.ProblemException;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.ReplicaLock;
+import tidemark.lab.rig.Site;
+import tidemark.lab.rig.SmallDisk;
+import tidemark.node.config.Config;
+import tidemark.node.config.NodeConfig;
+import tidemark.node.monitor.Status;
+import tidemark.node.monitor.StatusClient;
+
+/** A fresh source, an empty replica, and Tidemark between them. */
+final class ScenarioServers implements AutoCloseable {
+  /** It sorts after the first site's name, so the top of the status stays about that one. */
+  static final String SECOND_SITE = "second";
+
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+  private final Site site;
+  private final Optional<Site> secondSite;
+  private final NodeProxies nodeProxies = new NodeProxies();
+  private final CompletableFuture<Config> started = new CompletableFuture<>();
+  private final Source source;
+  private final QueueProxy proxy = new QueueProxy();
+  private final Optional<SmallDisk> disk;
+  private final LocalCluster cluster;
+  private final Config config;
+
+  ScenarioServers(ScenarioRequirements needs, Source.Kind kind, long seed) {
+    try {
+      closers.push(proxy::close);
+      closers.push(nodeProxies::close);
+      site = Site.start(needs.site, servers(needs.scale, needs.site));
+      closers.push(site::close);
+      secondSite =
+          needs.secondSite.map(
+              layout -> Site.start(SECOND_SITE, layout, servers(needs.scale, layout)));
+      secondSite.ifPresent(second -> closers.push(second::close));
+      source =
+          kind == Source.Kind.GENERATOR
+              ? GeneratedSource.open(needs, seed)
+              : BankSource.open(startServer(needs.scale, needs.sourceSettings), needs, seed);
+      closers.push(source::close);
+      disk = Optional.of(needs.diskRoomBytes).filter(room -> room > 0).map(SmallDisk::new);
+      disk.ifPresent(small -> closers.push(small::close));
+      cluster = builder(needs).start();
+      closers.push(cluster::close);
+      config = cluster.config();
+      started.complete(config);
+      config.members().forEach(member -> proxy.connect(member.name(), member.queuePort()));
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private static Supplier<Postgres> servers(Scale scale, Site.Layout layout) {
+    String buffers =
+        layout.servers() == 1 ? scale.pick("2GB", "128MB") : scale.pick("512MB", "32MB");
+    return () ->
+        Postgres.start(Map.of("shared_buffers", buffers, "max_wal_size", scale.pick("3GB", "1GB")));
+  }
+
+  private Postgres startServer(Scale scale, Map<String, String> more) {
+    Map<String, String> settings = new HashMap<>(more);
+    settings.put("shared_buffers", scale.pick("2GB", "128MB"));
+    settings.put("max_wal_size", scale.pick("3GB", "1GB"));
+    Postgres server = Postgres.start(settings);
+    closers.push(server::close);
+    return server;
+  }
+
+  private LocalCluster.Builder builder(ScenarioRequirements needs) {
+    LocalCluster.Builder builder =
+        LocalCluster.between(source.loaded().uri(), site)
+            .shape(needs.shape)
+            .channels(needs.scale.channels())
+            .jvmOption(Memory.JVM_OPTION);
+    if (needs.scale.size() == Scale.Size.SMALL) {
+      // In so short a life, the optimizing compiler would take half of a node's processor time.
+      builder.jvmOption("-XX:TieredStopAtLevel=1");
+    }
+    needs.wiredRole.ifPresent(role -> nodeProxies.role(builder, needs.shape, role, this::member));
+    secondSite.ifPresent(builder::site);
+    needs.settings.forEach(builder::set);
+    if (needs.hasStatements && source.database().isPresent()) {
+      builder.set("plan.public.batches", "0");
+    }
+    disk.ifPresent(small -> builder.set("queue.reserve", small.reserveBytes() + "B"));
+    for (ClusterShape.Node node : needs.shape.nodes()) {
+      if (node.roles().contains("queue")) {
+        String prefix = "nodes." + node.name() + ".";
+        if (needs.proxied) {
+          builder.set(prefix + "queue-address", proxy.listen(node.name()));
+        }
+        if (needs.queueWires) {
+          nodeProxies.queue(builder, node.name(), this::member);
+        }
+        disk.map(small -> small.folder().resolve(node.name()).toString())
+            .ifPresent(folder -> builder.set(prefix + "data-dir", folder));
+      }
+    }
+    return builder;
+  }
+
+  Source source() {
+    return source;
+  }
+
+  Site site() {
+    return site;
+  }
+
+  Site secondSite() {
+    return secondSite.orElseThrow();
+  }
+
+  /** For scripts whose site is one server. */
+  Database replica() {
+    return site.heads().get(0).database();
+  }
+
+  NodeConfig member(String node) {
+    return started.join().members().stream()
+        .filter(member -> member.name().equals(node))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  MachineProxies cables(ChildProcess node) {
+    return nodeProxies.of(node.name());
+  }
+
+  FaultTarget replicaAsVictim() {
+    return FaultTarget.of("replica", site.heads().get(0).postgres());
+  }
+
+  LocalCluster cluster() {
+    return cluster;
+  }
+
+  QueueProxy proxy() {
+    return proxy;
+  }
+
+  SmallDisk disk() {
+    return disk.orElseThrow();
+  }
+
+  /** What {@code tidemark status} would say; empty while no gate answers. */
+  Optional<Status> status() {
+    try {
+      return StatusClient.ask(config).filter(status -> !status.channels().isEmpty());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new ProblemException("interrupted", "", "");
+    }
+  }
+
+  /** Where the replica keeps a table's current rows. */
+  String storageOf(String table) {
+    return ReplicaLock.storageOf(replica(), table);
+  }
+
+  /** The size of the chunks that the replica holds of transactions that it has not applied. */
+  long stagedBytes() {
+    String sql = "SELECT coalesce(sum(octet_length(changes)), 0) FROM tidemark_data.stage";
+    return site.copies().stream()
+        .mapToLong(copy -> Long.parseLong(copy.database().value(sql)))
+        .sum();
+  }
+
+  @Override
+  public void close() {
+    closers.forEach(Runnable::run);
+  }
+}

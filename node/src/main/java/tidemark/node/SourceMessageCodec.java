@@ -1,0 +1,44 @@
+package tidemark.node;
+
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidemark.core.log.CorruptException;
+import tidemark.core.revision.SchemaChange;
+import tidemark.core.revision.SourceMessage;
+
+/** Notices as text: the name of the record, a blank, and its JSON. */
+public final class SourceMessageCodec implements SourceMessage.Codec {
+  public static final SourceMessageCodec CODEC = new SourceMessageCodec();
+
+  private static final Map<String, Class<? extends SourceMessage>> KINDS =
+      Stream.of(
+              SchemaChange.Ddl.class,
+              SchemaChange.Truncate.class,
+              SchemaChange.Close.class,
+              SchemaChange.NamesChanged.class,
+              SchemaChange.NamesCompared.class,
+              SchemaChange.Republished.class,
+              SchemaChange.Open.class,
+              SchemaChange.End.class,
+              SourceMessage.Piece.class,
+              SourceMessage.Obstacle.class)
+          .collect(Collectors.toMap(Class::getSimpleName, kind -> kind));
+
+  private SourceMessageCodec() {}
+
+  @Override
+  public SourceMessage read(String text) {
+    String[] words = text.split(" ", 2);
+    if (words.length < 2 || !KINDS.containsKey(words[0])) {
+      throw new CorruptException(
+          "a notice from the source", "It is of no kind that this version knows.");
+    }
+    return Json.read(words[1], KINDS.get(words[0]));
+  }
+
+  @Override
+  public String write(SourceMessage message) {
+    return message.getClass().getSimpleName() + " " + Json.write(message);
+  }
+}
