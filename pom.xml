@@ -18,6 +18,7 @@
     <module>core</module>
     <module>node</module>
     <module>lab</module>
+    <module>it</module>
   </modules>
 
   <properties>

@@ -6,7 +6,7 @@ import tidemark.lab.demo.DemoCommand;
 import tidemark.lab.fuzz.FuzzCommand;
 import tidemark.lab.generator.GeneratorCommand;
 import tidemark.lab.scenario.ScenarioCommand;
-import tidemark.node.cli.Tidemark;
+import tidemark.node.command.cli.Tidemark;
 
 /** The {@code tidemark} command with the lab's subcommands added. */
 public final class Lab {

@@ -17,6 +17,7 @@ import com.tngtech.archunit.lang.ArchRule;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,30 @@ class ImportRulesTest {
   @Test
   void nodesPackagesHaveNoCycles() {
     slices().matching("tidemark.node.(**)").should().beFreeOfCycles().check(ALL);
+  }
+
+  @Test
+  void nodesLayersDependOnlyDownward() {
+    List<String> layers =
+        List.of("command", "role", "bootstrap", "status", "embedded", "io", "base");
+    for (int upper = 0; upper < layers.size(); upper++) {
+      for (String lower : layers.subList(upper + 1, layers.size())) {
+        noClasses()
+            .that()
+            .resideInAPackage("tidemark.node." + lower + "..")
+            .should()
+            .dependOnClassesThat()
+            .resideInAPackage("tidemark.node." + layers.get(upper) + "..")
+            .check(ALL);
+      }
+    }
+    classes()
+        .that()
+        .resideInAPackage("tidemark.node.*..")
+        .should()
+        .resideInAnyPackage(
+            layers.stream().map(layer -> "tidemark.node." + layer + "..").toArray(String[]::new))
+        .check(ALL);
   }
 
   @Test

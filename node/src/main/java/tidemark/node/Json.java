@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.UncheckedIOException;
 import java.util.List;
 import tidemark.core.ProblemException;
-import tidemark.core.revision.RelationState;
+import tidemark.core.ddl.RelationState;
 import tidemark.core.schema.SourceSchemaState;
 
 /** Records to JSON and back, with {@code snake_case} names. */

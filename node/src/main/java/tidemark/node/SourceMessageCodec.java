@@ -3,9 +3,9 @@ package tidemark.node;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.ddl.SourceMessage;
 import tidemark.core.log.CorruptException;
-import tidemark.core.revision.SchemaChange;
-import tidemark.core.revision.SourceMessage;
 
 /** Notices as text: the name of the record, a blank, and its JSON. */
 public final class SourceMessageCodec implements SourceMessage.Codec {

@@ -2,8 +2,8 @@ package tidemark.core.capture;
 
 import java.util.HashMap;
 import java.util.Map;
+import tidemark.core.ddl.SourceMessage;
 import tidemark.core.log.Lsn;
-import tidemark.core.revision.SourceMessage;
 import tidemark.core.routing.Router;
 import tidemark.core.schema.Catalog;
 

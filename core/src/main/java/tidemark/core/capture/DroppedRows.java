@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import tidemark.core.revision.SchemaChange;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 

@@ -3,7 +3,7 @@ package tidemark.core.capture;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import tidemark.core.revision.SchemaChange;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.routing.Router;
 import tidemark.core.schema.Catalog;
 

@@ -8,9 +8,9 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import tidemark.core.Fixtures;
 import tidemark.core.apply.StagedChanges;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.Tuple;
-import tidemark.core.revision.SchemaChange;
 
 /** The replica's staged chunks and handed-over rows. */
 final class StageTables implements StagedChanges {

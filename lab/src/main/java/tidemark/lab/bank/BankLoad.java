@@ -3,7 +3,7 @@ package tidemark.lab.bank;
 import java.util.List;
 import java.util.SplittableRandom;
 import tidemark.lab.workload.Batch;
-import tidemark.node.config.ConfigException;
+import tidemark.node.base.config.ConfigException;
 
 /**
  * The work that the bank does.

@@ -12,7 +12,7 @@ import org.postgresql.copy.CopyDual;
 import tidemark.core.log.Lsn;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.ReconnectingConnection;
-import tidemark.node.source.PacedSockets;
+import tidemark.node.io.source.PacedSockets;
 
 /**
  * Follows the source's log for the number and commit LSN of each transfer, through restarts of the

@@ -19,7 +19,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.lab.workload.Batch;
 import tidemark.lab.workload.Workload;
-import tidemark.node.config.ConfigException;
+import tidemark.node.base.config.ConfigException;
 
 /** What the bench is asked to do. No default depends on the machine, so that runs compare. */
 final class BenchOptions {

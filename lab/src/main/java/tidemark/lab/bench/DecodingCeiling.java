@@ -8,7 +8,7 @@ import org.postgresql.copy.CopyDual;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.lab.rig.Database;
-import tidemark.node.source.PacedSockets;
+import tidemark.node.io.source.PacedSockets;
 
 /** The ceiling of a replicator with one decoder: the source decodes, and nobody uses the result. */
 final class DecodingCeiling {

@@ -7,8 +7,8 @@ import tidemark.core.log.Lsn;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.LocalCluster;
 import tidemark.lab.rig.ResourceUsage;
-import tidemark.node.config.Config;
-import tidemark.node.monitor.PauseClient;
+import tidemark.node.base.config.Config;
+import tidemark.node.status.PauseClient;
 
 /** Tidemark as one of the bench's replicators. */
 record TidemarkCluster(LocalCluster cluster) implements Replicator {

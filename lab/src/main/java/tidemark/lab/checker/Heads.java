@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import tidemark.node.config.ConfigException;
+import tidemark.node.base.config.ConfigException;
 
 /**
  * The servers that one reader may ask, and which is next. It does not ask them which is active: a

@@ -21,9 +21,9 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.Wait;
 import tidemark.lab.workload.Readers;
-import tidemark.node.config.Config;
-import tidemark.node.monitor.Status;
-import tidemark.node.monitor.StatusClient;
+import tidemark.node.base.config.Config;
+import tidemark.node.status.Status;
+import tidemark.node.status.StatusClient;
 
 /** One run of the demo, from starting the servers to the verdict. */
 final class Demo {

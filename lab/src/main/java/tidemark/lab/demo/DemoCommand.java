@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Site;
 import tidemark.node.Json;
-import tidemark.node.config.ConfigException;
+import tidemark.node.base.config.ConfigException;
 
 /** The options of {@code tidemark demo}. */
 @Command(

@@ -8,8 +8,8 @@ import tidemark.lab.bank.LedgerTotals;
 import tidemark.lab.checker.CheckReport;
 import tidemark.lab.checker.LagReport;
 import tidemark.lab.rig.Scratch;
-import tidemark.node.monitor.Status;
-import tidemark.node.monitor.StatusSummary;
+import tidemark.node.status.Status;
+import tidemark.node.status.StatusSummary;
 
 /** The demo's output: a panel that is redrawn on a terminal, and a line a second elsewhere. */
 final class DemoScreen {

@@ -21,7 +21,7 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Site;
 import tidemark.node.Json;
-import tidemark.node.config.ConfigException;
+import tidemark.node.base.config.ConfigException;
 
 /** {@code tidemark fuzz}. */
 @Command(

@@ -4,7 +4,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import tidemark.node.config.ConfigException;
+import tidemark.node.base.config.ConfigException;
 
 /** One line of a statement log, such as {@code 2: COMMIT} or {@code ! kill_tidemark}. */
 sealed interface FuzzStep {

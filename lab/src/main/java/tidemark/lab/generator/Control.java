@@ -9,7 +9,7 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.ByteWriter;
 import tidemark.lab.workload.Workload;
 import tidemark.node.Json;
-import tidemark.node.config.ConfigException;
+import tidemark.node.base.config.ConfigException;
 
 /** The request by which the lab steers a generator's load. Tidemark itself never sends it. */
 final class Control {

@@ -15,8 +15,8 @@ import tidemark.core.log.Lsn;
 import tidemark.core.schema.Table;
 import tidemark.lab.checker.Read;
 import tidemark.lab.rig.Wait;
-import tidemark.node.task.Scope;
-import tidemark.node.task.Task;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
 
 /**
  * Compares every row on the copies themselves, once the load has stopped. A head would fetch each
@@ -79,7 +79,7 @@ final class ShardComparison {
       stored =
           stored.replace(
               "public.\"" + table.name() + '"',
-              new tidemark.node.replica.layout.TableLayout(table).current());
+              new tidemark.node.io.replica.layout.TableLayout(table).current());
     }
     return stored;
   }

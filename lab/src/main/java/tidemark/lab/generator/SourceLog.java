@@ -9,7 +9,7 @@ import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.LoadedSource;
 import tidemark.lab.workload.Workload;
-import tidemark.node.config.ConfigException;
+import tidemark.node.base.config.ConfigException;
 
 /** How far the log reaches and how much of it is released, kept across restarts. Thread-safe. */
 final class SourceLog implements AutoCloseable {

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.Properties;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
-import tidemark.node.source.PacedSockets;
+import tidemark.node.io.source.PacedSockets;
 
 /** One database of a {@link Postgres}, reached as its superuser. */
 public record Database(int port, String name) {

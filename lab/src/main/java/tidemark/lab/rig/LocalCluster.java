@@ -18,10 +18,10 @@ import java.util.stream.Stream;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.Json;
-import tidemark.node.cli.Tidemark;
-import tidemark.node.config.Config;
-import tidemark.node.config.ConfigFile;
-import tidemark.node.config.NodeConfig;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigFile;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.command.cli.Tidemark;
 
 /** Tidemark on this machine, each node a process of its own with its own folder. */
 public final class LocalCluster implements AutoCloseable {

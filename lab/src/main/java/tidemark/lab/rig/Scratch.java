@@ -17,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import tidemark.core.ProblemException;
-import tidemark.node.member.PortBlock;
+import tidemark.node.role.PortBlock;
 
 /**
  * A temporary folder with the processes and ports that belong to it. All are gone once it is closed

@@ -13,8 +13,8 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.Wait;
 import tidemark.lab.workload.Batch;
-import tidemark.node.config.Quantity;
-import tidemark.node.monitor.Status;
+import tidemark.node.base.config.Quantity;
+import tidemark.node.status.Status;
 
 /** One huge transaction among the bank's small ones. */
 final class Batches {

@@ -3,7 +3,7 @@ package tidemark.lab.scenario;
 import java.util.ArrayList;
 import java.util.List;
 import tidemark.core.log.Lsn;
-import tidemark.node.config.NodeConfig;
+import tidemark.node.base.config.NodeConfig;
 
 /** Faults of several machines at once. */
 final class Blackout {

@@ -3,7 +3,7 @@ package tidemark.lab.scenario;
 import java.util.List;
 import java.util.function.Predicate;
 import tidemark.core.log.Lsn;
-import tidemark.node.monitor.Status;
+import tidemark.node.status.Status;
 
 /** The copies of one shard, as the status describes them. */
 record Copies(ScenarioRun run, int shard) implements RoleMachines {

@@ -18,7 +18,7 @@ import tidemark.core.ProblemException;
 import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Wait;
-import tidemark.node.monitor.Status;
+import tidemark.node.status.Status;
 
 /** Processes die, freeze and return, and none of it may show in what readers get. */
 final class Crash {

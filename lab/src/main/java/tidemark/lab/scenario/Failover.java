@@ -21,7 +21,7 @@ import tidemark.core.log.Lsn;
 import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Site;
-import tidemark.node.config.NodeConfig;
+import tidemark.node.base.config.NodeConfig;
 
 /** No single machine matters: each role suffers each fault, on a site with shards and copies. */
 final class Failover {

@@ -6,7 +6,7 @@ import java.util.function.Function;
 import tidemark.lab.rig.ClusterShape;
 import tidemark.lab.rig.CuttableProxy;
 import tidemark.lab.rig.LocalCluster;
-import tidemark.node.config.NodeConfig;
+import tidemark.node.base.config.NodeConfig;
 
 /**
  * Wires between nodes. A node that is cut off by them loses its links and coordination, but keeps

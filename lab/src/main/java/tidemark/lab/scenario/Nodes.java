@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import tidemark.node.config.NodeConfig;
-import tidemark.node.monitor.Status;
-import tidemark.node.monitor.StatusClient;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.status.Status;
+import tidemark.node.status.StatusClient;
 
 /** Tidemark's nodes of one role. */
 record Nodes(ScenarioRun run, NodeConfig.Role role) implements RoleMachines {

@@ -7,8 +7,8 @@ import tidemark.core.log.Lsn;
 import tidemark.lab.rig.Database;
 import tidemark.lab.workload.Batch;
 import tidemark.lab.workload.Mix;
-import tidemark.node.config.Quantity;
-import tidemark.node.monitor.Status;
+import tidemark.node.base.config.Quantity;
+import tidemark.node.status.Status;
 
 /** A channel with nothing to say: by nature, because the source is idle, or cut off. */
 final class Quiet {

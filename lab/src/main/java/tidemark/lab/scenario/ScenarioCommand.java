@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tidemark.lab.rig.Scratch;
 import tidemark.node.Json;
-import tidemark.node.config.ConfigException;
+import tidemark.node.base.config.ConfigException;
 
 /** {@code tidemark scenario}. */
 @Command(

@@ -24,7 +24,7 @@ import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Scratch;
 import tidemark.lab.rig.Wait;
 import tidemark.lab.workload.Readers;
-import tidemark.node.monitor.Status;
+import tidemark.node.status.Status;
 
 /** One variant being played: the load, the checker, and the steps that scripts have in common. */
 final class ScenarioRun implements AutoCloseable {

@@ -16,10 +16,10 @@ import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.Site;
 import tidemark.lab.rig.SmallDisk;
-import tidemark.node.config.Config;
-import tidemark.node.config.NodeConfig;
-import tidemark.node.monitor.Status;
-import tidemark.node.monitor.StatusClient;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.status.Status;
+import tidemark.node.status.StatusClient;
 
 /** A fresh source, an empty replica, and Tidemark between them. */
 final class ScenarioServers implements AutoCloseable {

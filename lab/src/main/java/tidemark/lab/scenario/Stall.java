@@ -5,7 +5,7 @@ import java.util.Random;
 import tidemark.core.log.Lsn;
 import tidemark.lab.checker.CheckReport;
 import tidemark.lab.rig.ReplicaLock;
-import tidemark.node.monitor.Status;
+import tidemark.node.status.Status;
 
 /** One channel stands still, and the others' changes pile up behind the consistent LSN. */
 final class Stall {

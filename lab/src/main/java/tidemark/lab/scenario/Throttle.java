@@ -9,8 +9,8 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.ReplicaLock;
 import tidemark.lab.rig.SmallDisk;
 import tidemark.lab.rig.Wait;
-import tidemark.node.config.Quantity;
-import tidemark.node.monitor.Status;
+import tidemark.node.base.config.Quantity;
+import tidemark.node.status.Status;
 
 /** The queues can take no more, so capture has to stop reading (P5). */
 final class Throttle {

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import org.tomlj.TomlArray;
-import tidemark.node.config.TomlSection;
+import tidemark.node.base.config.TomlSection;
 
 /**
  * The kinds of value that a workload has. A bad one is noted and replaced by its default, so that

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import tidemark.node.config.ConfigException;
+import tidemark.node.base.config.ConfigException;
 
 /** Everything that decides the generator's log, and who reads the replica meanwhile. */
 public record Workload(

@@ -14,7 +14,7 @@ import tidemark.lab.workload.Rate.Shape;
 import tidemark.lab.workload.TableSpec.Column;
 import tidemark.lab.workload.TableSpec.ColumnType;
 import tidemark.lab.workload.TableSpec.Keys;
-import tidemark.node.config.TomlSection;
+import tidemark.node.base.config.TomlSection;
 
 /** The keys of a workload file, their defaults, and what makes sense together. */
 final class WorkloadFile {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import tidemark.node.config.ConfigException;
+import tidemark.node.base.config.ConfigException;
 
 class WorkloadTest {
   @Test

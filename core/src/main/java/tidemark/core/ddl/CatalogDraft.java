@@ -1,0 +1,180 @@
+package tidemark.core.ddl;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.ClosureReason.Cause;
+import tidemark.core.schema.NestedTypes;
+import tidemark.core.schema.ObjectKind;
+import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.SourceSchemaState;
+import tidemark.core.schema.SourceSchemaState.NameDigest;
+import tidemark.core.schema.SourceSchemaState.TrackedRelation;
+import tidemark.core.schema.Table;
+import tidemark.core.schema.UserType;
+
+/**
+ * A catalog while one revision is applied to it. Each relation knows only its direct parents, and
+ * {@link #finish} works out every parent's members from those. So no description of one relation
+ * can be out of date about another.
+ */
+final class CatalogDraft {
+  /** The tables, and the partitioned tables in the same form. */
+  final Map<Integer, Table> relations = new LinkedHashMap<>();
+
+  final Set<Integer> partitioned = new HashSet<>();
+  final Map<Integer, TrackedRelation> tracked;
+  final Map<Integer, UserType> types = new LinkedHashMap<>();
+  final Map<Integer, String> schemas;
+  final Map<Integer, ClosureReason> closed;
+  final List<Long> typeChangers;
+  final List<Long> droppers;
+  final Map<ObjectKind, NameDigest> names;
+
+  private final Set<Integer> emptied = new TreeSet<>();
+  private final TimedLsn incompleteSince;
+
+  CatalogDraft(Catalog before) {
+    before.tables().forEach(table -> relations.put(table.id(), table));
+    for (ParentTable parent : before.parents()) {
+      if (relations.putIfAbsent(parent.id(), parent.asTable()) == null) {
+        partitioned.add(parent.id());
+      }
+    }
+    before.types().forEach(type -> types.put(type.id(), type));
+    tracked = new TreeMap<>(before.source().relations());
+    schemas = new TreeMap<>(before.source().schemas());
+    closed = new TreeMap<>(before.closed());
+    typeChangers = new ArrayList<>(before.source().typeChangers());
+    droppers = new ArrayList<>(before.source().droppers());
+    names = new TreeMap<>(before.source().names());
+    incompleteSince = before.incompleteSince();
+  }
+
+  /** Makes the relation refuse readers, and gives up any copy of it that is under way. */
+  void close(int relation, Cause cause, String detail) {
+    if (relations.containsKey(relation)) {
+      ClosureReason closure = ClosureReason.of(cause, detail);
+      closed.merge(relation, closure, (earlier, next) -> next.withSince(earlier.since()));
+      emptied.add(relation);
+    }
+  }
+
+  /** The same, but a relation that is already waiting for a copy keeps its first reason. */
+  void requireCopy(int relation, Cause cause) {
+    if (isAwaitingCopy(relation)) {
+      emptied.add(relation);
+    } else {
+      close(relation, cause, "");
+    }
+  }
+
+  /**
+   * Closes the tables whose values can print the name of an object of these kinds. Their new copies
+   * will have the new names, so the old digests no longer count.
+   */
+  void invalidateNames(Collection<ObjectKind> kinds) {
+    if (kinds.isEmpty()) {
+      return;
+    }
+    NestedTypes nested = new NestedTypes(types.values());
+    for (Table table : relations.values()) {
+      if (!partitioned.contains(table.id())
+          && !Collections.disjoint(ObjectKind.printedBy(table, nested), kinds)) {
+        requireCopy(table.id(), Cause.NAMES_CHANGED);
+      }
+    }
+    kinds.forEach(names::remove);
+  }
+
+  boolean isAwaitingCopy(int relation) {
+    return closed.containsKey(relation) && closed.get(relation).token() == Catalog.STALE;
+  }
+
+  /** The table is known to have no rows. A copy that is under way may still bring some. */
+  void truncate(int table) {
+    emptied.add(table);
+    closed.computeIfPresent(table, (id, closure) -> closure.withToken(Catalog.STALE));
+  }
+
+  void beginCopy(int table, long token) {
+    requireCopy(table, closed.containsKey(table) ? closed.get(table).cause() : Cause.REQUESTED);
+    closed.put(table, closed.get(table).withToken(token));
+  }
+
+  /** Returns whether the relation was in the catalog. */
+  boolean remove(int relation) {
+    partitioned.remove(relation);
+    tracked.remove(relation);
+    closed.remove(relation);
+    return relations.remove(relation) != null;
+  }
+
+  boolean agreesOn(int relation, CatalogDraft other) {
+    return Objects.equals(relations.get(relation), other.relations.get(relation))
+        && Objects.equals(tracked.get(relation), other.tracked.get(relation))
+        && Objects.equals(closed.get(relation), other.closed.get(relation));
+  }
+
+  SchemaChange.Outcome finish() {
+    Map<Integer, Set<Integer>> members = members();
+    List<Table> tables = new ArrayList<>();
+    List<ParentTable> parents = new ArrayList<>();
+    for (Table relation : relations.values()) {
+      boolean holdsRows = !partitioned.contains(relation.id());
+      if (holdsRows) {
+        tables.add(relation);
+      }
+      if (!holdsRows || members.containsKey(relation.id())) {
+        Set<Integer> below = members.getOrDefault(relation.id(), new TreeSet<>());
+        if (holdsRows) {
+          below.add(relation.id());
+        }
+        parents.add(ParentTable.of(relation, List.copyOf(below)));
+      }
+    }
+    parents.sort((a, b) -> Integer.compareUnsigned(a.id(), b.id()));
+    emptied.removeIf(id -> !relations.containsKey(id) || partitioned.contains(id));
+    SourceSchemaState source =
+        new SourceSchemaState(schemas, tracked, typeChangers, droppers, names);
+    return new SchemaChange.Outcome(
+        new Catalog(tables, parents, List.copyOf(types.values()), closed, incompleteSince, source),
+        emptied);
+  }
+
+  /**
+   * For each relation, the tables below it at any depth. A partitioned table below it counts only
+   * while it is closed, so that it closes its ancestors too.
+   */
+  private Map<Integer, Set<Integer>> members() {
+    Map<Integer, Set<Integer>> members = new HashMap<>();
+    tracked.forEach(
+        (id, relation) -> {
+          if (partitioned.contains(id) && !closed.containsKey(id)) {
+            return;
+          }
+          for (Deque<Integer> above = new ArrayDeque<>(relation.parents()); !above.isEmpty(); ) {
+            int parent = above.remove();
+            if (tracked.containsKey(parent)
+                && members.computeIfAbsent(parent, unused -> new TreeSet<>()).add(id)) {
+              above.addAll(tracked.get(parent).parents());
+            }
+          }
+        });
+    return members;
+  }
+}

@@ -1,0 +1,304 @@
+package tidemark.core.ddl;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import tidemark.core.ddl.RelationState.Flag;
+import tidemark.core.ddl.RelationState.Kind;
+import tidemark.core.ddl.RelationState.Unsupported;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.ClosureReason.Cause;
+import tidemark.core.schema.ObjectKind;
+import tidemark.core.schema.SourceSchemaState.TrackedRelation;
+import tidemark.core.schema.Table;
+
+/**
+ * Brings a catalog up to date with what a {@link SchemaChange.Ddl} describes, and closes each
+ * relation that is not proven unchanged (rule 12).
+ *
+ * <p>Descriptions arrive in commit order, but each was read earlier, in some snapshot. So one
+ * counts only if that snapshot saw the last change to the same relation. Otherwise a user's
+ * transaction closes the relation, and Tidemark's own look at the catalogs is ignored and made
+ * again.
+ */
+final class CatalogUpdater {
+  /** A snapshot that missed an older transaction missed these later ones too. */
+  private static final int TRANSACTIONS_KEPT = 16;
+
+  private final CatalogDraft draft;
+  private final SchemaChange.Ddl ddl;
+  private final TypeUpdater types;
+
+  /** The relations whose description has been taken over. */
+  private final Set<Integer> accepted = new HashSet<>();
+
+  CatalogUpdater(Catalog before, SchemaChange.Ddl ddl) {
+    this.ddl = ddl;
+    draft = new CatalogDraft(before);
+    types = new TypeUpdater(draft, before, ddl);
+  }
+
+  SchemaChange.Outcome apply() {
+    if (ddl.isFromTrigger() || !types.areOutdated()) {
+      draft.invalidateNames(renamedKinds());
+      if (types.update()) {
+        noteOwnTransaction(draft.typeChangers);
+      }
+      ddl.dropped().forEach(this::remove);
+      ddl.relations().forEach(this::update);
+      types.closeUsersOfBrokenTypes(accepted);
+      resolveNameClashes();
+      ddl.tokens().forEach(this::beginCopy);
+    }
+    return draft.finish();
+  }
+
+  /**
+   * Only the catalog has the former names of tables and schemas. For other objects the trigger
+   * sends {@link SchemaChange.NamesChanged}.
+   */
+  private Set<ObjectKind> renamedKinds() {
+    if (ddl.schemas().entrySet().stream()
+        .anyMatch(
+            schema ->
+                !draft
+                    .schemas
+                    .getOrDefault(schema.getKey(), schema.getValue())
+                    .equals(schema.getValue()))) {
+      return EnumSet.complementOf(EnumSet.of(ObjectKind.ROLE, ObjectKind.DATABASE));
+    }
+    return ddl.isFromTrigger()
+            && ddl.command().startsWith("ALTER")
+            && ddl.relations().stream().anyMatch(this::mayBeRenamed)
+        ? Set.of(ObjectKind.RELATION, ObjectKind.TYPE)
+        : Set.of();
+  }
+
+  private boolean mayBeRenamed(RelationState state) {
+    TrackedRelation known = draft.tracked.get(state.id());
+    return known == null
+        || !state.isDescribed()
+        || state.schemaId() != known.schemaId()
+        || !state.name().equals(draft.relations.get(state.id()).name());
+  }
+
+  private void update(RelationState state) {
+    TrackedRelation known = draft.tracked.get(state.id());
+    if (known == null) {
+      add(state);
+    } else if (state.kind() == Kind.INVISIBLE || ddl.snapshot().missesAny(known.changedBy())) {
+      updateFromOldSnapshot(state, known);
+    } else if (state.kind() == Kind.NOT_REPLICATED) {
+      remove(state.id());
+    } else {
+      change(state, known);
+    }
+  }
+
+  private void add(RelationState state) {
+    if (!state.isDescribed()) {
+      // An old snapshot may not know that a parent has been selected, or cannot see the relation.
+      state.parents().stream()
+          .filter(draft.tracked::containsKey)
+          .filter(parent -> state.kind() == Kind.INVISIBLE || missedChangeTo(parent))
+          .filter(parent -> ddl.isFromTrigger())
+          .forEach(parent -> draft.requireCopy(parent, Cause.CONCURRENT_DDL));
+      return;
+    } else if (!ddl.isFromTrigger() && ddl.snapshot().missesAny(draft.droppers)) {
+      return; // It may be the very relation that has been dropped since.
+    }
+    boolean isNew =
+        state.has(Flag.EMPTY) && state.has(Flag.CURRENT) && !state.has(Flag.HAS_CHILDREN);
+    accept(state, List.of(ddl.snapshot().transaction()), Optional.empty());
+    if (!isNew && ddl.origin() != SchemaChange.Origin.FIRST_SNAPSHOT) {
+      draft.requireCopy(state.id(), Cause.NOT_COPIED);
+    }
+    checkUsable(state);
+  }
+
+  private boolean missedChangeTo(int relation) {
+    return ddl.snapshot().missesAny(draft.tracked.get(relation).changedBy());
+  }
+
+  private void change(RelationState state, TrackedRelation known) {
+    int id = state.id();
+    Table before = draft.relations.get(id);
+    boolean isChanger = ddl.isFromTrigger() && !isAsKnown(state, known);
+    accept(
+        state,
+        isChanger ? List.of(ddl.snapshot().transaction()) : known.changedBy(),
+        Optional.of(before));
+    Table after = draft.relations.get(id);
+    Optional<Cause> lost = whyRowsAreLost(state, known, before, after);
+    if (lost.isPresent() && state.has(Flag.EMPTY)) {
+      draft.truncate(id);
+    } else if (lost.isPresent()) {
+      draft.requireCopy(id, lost.get());
+    } else if (draft.closed.containsKey(id) && !before.hasShapeOf(after)) {
+      draft.truncate(id); // The rows of a copy that is under way have the old columns.
+    }
+    checkUsable(state);
+  }
+
+  private Optional<Cause> whyRowsAreLost(
+      RelationState state, TrackedRelation known, Table before, Table after) {
+    if (state.kind() == Kind.PARTITIONED) {
+      return Optional.empty();
+    } else if (known.storage().publishedAs() != state.storage().publishedAs()) {
+      return Optional.of(Cause.UNPUBLISHED);
+    }
+    boolean sameRows = UnchangedRows.inStorage(known.storage(), state);
+    if (!ddl.isFromTrigger()) {
+      // The change happened at some unknown LSN before this one, so it cannot be followed.
+      return sameRows && before.hasShapeOf(after)
+          ? Optional.empty()
+          : Optional.of(Cause.UNSEEN_DDL);
+    }
+    return sameRows && UnchangedRows.inDefinition(before, after)
+        ? Optional.empty()
+        : Optional.of(Cause.VALUES_CHANGED);
+  }
+
+  /** Indexes are left aside: two transactions can build them on one table at the same time. */
+  private boolean isAsKnown(RelationState state, TrackedRelation known) {
+    Table table = draft.relations.get(state.id());
+    return state.isDescribed()
+        && state.storage().equals(known.storage())
+        && state.parents().equals(known.parents())
+        && state.schemaId() == known.schemaId()
+        && state.name().equals(table.name())
+        && state.table(table.schema()).hasShapeOf(table);
+  }
+
+  /**
+   * Only a {@code pg_class} row that the transaction wrote is sure to be current. Its parents may
+   * be the known ones or the described ones, and closing the relation closes them all.
+   */
+  private void updateFromOldSnapshot(RelationState state, TrackedRelation known) {
+    if (!ddl.isFromTrigger()) {
+      return;
+    } else if (isAsKnown(state, known)) {
+      change(state, known);
+      return;
+    }
+    boolean named = state.isDescribed() && state.has(Flag.OWN_CLASS);
+    if (named) {
+      Table table = draft.relations.get(state.id());
+      draft.relations.put(state.id(), table.named(schemaOf(state), state.name()));
+    }
+    draft.tracked.put(
+        state.id(),
+        new TrackedRelation(
+            named ? state.schemaId() : known.schemaId(),
+            union(known.parents(), state.parents()),
+            known.storage(),
+            union(known.changedBy(), List.of(ddl.snapshot().transaction()))));
+    draft.requireCopy(state.id(), Cause.CONCURRENT_DDL);
+  }
+
+  private void accept(RelationState state, List<Long> changedBy, Optional<Table> before) {
+    Table table = state.table(schemaOf(state));
+    if (before.isPresent()) {
+      boolean concurrent = ddl.command().equals("CREATE INDEX");
+      List<String> indexes =
+          union(concurrent ? before.get().indexes() : List.of(), table.indexes());
+      table = table.with(table.columns(), indexes, before.get().writes());
+    }
+    if (types.unsupported(state).isPresent()) {
+      table = placeholder(table);
+    }
+    draft.relations.put(state.id(), table);
+    draft.tracked.put(
+        state.id(),
+        new TrackedRelation(state.schemaId(), state.parents(), state.storage(), changedBy));
+    if (state.kind() == Kind.PARTITIONED) {
+      draft.partitioned.add(state.id());
+    }
+    accepted.add(state.id());
+  }
+
+  private String schemaOf(RelationState state) {
+    return types.replicaSchema(state.id(), state.schemaId());
+  }
+
+  /** A table that any replica can create, so that readers get 40001 and not "does not exist". */
+  private static Table placeholder(Table table) {
+    return TypeUpdater.withoutOwnTypes(
+        table.bare(
+            table.allColumns().stream()
+                .filter(column -> !column.name().startsWith(RelationState.RESERVED_PREFIX))
+                .limit(RelationState.MAX_COLUMNS)
+                .toList()));
+  }
+
+  private void checkUsable(RelationState state) {
+    int id = state.id();
+    Optional<Unsupported> unsupported = types.unsupported(state);
+    Optional<ClosureReason> closure = Optional.ofNullable(draft.closed.get(id));
+    boolean wasUnsupported = closure.filter(it -> it.cause() == Cause.UNSUPPORTED).isPresent();
+    if (unsupported.isPresent()) {
+      draft.close(id, Cause.UNSUPPORTED, unsupported.get().toString());
+    } else if (wasUnsupported) {
+      draft.close(id, Cause.NOT_COPIED, "");
+    } else if (!draft.schemas.containsKey(state.schemaId())) {
+      draft.requireCopy(id, Cause.UNSEEN_DDL);
+    } else if (state.kind() == Kind.TABLE && state.storage().publishedAs() == 0) {
+      draft.requireCopy(id, Cause.UNPUBLISHED);
+    }
+  }
+
+  private void beginCopy(int relation, long token) {
+    if (!accepted.contains(relation) || !types.areKnownFor(relation)) {
+      return;
+    }
+    ClosureReason closure = draft.closed.get(relation);
+    if (closure != null && closure.cause() == Cause.UNSUPPORTED) {
+      return;
+    } else if (draft.partitioned.contains(relation)) {
+      draft.closed.remove(relation); // It has no rows, and its partitions came with this notice.
+    } else if (draft.tracked.get(relation).storage().publishedAs() != 0) {
+      draft.beginCopy(relation, token);
+    }
+  }
+
+  private void remove(int relation) {
+    if (draft.remove(relation) && ddl.isFromTrigger()) {
+      noteOwnTransaction(draft.droppers);
+    }
+  }
+
+  /**
+   * Two relations with one name mean that a rename or a drop was missed. The one that was not just
+   * described gives way, until it is described again.
+   */
+  private void resolveNameClashes() {
+    Map<List<String>, Integer> owners = new HashMap<>();
+    List<Table> relations = new ArrayList<>(draft.relations.values());
+    relations.sort((a, b) -> Boolean.compare(accepted.contains(b.id()), accepted.contains(a.id())));
+    for (Table relation : relations) {
+      if (owners.putIfAbsent(List.of(relation.schema(), relation.name()), relation.id()) != null) {
+        draft.relations.put(
+            relation.id(), relation.named(relation.schema(), "tidemark_unnamed_" + relation.oid()));
+        draft.requireCopy(relation.id(), Cause.CONCURRENT_DDL);
+      }
+    }
+  }
+
+  private void noteOwnTransaction(List<Long> transactions) {
+    if (!transactions.contains(ddl.snapshot().transaction())) {
+      transactions.add(ddl.snapshot().transaction());
+    }
+    transactions.subList(0, Math.max(0, transactions.size() - TRANSACTIONS_KEPT)).clear();
+  }
+
+  private static <T> List<T> union(List<T> some, List<T> others) {
+    return Stream.concat(some.stream(), others.stream()).distinct().toList();
+  }
+}

@@ -1,0 +1,250 @@
+package tidemark.core.ddl;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidemark.core.schema.SourceSchemaState.Storage;
+import tidemark.core.schema.Table;
+
+/**
+ * One relation as the source's system catalogs show it; {@code describe.sql} writes it.
+ *
+ * @param parents the relations directly above it
+ * @param flags what the describing transaction knows beyond the catalogs' contents
+ * @param indexes the indexes other than the key's, as in {@link Table#indexes}
+ */
+public record RelationState(
+    int id,
+    Kind kind,
+    int schemaId,
+    String name,
+    List<Integer> parents,
+    Storage storage,
+    List<Flag> flags,
+    List<ColumnState> columns,
+    List<KeyColumnState> key,
+    List<String> indexes,
+    long writes) {
+  /** The most columns that leave room for the replica's own. */
+  static final int MAX_COLUMNS = 1594;
+
+  static final String RESERVED_PREFIX = "_tm_";
+
+  public RelationState {
+    name = requireNonNullElse(name, "");
+    storage = requireNonNullElse(storage, new Storage(0, 0, 0));
+    flags = requireNonNullElse(flags, List.of());
+    columns = withDistinctNames(requireNonNullElse(columns, List.of()));
+    key = requireNonNullElse(key, List.of());
+    indexes = requireNonNullElse(indexes, List.of());
+  }
+
+  /**
+   * An old snapshot can show a column that has been dropped or renamed since, beside the one that
+   * has taken its name. Such a relation is closed, but the replica must be able to create it.
+   */
+  private static List<ColumnState> withDistinctNames(List<ColumnState> columns) {
+    Map<String, ColumnState> lastByName = new HashMap<>();
+    columns.forEach(column -> lastByName.put(column.name(), column));
+    return columns.stream().filter(column -> lastByName.get(column.name()).equals(column)).toList();
+  }
+
+  /** For the last two kinds, only the id and the parents are known. */
+  public enum Kind {
+    TABLE,
+    PARTITIONED,
+    /** An unlogged or foreign table below a replicated parent. The WAL does not have its rows. */
+    UNLOGGED_CHILD,
+    /** It is gone, excluded, or of a kind that is not replicated. */
+    NOT_REPLICATED,
+    /** It exists, but is newer than the snapshot or could not be read. */
+    INVISIBLE
+  }
+
+  /** A fact that holds for the relation. */
+  public enum Flag {
+    /** It has no rows, and no other transaction can be adding any. */
+    EMPTY,
+    /**
+     * The transaction wrote its {@code pg_class} row, so that row is the latest in any snapshot.
+     */
+    OWN_CLASS,
+    /** The transaction wrote one of its columns, perhaps more than once under the same version. */
+    OWN_COLUMNS,
+    /**
+     * The snapshot shows all of it: that is a fresh one, or the transaction created the relation.
+     */
+    CURRENT,
+    /** A generated column is a plain one in some ancestor, which only PostgreSQL 15 allows. */
+    ASSIGNABLE_GENERATED,
+    /** It has or once had partitions or children. */
+    HAS_CHILDREN,
+    /** Its replica identity is {@code FULL}. */
+    IDENTITY_FULL
+  }
+
+  /** Whether the WAL carries a column's values, and otherwise when the replica computes them. */
+  public enum Origin {
+    WAL,
+    STORED,
+    VIRTUAL
+  }
+
+  /**
+   * A column.
+   *
+   * @param expression how it is computed; null if the WAL carries it
+   * @param locale as in {@link Table.Computed}; null likewise
+   * @param functions as in {@link Table.Computed}, or "?" and the name of one whose result its
+   *     definition does not decide; null likewise
+   * @param missingValue the value of rows that are older than the column; null for SQL's null
+   */
+  public record ColumnState(
+      int number,
+      String name,
+      int typeOid,
+      int typeModifier,
+      String type,
+      int collationOid,
+      Origin origin,
+      String expression,
+      String locale,
+      String functions,
+      String missingValue) {
+    Table.Column column() {
+      return new Table.Column(number, name, typeOid, typeModifier, type, collationOid);
+    }
+  }
+
+  /** A column of the key, as in {@link Table.KeyColumn} but by its number. */
+  public record KeyColumnState(int number, String operatorSchema, String baseType) {}
+
+  /** Why a relation cannot be replicated, and what would change that. */
+  public record Unsupported(String detail, String fix) {
+    @Override
+    public String toString() {
+      return detail + " " + fix + ".";
+    }
+  }
+
+  static RelationState invisible(int id) {
+    return new RelationState(
+        id, Kind.INVISIBLE, 0, null, List.of(), null, null, null, null, null, 0);
+  }
+
+  boolean has(Flag flag) {
+    return flags.contains(flag);
+  }
+
+  boolean isDescribed() {
+    return kind != Kind.NOT_REPLICATED && kind != Kind.INVISIBLE;
+  }
+
+  /** A partitioned table is held as one too, though all its columns then count as carried. */
+  Table table(String schema) {
+    List<Table.Column> carried = new ArrayList<>();
+    List<Table.Computed> computed = new ArrayList<>();
+    for (ColumnState each : columns) {
+      if (each.origin() == Origin.WAL || kind == Kind.PARTITIONED) {
+        carried.add(each.column());
+      } else {
+        computed.add(
+            new Table.Computed(
+                each.number(),
+                carried.size() + computed.size(),
+                each.name(),
+                each.typeOid(),
+                each.type(),
+                each.expression(),
+                each.origin() == Origin.STORED,
+                each.collationOid(),
+                each.locale(),
+                each.functions()));
+      }
+    }
+    List<Integer> numbers = carried.stream().map(Table.Column::number).toList();
+    // A key with a column that the WAL leaves out counts as none.
+    List<Table.KeyColumn> positions =
+        key.stream()
+            .filter(unused -> key.stream().allMatch(k -> numbers.contains(k.number())))
+            .map(
+                k ->
+                    new Table.KeyColumn(
+                        numbers.indexOf(k.number()), k.operatorSchema(), k.baseType()))
+            .toList();
+    return new Table(
+        id,
+        schema,
+        name,
+        carried,
+        positions,
+        computed,
+        indexes,
+        kind == Kind.PARTITIONED ? 0 : writes);
+  }
+
+  /** By column number, the value that rows from before the column was added have there. */
+  Map<Integer, String> missingValues() {
+    return columns.stream()
+        .filter(column -> column.missingValue() != null)
+        .collect(Collectors.toMap(ColumnState::number, ColumnState::missingValue));
+  }
+
+  /** What rules the relation out, apart from the schemas that it and its types are in. */
+  Optional<Unsupported> unsupported() {
+    if (kind == Kind.UNLOGGED_CHILD) {
+      return because(
+          "It is unlogged or foreign, so its rows would be missing from its parent on the replica.",
+          "Make it a plain, logged table");
+    } else if (columns.stream().anyMatch(column -> column.name().startsWith(RESERVED_PREFIX))) {
+      return because("Column names that begin with _tm_ are Tidemark's own.", "Rename the column");
+    } else if (hasUndecodableText()) {
+      return because(
+          "Its name, or a column's name, default or expression, has bytes that have no form in UTF-8.",
+          "Correct that text");
+    } else if (columns.size() > MAX_COLUMNS) {
+      return because(
+          "It has more than 1,594 columns, which leaves no room for Tidemark's own.", "Split it");
+    } else if (kind == Kind.TABLE && has(Flag.ASSIGNABLE_GENERATED)) {
+      return because(
+          "A generated column is a plain column in a parent. An UPDATE of the parent can give it any value, which the WAL leaves out.",
+          "Detach it from that parent, and in the same transaction update its rows so that the column is computed again");
+    } else if (kind == Kind.TABLE
+        && (key.isEmpty() || has(Flag.IDENTITY_FULL))
+        && columns.stream().anyMatch(column -> column.origin() == Origin.VIRTUAL)) {
+      return because(
+          "It has a virtual column, and either no key or REPLICA IDENTITY FULL. Once published, it could not be updated.",
+          "Give it a primary key and REPLICA IDENTITY DEFAULT");
+    }
+    return columns.stream()
+        .filter(column -> kind == Kind.TABLE && column.origin() == Origin.STORED)
+        .filter(column -> column.functions() != null && column.functions().startsWith("?"))
+        .findFirst()
+        .map(RelationState::unprovable);
+  }
+
+  private static Unsupported unprovable(ColumnState column) {
+    return new Unsupported(
+        "Before PostgreSQL 18 the replica has to compute the generated column %s. That uses %s, which is not proven to give the same result there."
+            .formatted(column.name(), column.functions().substring(1).replaceFirst("(?s); .*", "")),
+        "Use only functions with a body of the form RETURN expression that calls immutable functions of PostgreSQL or of extensions,"
+            + " or make it an ordinary column that a trigger fills");
+  }
+
+  private boolean hasUndecodableText() {
+    return Stream.concat(
+            Stream.of(name),
+            columns.stream().flatMap(c -> Stream.of(c.name(), c.expression(), c.missingValue())))
+        .anyMatch(text -> text != null && text.indexOf(Table.SUBSTITUTE) >= 0);
+  }
+
+  private static Optional<Unsupported> because(String detail, String fix) {
+    return Optional.of(new Unsupported(detail, fix));
+  }
+}

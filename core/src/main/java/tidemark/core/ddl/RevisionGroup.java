@@ -1,0 +1,92 @@
+package tidemark.core.ddl;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+
+/**
+ * Consecutive revisions that a copy can make in one transaction, although they may come from many
+ * transactions of the source.
+ *
+ * <p>A revision is left to be made alone if it
+ *
+ * <ul>
+ *   <li>changes a type: a new enum label cannot be used in the transaction that adds it;
+ *   <li>closes, opens or empties a closed table, which involves that table's deferred changes;
+ *   <li>takes a relation's name away. Readers look names up outside their snapshots, so they would
+ *       miss the table while the consistent LSN is still before the group's earlier commits.
+ * </ul>
+ */
+public final class RevisionGroup {
+  /** One revision of the group, with the catalog that it leads to. */
+  public record Member(SchemaChange revision, Lsn commit, SchemaChange.Outcome outcome) {}
+
+  private final List<Member> members = new ArrayList<>();
+  private Catalog catalog;
+  private int remainingChanges;
+
+  /** {@code mostChanges} bounds the group's locks and duration: each changed table counts once. */
+  public RevisionGroup(Catalog start, int mostChanges) {
+    catalog = start;
+    remainingChanges = mostChanges;
+  }
+
+  /** Adds the next revision if it can join. Once one cannot, no later one may be offered. */
+  public boolean offer(SchemaChange schemaChange, Lsn commit) {
+    if (schemaChange instanceof SchemaChange.Open) {
+      return false;
+    }
+    SchemaChange.Outcome outcome = schemaChange.applyTo(catalog);
+    Catalog after = outcome.catalog();
+    List<Table> replaced = replaced(catalog.tables(), after.tables());
+    int added = after.tables().size() - catalog.tables().size();
+    remainingChanges -= outcome.emptied().size() + replaced.size() + added;
+    if (remainingChanges < 0
+        || !replaced.stream().allMatch(table -> keepsName(table, after))
+        || !keepsParentsNames(after)
+        || !after.types().equals(catalog.types())
+        || !after.closed().equals(catalog.closed())
+        || !Collections.disjoint(outcome.emptied(), after.closed().keySet())) {
+      return false;
+    }
+    members.add(new Member(schemaChange, commit, outcome));
+    catalog = after;
+    return true;
+  }
+
+  /** The earlier tables that differ later. Tables keep their order, so none has to be looked up. */
+  private static List<Table> replaced(List<Table> before, List<Table> after) {
+    return IntStream.range(0, before.size())
+        .filter(i -> i >= after.size() || !before.get(i).equals(after.get(i)))
+        .mapToObj(before::get)
+        .toList();
+  }
+
+  private static boolean keepsName(Table table, Catalog after) {
+    return after
+        .table(table.id())
+        .filter(later -> later.schema().equals(table.schema()) && later.name().equals(table.name()))
+        .isPresent();
+  }
+
+  private boolean keepsParentsNames(Catalog after) {
+    return catalog.parents().equals(after.parents())
+        || parentsNames(after).containsAll(parentsNames(catalog));
+  }
+
+  private static Set<List<Object>> parentsNames(Catalog catalog) {
+    return catalog.parents().stream()
+        .map(parent -> List.<Object>of(parent.id(), parent.schema(), parent.name()))
+        .collect(Collectors.toSet());
+  }
+
+  public List<Member> members() {
+    return List.copyOf(members);
+  }
+}

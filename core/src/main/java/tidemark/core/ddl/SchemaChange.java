@@ -1,0 +1,273 @@
+package tidemark.core.ddl;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.log.XidSnapshot;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.ObjectKind;
+import tidemark.core.schema.SourceSchemaState.NameDigest;
+import tidemark.core.schema.SourceSchemaState.Storage;
+import tidemark.core.schema.SourceSchemaState.TrackedRelation;
+import tidemark.core.schema.UserType;
+
+/** A change to the catalog, or to a table as a whole. */
+public sealed interface SchemaChange extends SourceMessage {
+
+  /**
+   * A catalog after a revision.
+   *
+   * @param emptied the tables whose rows so far no longer count
+   */
+  record Outcome(Catalog catalog, Set<Integer> emptied) {}
+
+  /** Who has read the source's catalogs. */
+  enum Origin {
+    /** The event trigger, inside the transaction that changed them. */
+    TRIGGER,
+    /** Tidemark's own connection, at some time afterwards. */
+    COMPARISON,
+    /** The snapshot of a first copy, which has the rows of every published table too. */
+    FIRST_SNAPSHOT
+  }
+
+  /**
+   * The state of some of the source's relations, types and schemas. It does not say what was done
+   * to them: {@link CatalogUpdater} compares it with what is known. An empty list may be left out.
+   *
+   * @param command only for messages, and to tell that indexes may have been built side by side
+   * @param types the altered ones and those of the relations, with all that they are made of
+   * @param alteredTypes the types that may differ from what is known of them
+   * @param schemas by OID, the names of the schemas that may be new or renamed
+   * @param tokens the relations that are to be copied again from here on, each with its token
+   */
+  record Ddl(
+      Origin origin,
+      String command,
+      TransactionSnapshot snapshot,
+      List<RelationState> relations,
+      List<UserType> types,
+      List<Integer> alteredTypes,
+      Map<Integer, String> schemas,
+      List<Integer> dropped,
+      List<Integer> droppedTypes,
+      List<Integer> droppedSchemas,
+      Map<Integer, Long> tokens)
+      implements SchemaChange {
+
+    public Ddl {
+      relations = requireNonNullElse(relations, List.of());
+      types = requireNonNullElse(types, List.of());
+      alteredTypes = requireNonNullElse(alteredTypes, List.of());
+      schemas = requireNonNullElse(schemas, Map.of());
+      dropped = requireNonNullElse(dropped, List.of());
+      droppedTypes = requireNonNullElse(droppedTypes, List.of());
+      droppedSchemas = requireNonNullElse(droppedSchemas, List.of());
+      tokens = requireNonNullElse(tokens, Map.of());
+    }
+
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      return new CatalogUpdater(catalog, this).apply();
+    }
+
+    @Override
+    public Map<Integer, Map<Integer, String>> fills() {
+      Map<Integer, Map<Integer, String>> fills = new HashMap<>();
+      relations.forEach(each -> fills.put(each.id(), each.missingValues()));
+      return fills;
+    }
+
+    /** The ids of the relations that it describes or drops. */
+    public List<Integer> examined() {
+      return Stream.concat(relations.stream().map(RelationState::id), dropped.stream()).toList();
+    }
+
+    /** The same, to begin copying a relation again. */
+    public Ddl beginningCopy(int relation, long token) {
+      return with("the copying of a table", relations, Map.of(relation, token));
+    }
+
+    /** The same, with some more relations that could not be read. */
+    public Ddl withInvisible(List<Integer> more) {
+      return with(
+          command,
+          Stream.concat(relations.stream(), more.stream().map(RelationState::invisible)).toList(),
+          tokens);
+    }
+
+    /** Only the relations that would change the catalog. Empty if nothing at all would. */
+    public Optional<Ddl> newsFor(Catalog catalog) {
+      Catalog after = applyTo(catalog).catalog();
+      if (after.equals(catalog)) {
+        return Optional.empty();
+      }
+      CatalogDraft old = new CatalogDraft(catalog);
+      CatalogDraft now = new CatalogDraft(after);
+      return Optional.of(
+          with(
+              command,
+              relations.stream().filter(each -> !old.agreesOn(each.id(), now)).toList(),
+              tokens));
+    }
+
+    /** False if part of it may be ignored, since it could not be read or the catalog is newer. */
+    public boolean isCurrentFor(Catalog catalog) {
+      return !snapshot.missesAny(catalog.source().typeChangers())
+          && !snapshot.missesAny(catalog.source().droppers())
+          && relations.stream().noneMatch(each -> each.kind() == RelationState.Kind.INVISIBLE);
+    }
+
+    boolean isFromTrigger() {
+      return origin == Origin.TRIGGER;
+    }
+
+    private Ddl with(String command, List<RelationState> relations, Map<Integer, Long> tokens) {
+      return new Ddl(
+          origin,
+          command,
+          snapshot,
+          relations,
+          types,
+          alteredTypes,
+          schemas,
+          dropped,
+          droppedTypes,
+          droppedSchemas,
+          tokens);
+    }
+  }
+
+  record Truncate(List<Integer> tables) implements SchemaChange {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      CatalogDraft draft = new CatalogDraft(catalog);
+      tables.forEach(draft::truncate);
+      return draft.finish();
+    }
+
+    @Override
+    public String command() {
+      return "TRUNCATE";
+    }
+  }
+
+  /** These tables have to be copied again. */
+  record Close(List<Integer> tables, ClosureReason.Cause cause, String detail)
+      implements SchemaChange {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      CatalogDraft draft = new CatalogDraft(catalog);
+      tables.forEach(table -> draft.close(table, cause, detail));
+      return draft.finish();
+    }
+  }
+
+  /** The event trigger saw a command that may have renamed or dropped objects of these kinds. */
+  record NamesChanged(List<ObjectKind> kinds) implements SchemaChange {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      CatalogDraft draft = new CatalogDraft(catalog);
+      draft.invalidateNames(kinds);
+      return draft.finish();
+    }
+  }
+
+  /**
+   * Tidemark's own connection has compared the names of objects with the digests {@code earlier}. A
+   * kind whose digest has changed in the catalog since then is left for the next comparison.
+   *
+   * @param changed the kinds of which some object was renamed or dropped
+   * @param present the digests that replace the earlier ones
+   */
+  record NamesCompared(
+      Map<ObjectKind, NameDigest> earlier,
+      List<ObjectKind> changed,
+      Map<ObjectKind, NameDigest> present)
+      implements SchemaChange {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      CatalogDraft draft = new CatalogDraft(catalog);
+      for (ObjectKind kind : ObjectKind.values()) {
+        if (Objects.equals(draft.names.get(kind), earlier.get(kind))) {
+          draft.invalidateNames(changed.contains(kind) ? List.of(kind) : List.of());
+          draft.names.compute(kind, (same, old) -> present.get(kind));
+        }
+      }
+      return draft.finish();
+    }
+  }
+
+  /**
+   * The table was out of the publications for one command, in which none of its rows changed.
+   *
+   * @param from its entry before, as in {@link Storage#publishedAs}
+   * @param to its entry now
+   */
+  record Republished(int table, long from, long to, long transaction) implements SchemaChange {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      CatalogDraft draft = new CatalogDraft(catalog);
+      TrackedRelation known = draft.tracked.get(table);
+      if (known != null && known.storage().publishedAs() == from) {
+        Storage storage =
+            new Storage(known.storage().filenode(), known.storage().columnsVersion(), to);
+        List<Long> changedBy =
+            Stream.concat(known.changedBy().stream(), Stream.of(transaction)).distinct().toList();
+        draft.tracked.put(
+            table, new TrackedRelation(known.schemaId(), known.parents(), storage, changedBy));
+      } else {
+        draft.requireCopy(table, ClosureReason.Cause.UNPUBLISHED);
+      }
+      return draft.finish();
+    }
+  }
+
+  /** All rows of the table, as {@code snapshot} saw them, have gone before in pieces. */
+  record Open(int table, long token, XidSnapshot snapshot) implements SchemaChange {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      CatalogDraft draft = new CatalogDraft(catalog);
+      if (catalog.isCopying(table, token)) {
+        draft.closed.remove(table);
+      }
+      return draft.finish();
+    }
+  }
+
+  /**
+   * Ends every transaction that has made revisions. Only now do readers get the new names and
+   * columns, so that they never meet those from the middle of it.
+   */
+  record End(TimedLsn commit) implements SchemaChange {
+    @Override
+    public Outcome applyTo(Catalog catalog) {
+      return new Outcome(catalog.committedAt(commit), Set.of());
+    }
+
+    @Override
+    public String command() {
+      return "a schema change";
+    }
+  }
+
+  Outcome applyTo(Catalog catalog);
+
+  /** What to call it in a message. */
+  default String command() {
+    return "the copying of a table";
+  }
+
+  /** For each table, by column number, the value that rows from before a new column have there. */
+  default Map<Integer, Map<Integer, String>> fills() {
+    return Map.of();
+  }
+}

@@ -1,0 +1,16 @@
+package tidemark.core.ddl;
+
+import java.util.List;
+
+/**
+ * The snapshot in which the source's catalogs were read, as {@code pg_current_snapshot()} gives it.
+ *
+ * @param transaction the transaction that read them
+ */
+public record TransactionSnapshot(long transaction, long xmax, List<Long> inProgress) {
+  /** Whether the work of any of these committed transactions was invisible. */
+  boolean missesAny(List<Long> others) {
+    return others.stream()
+        .anyMatch(other -> other != transaction && (other >= xmax || inProgress.contains(other)));
+  }
+}

@@ -1,0 +1,71 @@
+package tidemark.core.ddl;
+
+import java.util.List;
+import java.util.Set;
+import tidemark.core.ddl.RelationState.Flag;
+import tidemark.core.routing.PartitionHash;
+import tidemark.core.schema.SourceSchemaState.Storage;
+import tidemark.core.schema.Table;
+import tidemark.core.schema.TypeOid;
+
+/**
+ * The proof that the rows which the replica has of a table are still right after a schema change.
+ * It is an allow-list: a table without this proof is copied again.
+ */
+final class UnchangedRows {
+  private static final Set<Integer> TEXTS = Set.of(TypeOid.TEXT, TypeOid.VARCHAR);
+  private static final Set<Integer> TIMESTAMPS = Set.of(TypeOid.TIMESTAMP, TypeOid.TIMESTAMPTZ);
+
+  private UnchangedRows() {}
+
+  /**
+   * The catalogs do not record a {@code USING} clause, so a new file is harmless only if no column
+   * was touched at all. That is so after {@code VACUUM FULL}, {@code CLUSTER}, {@code SET
+   * TABLESPACE} and {@code TRUNCATE}, of which the last is in the WAL.
+   */
+  static boolean inStorage(Storage before, RelationState after) {
+    return before.filenode() == after.storage().filenode()
+        || (before.columnsVersion() == after.storage().columnsVersion()
+            && !after.has(Flag.OWN_COLUMNS));
+  }
+
+  /** Whether the replica can get from one definition to the other without the source's rows. */
+  static boolean inDefinition(Table before, Table after) {
+    return routing(before).equals(routing(after))
+        && storedComputed(before).equals(storedComputed(after))
+        && after.columns().stream()
+            .allMatch(
+                column ->
+                    before
+                        .column(column.number())
+                        .map(old -> readsAlike(old.typeOid(), column.typeOid()))
+                        .orElse(true));
+  }
+
+  /**
+   * Whether stored bytes mean the same under the new type. PostgreSQL rewrites a table for any
+   * narrower length, and for a change between the two timestamps outside UTC.
+   */
+  private static boolean readsAlike(int from, int to) {
+    return from == to
+        || (TEXTS.contains(from) && (TEXTS.contains(to) || to == TypeOid.BPCHAR))
+        || (TIMESTAMPS.contains(from) && TIMESTAMPS.contains(to));
+  }
+
+  /** All that decides which row a change is to, and on which channel it travels. */
+  private static List<?> routing(Table table) {
+    return List.of(
+        table.key().stream().map(key -> table.columns().get(key.position()).number()).toList(),
+        PartitionHash.basis(table));
+  }
+
+  private static List<?> storedComputed(Table table) {
+    return table.computed().stream()
+        .filter(Table.Computed::stored)
+        .map(
+            computed ->
+                List.of(
+                    computed.name(), computed.type(), computed.expression(), computed.functions()))
+        .toList();
+  }
+}

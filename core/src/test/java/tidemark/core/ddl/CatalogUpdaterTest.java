@@ -1,0 +1,289 @@
+package tidemark.core.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tidemark.core.ddl.RelationState.ColumnState;
+import tidemark.core.ddl.RelationState.Flag;
+import tidemark.core.ddl.RelationState.KeyColumnState;
+import tidemark.core.ddl.RelationState.Kind;
+import tidemark.core.ddl.SchemaChange.Origin;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason.Cause;
+import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.SourceSchemaState.Storage;
+import tidemark.core.schema.TypeOid;
+import tidemark.core.schema.UserType;
+
+class CatalogUpdaterTest {
+  private static final int PUBLIC = 2200;
+  private static final int MOOD = 20_000;
+  private static final int ROOT = 1;
+  private static final int MIDDLE = 2;
+  private static final int LEAF = 3;
+
+  private Catalog catalog = Catalog.EMPTY;
+  private long nextTransaction = 100;
+
+  @Test
+  void aNewFileWithAnAlteredColumnIsNeverFollowedAsACast() {
+    for (int type : List.of(TypeOid.INT4, TypeOid.INT8)) {
+      start(new Relation(LEAF));
+      apply(
+          Origin.TRIGGER,
+          now(),
+          new Relation(LEAF).value(type).storage(2, 2).flag(Flag.OWN_COLUMNS));
+      assertThat(catalog.closed().get(LEAF).cause()).isEqualTo(Cause.VALUES_CHANGED);
+    }
+  }
+
+  /** A column that one transaction alters twice has the same version both times. */
+  @Test
+  void norIsOneAfterTheSameTransactionHasAlteredThatColumn() {
+    start(new Relation(LEAF));
+    TransactionSnapshot snapshot = now();
+    apply(Origin.TRIGGER, snapshot, new Relation(LEAF).storage(1, 2).flag(Flag.OWN_COLUMNS));
+    assertThat(catalog.isClosed(LEAF)).isFalse();
+    apply(Origin.TRIGGER, snapshot, new Relation(LEAF).storage(2, 2).flag(Flag.OWN_COLUMNS));
+    assertThat(catalog.isClosed(LEAF)).isTrue();
+  }
+
+  @Test
+  void aNewFileWithUntouchedColumnsKeepsItsRows() {
+    start(new Relation(LEAF));
+    SchemaChange.Outcome outcome =
+        apply(Origin.COMPARISON, now(), new Relation(LEAF).storage(2, 1));
+    assertThat(outcome.emptied()).isEmpty();
+    assertThat(catalog.closed()).isEmpty();
+
+    apply(Origin.COMPARISON, now(), new Relation(LEAF).storage(3, 2));
+    assertThat(catalog.closed().get(LEAF).cause()).isEqualTo(Cause.UNSEEN_DDL);
+  }
+
+  @Test
+  void theSameFileIsFollowedOnlyForTypesThatReadAlike() {
+    start(new Relation(LEAF).value(TypeOid.VARCHAR));
+    apply(Origin.TRIGGER, now(), new Relation(LEAF).value(TypeOid.TEXT));
+    assertThat(catalog.isClosed(LEAF)).isFalse();
+    apply(Origin.TRIGGER, now(), new Relation(LEAF).value(TypeOid.UUID));
+    assertThat(catalog.isClosed(LEAF)).isTrue();
+  }
+
+  @Test
+  void aGapInThePublicationClosesTheTableAndItsAncestors() {
+    start(
+        new Relation(ROOT).partitioned(),
+        new Relation(MIDDLE).partitioned().under(ROOT),
+        new Relation(LEAF).under(MIDDLE));
+    apply(Origin.COMPARISON, now(), new Relation(LEAF).under(MIDDLE).publishedAs(8));
+    assertThat(List.of(ROOT, MIDDLE, LEAF)).allMatch(catalog::isClosed);
+  }
+
+  @Test
+  void membersFollowFromEachRelationsOwnParents() {
+    start(new Relation(ROOT).partitioned(), new Relation(MIDDLE).partitioned());
+    TransactionSnapshot old = now();
+    apply(Origin.TRIGGER, now(), new Relation(MIDDLE).partitioned().under(ROOT));
+    apply(
+        Origin.TRIGGER, old, new Relation(LEAF).under(MIDDLE).flag(Flag.EMPTY).flag(Flag.CURRENT));
+    assertThat(catalog.parents())
+        .extracting(ParentTable::members)
+        .containsExactly(List.of(LEAF), List.of(LEAF));
+    assertThat(catalog.closed()).isEmpty();
+  }
+
+  @Test
+  void aDescriptionThatMissedAChangeClosesFromATriggerAndIsIgnoredFromAComparison() {
+    start(new Relation(LEAF));
+    TransactionSnapshot old = now();
+    apply(Origin.TRIGGER, now(), new Relation(LEAF).named("renamed"));
+    Catalog renamed = catalog;
+
+    apply(Origin.COMPARISON, old, new Relation(LEAF));
+    assertThat(catalog).isEqualTo(renamed);
+
+    apply(Origin.TRIGGER, old, new Relation(LEAF));
+    assertThat(catalog.nameOf(LEAF)).isEqualTo("public.renamed");
+    assertThat(catalog.closed().get(LEAF).cause()).isEqualTo(Cause.CONCURRENT_DDL);
+  }
+
+  @Test
+  void aComparisonDoesNotBringADroppedTableBack() {
+    start(new Relation(LEAF));
+    TransactionSnapshot old = now();
+    catalog =
+        new SchemaChange.Ddl(
+                Origin.TRIGGER, "", now(), null, null, null, null, List.of(LEAF), null, null, null)
+            .applyTo(catalog)
+            .catalog();
+    apply(Origin.COMPARISON, old, new Relation(LEAF));
+    assertThat(catalog.tables()).isEmpty();
+  }
+
+  @Test
+  void aTypeThatWasAlteredClosesItsUsersAndThoseThatDidNotSeeThat() {
+    start(new Relation(LEAF).value(MOOD));
+    TransactionSnapshot old = now();
+    catalog =
+        new SchemaChange.Ddl(
+                Origin.TRIGGER, "", now(), null, null, List.of(MOOD), null, null, null, null, null)
+            .applyTo(catalog)
+            .catalog();
+    apply(Origin.TRIGGER, old, new Relation(ROOT).value(MOOD).flag(Flag.EMPTY).flag(Flag.CURRENT));
+    assertThat(catalog.closed().values())
+        .hasSize(2)
+        .allMatch(each -> each.cause() == Cause.TYPE_CHANGED);
+    assertThat(catalog.types()).isEmpty();
+  }
+
+  @Test
+  void aComparisonOfWhatIsKnownHasNoNews() {
+    Relation[] relations = {
+      new Relation(ROOT).partitioned(),
+      new Relation(LEAF).value(MOOD).under(ROOT),
+      new Relation(MIDDLE).publishedAs(0)
+    };
+    start(relations);
+    assertThat(ddl(Origin.COMPARISON, now(), relations).newsFor(catalog)).isEmpty();
+    assertThat(
+            ddl(Origin.COMPARISON, now(), relations[0], relations[1].named("other"))
+                .newsFor(catalog)
+                .orElseThrow()
+                .examined())
+        .containsExactly(LEAF);
+  }
+
+  @Test
+  void aRevisionThatTakesANameAwayJoinsNoGroup() {
+    start(new Relation(ROOT).partitioned(), new Relation(LEAF));
+    assertThat(joinsGroup(new Relation(MIDDLE).flag(Flag.EMPTY).flag(Flag.CURRENT))).isTrue();
+    assertThat(joinsGroup(new Relation(LEAF).named("renamed"))).isFalse();
+    assertThat(joinsGroup(new Relation(ROOT).partitioned().named("renamed"))).isFalse();
+  }
+
+  private boolean joinsGroup(Relation changed) {
+    return new RevisionGroup(catalog, 10).offer(ddl(Origin.TRIGGER, now(), changed), Lsn.ZERO);
+  }
+
+  private void start(Relation... relations) {
+    catalog = Catalog.EMPTY;
+    apply(Origin.FIRST_SNAPSHOT, now(), relations);
+  }
+
+  /** A new transaction, which sees all earlier ones. */
+  private TransactionSnapshot now() {
+    return new TransactionSnapshot(nextTransaction, nextTransaction++, List.of());
+  }
+
+  private SchemaChange.Outcome apply(
+      Origin origin, TransactionSnapshot snapshot, Relation... relations) {
+    SchemaChange.Outcome outcome = ddl(origin, snapshot, relations).applyTo(catalog);
+    catalog = outcome.catalog();
+    return outcome;
+  }
+
+  private static SchemaChange.Ddl ddl(
+      Origin origin, TransactionSnapshot snapshot, Relation... relations) {
+    UserType mood = new UserType(MOOD, "public.mood", "CREATE TYPE", true, List.of("a"), List.of());
+    List<RelationState> states = List.of(relations).stream().map(Relation::state).toList();
+    return new SchemaChange.Ddl(
+        origin,
+        "",
+        snapshot,
+        states,
+        List.of(mood),
+        null,
+        Map.of(PUBLIC, "public"),
+        null,
+        null,
+        null,
+        null);
+  }
+
+  /** A table with a key and a value. */
+  private static final class Relation {
+    private final int id;
+    private final List<Integer> parents = new ArrayList<>();
+    private final List<Flag> flags = new ArrayList<>();
+    private Kind kind = Kind.TABLE;
+    private String name;
+    private int valueType = TypeOid.INT4;
+    private Storage storage = new Storage(1, 1, 7);
+
+    Relation(int id) {
+      this.id = id;
+      name = "t" + id;
+    }
+
+    Relation partitioned() {
+      kind = Kind.PARTITIONED;
+      return this;
+    }
+
+    Relation named(String other) {
+      name = other;
+      return this;
+    }
+
+    Relation under(int parent) {
+      parents.add(parent);
+      return this;
+    }
+
+    Relation flag(Flag flag) {
+      flags.add(flag);
+      return this;
+    }
+
+    Relation value(int type) {
+      valueType = type;
+      return this;
+    }
+
+    Relation storage(long filenode, long columnsVersion) {
+      storage = new Storage(filenode, columnsVersion, storage.publishedAs());
+      return this;
+    }
+
+    Relation publishedAs(long entry) {
+      storage = new Storage(storage.filenode(), storage.columnsVersion(), entry);
+      return this;
+    }
+
+    RelationState state() {
+      List<KeyColumnState> key =
+          kind == Kind.TABLE ? List.of(new KeyColumnState(1, "pg_catalog", "")) : List.of();
+      return new RelationState(
+          id,
+          kind,
+          PUBLIC,
+          name,
+          parents,
+          storage,
+          flags,
+          List.of(column(1, TypeOid.INT4), column(2, valueType)),
+          key,
+          List.of(),
+          0);
+    }
+
+    private static ColumnState column(int number, int type) {
+      return new ColumnState(
+          number,
+          "c" + number,
+          type,
+          -1,
+          "type" + type,
+          0,
+          RelationState.Origin.WAL,
+          null,
+          null,
+          null,
+          null);
+    }
+  }
+}

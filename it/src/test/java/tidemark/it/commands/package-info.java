@@ -1,0 +1,2 @@
+/** The command line, as an operator uses it. */
+package tidemark.it.commands;

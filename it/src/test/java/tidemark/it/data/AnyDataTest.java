@@ -1,0 +1,182 @@
+package tidemark.it.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.contents;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.it.fixture.Pairing;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Schemas;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.StartsEarly;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+
+/** The awkward parts of real databases, between versions, on one server and on shards. */
+@StartsEarly
+class AnyDataTest {
+  private static final List<Story> STORIES =
+      Stream.of("keyless", "identities", "partitions", "generated", "keys", "large")
+          .map(Story::read)
+          .toList();
+
+  /** More than the source decodes in memory, and more than capture holds. */
+  private static final String BALLAST =
+      "INSERT INTO public.ballast SELECT repeat('x', 1000) FROM generate_series(1, 10000)";
+
+  private record Story(String name, String beginning, List<String> steps) {
+    static Story read(String name) {
+      List<String> parts = List.of(Schemas.script("data/" + name + ".sql").split("(?=-- then )"));
+      return new Story(name, parts.get(0), parts.subList(1, parts.size()));
+    }
+
+    String in(String telling, String statements) {
+      return "SET search_path = %s_%s, public; %s".formatted(telling, name, statements);
+    }
+  }
+
+  /**
+   * A story in {@code data/} makes its tables before Tidemark starts; each "then" in it is one
+   * transaction. It is told three times, in three schemas, since a change takes another way when it
+   * is batched with others or is streamed.
+   */
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource
+  void theReplicaHoldsWhatTheSourceHolds(Pairing pairing) throws SQLException {
+    // A server of its own, since a transaction is held open.
+    try (Postgres server = Servers.small(pairing.from)) {
+      Database source = server.createDatabase("source");
+      source.execute("CREATE TABLE ballast (filler text)");
+      for (Story story : STORIES) {
+        for (String telling : List.of("stepwise", "batched", "streamed")) {
+          source.execute(
+              "CREATE SCHEMA " + telling + "_" + story.name(),
+              story.in(telling, story.beginning()));
+        }
+      }
+      try (Pairing.Running running = pairing.start(source)) {
+        running.replication().assertSame();
+        tellStepwise(running.replication());
+        tellBatched(running.replication());
+        tellStreamed(running);
+      }
+    }
+  }
+
+  /** Together they are more than the heap of 512 MB, and as text the bytea is twice its size. */
+  @SideBySide
+  @Test
+  void valuesOfAHundredMegabytesArrive() {
+    Pairing pairing = Pairing.NEW_TO_OLD_SHARDS;
+    // A server of its own: others' slots would have to decode all this too.
+    try (Postgres server = Postgres.start(pairing.from, Map.of())) {
+      Database source = server.createDatabase("source");
+      source.execute(
+          "CREATE FUNCTION large(seed int) RETURNS text RETURN repeat(seed || repeat('x', 97) || '\"\\', 1 << 20)",
+          "CREATE TABLE docs (k int PRIMARY KEY, n int, body text, raw bytea)",
+          "INSERT INTO docs VALUES (1, 0, large(1))",
+          "CREATE TABLE keyless AS SELECT n, body FROM docs; CREATE TABLE again AS TABLE keyless",
+          "CREATE TABLE more AS TABLE keyless; CREATE TABLE yet_more AS TABLE keyless");
+      try (Pairing.Running running =
+          pairing.start(source, cluster -> cluster.set("apply.connections", "8"))) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        source.execute(
+            "INSERT INTO docs VALUES (2, 0, NULL, convert_to(large(2), 'UTF8'))",
+            "UPDATE docs SET n = 1",
+            "UPDATE docs SET k = 3 WHERE k = 1",
+            "UPDATE keyless SET n = 1",
+            "ALTER TABLE again ALTER n TYPE int USING 7");
+        replication.catchUp();
+        replication.awaitOpen();
+        String digests =
+            "SELECT k, n, md5(body), md5(raw) FROM docs UNION ALL"
+                + " SELECT 0, n, md5(body), '' FROM (TABLE keyless UNION ALL TABLE again) others ORDER BY 1, 2";
+        assertThat(replication.replica().rows(digests)).hasSize(4).isEqualTo(source.rows(digests));
+      }
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW_SHARDS", "NEW_TO_OLD"})
+  void theTrapsOfLogicalDecodingAreAvoided(Pairing pairing) throws SQLException {
+    DecodingTraps.springAll(pairing);
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"NEW_TO_OLD", "OLD_TO_NEW_SHARDS"})
+  void theFourSumsOfPgbenchAreEqualInEveryRead(Pairing pairing) {
+    Database source = Servers.newDatabase(pairing.from);
+    Pgbench.initialize(source);
+    // The clients are at work while the history gets its replica identity, and during the copy.
+    try (Pgbench pgbench = new Pgbench(source);
+        Pairing.Running running = pairing.start(source)) {
+      Replication replication = running.replication();
+      replication.catchUp();
+      pgbench.audit(replication.replica());
+      replication.run().kill();
+      replication.run().restart();
+      pgbench.audit(replication.replica());
+      pgbench.stop();
+      replication.assertSame();
+    }
+  }
+
+  private static void tellStepwise(Replication replication) {
+    Database source = replication.source();
+    for (Story story : STORIES) {
+      String schema = "stepwise_" + story.name();
+      for (String step : story.steps()) {
+        source.execute(story.in("stepwise", "BEGIN; " + step + "; COMMIT"));
+        replication.catchUp();
+        assertThat(contents(replication.replica(), source, schema))
+            .as(step)
+            .isEqualTo(contents(source, source, schema));
+      }
+    }
+  }
+
+  /** While Tidemark is paused the transactions pile up, and are then applied together. */
+  private static void tellBatched(Replication replication) {
+    replication.run().pause();
+    replication
+        .source()
+        .execute(steps("batched").map("BEGIN; %s; COMMIT"::formatted).toArray(String[]::new));
+    replication.run().resume();
+    replication.assertSame();
+  }
+
+  /** All the stories in one transaction, which is in the replica's stage before it commits. */
+  private static void tellStreamed(Pairing.Running running) throws SQLException {
+    Replication replication = running.replication();
+    try (Connection connection = replication.source().connect();
+        Statement open = connection.createStatement()) {
+      open.execute("BEGIN");
+      for (String step : steps("streamed").toList()) {
+        open.execute(step);
+      }
+      open.execute(BALLAST + "; " + BALLAST);
+      replication.assertSame();
+      running.awaitStaged();
+      open.execute("COMMIT");
+    }
+    replication.assertSame();
+  }
+
+  private static Stream<String> steps(String telling) {
+    return STORIES.stream()
+        .flatMap(story -> story.steps().stream().map(step -> story.in(telling, step)));
+  }
+}

@@ -1,0 +1,64 @@
+package tidemark.it.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Copies.currentTable;
+import static tidemark.it.fixture.Copies.undoTable;
+import static tidemark.it.fixture.Replication.contents;
+import static tidemark.it.fixture.Replication.eventually;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+
+/** The versions that a large part replaces take another way to the undo table than a few do. */
+class LargePartTest {
+  private static final String SCHEMA =
+      """
+      CREATE TYPE pair AS (a text, b int[]);
+      CREATE TABLE odd (k int PRIMARY KEY, g text, p pair, f float8, c char(4), b bytea, twice int GENERATED ALWAYS AS (2 * k) STORED);
+      INSERT INTO odd SELECT k, v, ROW(v, ARRAY[k, NULL])::pair, 1.0 / k, 'a', convert_to(left(v, 9), 'UTF8')
+      FROM generate_series(1, 6000) k, LATERAL (SELECT CASE WHEN k % 500 = 0 THEN (SELECT string_agg(md5(n::text), '') FROM generate_series(k, k + 999) n)
+        WHEN k % 501 = 0 THEN repeat('z', 50000)
+        ELSE (ARRAY['', NULL, '"', '\\', '\\"', '\\.', E'\\n\\\\.\\n', E'\\r', '(a,b)', ')(', ' ', '\\N', 'größe'])[1 + k % 13] END) x(v);
+      CREATE TABLE keyless AS SELECT g, k % 7 AS v FROM odd;
+      CREATE TABLE last (k int PRIMARY KEY)
+      """;
+
+  @SideBySide
+  @Test
+  void readersSeeTheOldRowsExactlyUntilItIsPublished() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(SCHEMA);
+    Database replica = Servers.newDatabase();
+    Map<String, String> plan =
+        Map.of("public.odd", "0-1", "public.keyless", "2", "public.last", "3");
+    try (Replication replication =
+        Replication.between(source, replica, cluster -> cluster.plan(plan))) {
+      replication.assertSame();
+      Map<String, String> before = contents(source, source);
+      try (Connection blocker = replica.connect();
+          Statement blocking = blocker.createStatement()) {
+        blocking.execute("BEGIN; LOCK " + currentTable(replica, "last") + " IN SHARE MODE");
+        source.execute(
+            "DELETE FROM odd WHERE k % 3 = 0; UPDATE odd SET f = 0, p = NULL; DELETE FROM keyless; INSERT INTO last VALUES (1)");
+        for (String table : List.of("odd", "keyless")) {
+          String count = "SELECT count(*) FROM " + undoTable(replica, table);
+          eventually(
+              () ->
+                  assertThat(replica.value(count))
+                      .as(replication.cluster()::logTails)
+                      .isEqualTo("6000"));
+        }
+        assertThat(contents(replica, source)).isEqualTo(before);
+      }
+      replication.assertSame();
+    }
+  }
+}

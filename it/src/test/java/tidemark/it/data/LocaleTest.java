@@ -1,0 +1,99 @@
+package tidemark.it.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.it.fixture.Commands;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Scratch;
+
+/** What the replica computes does not depend on its locale, or else it is refused. */
+class LocaleTest {
+  private static final String TABLE =
+      "CREATE TABLE %1$s (k int PRIMARY KEY, name text, g text GENERATED ALWAYS AS (%2$s) STORED);"
+          + " INSERT INTO %1$s VALUES (1, 'ÉMILE')";
+
+  @SideBySide
+  @Test
+  void aLaterTableIsClosedOnlyIfItsGeneratedColumnWouldDiffer() {
+    Database source = Servers.newDatabase(Postgres.Version.V15);
+    source.execute(TABLE.formatted("joined", "left(name, 2) || k::text"));
+    try (Replication replication = Replication.between(source, newIcuDatabase())) {
+      Database replica = replication.replica();
+      replication.assertSameAfter(TABLE.formatted("explicit", "lower(name COLLATE \"C\")"));
+      replication.assertSameAfter(TABLE.formatted("hashed", "md5(name)"));
+      Map<String, String> unfaithful =
+          Map.of("folded", "lower(name)", "lowest", "least(name, 'a')", "placed", "tableoid::text");
+      unfaithful.forEach((table, expression) -> source.execute(TABLE.formatted(table, expression)));
+      source.execute("INSERT INTO joined VALUES (2, 'two')");
+      replication.catchUp();
+
+      assertThat(replica.rows("TABLE joined")).hasSize(2);
+      assertThat(unfaithful.keySet())
+          .allMatch(table -> refusal(replica, "TABLE " + table).equals("40001"));
+      eventually(
+          () ->
+              assertThat(replication.cluster().status().path("closed").toString())
+                  .contains("g of public.folded depends on the locale", "computed from tableoid"));
+
+      unfaithful
+          .keySet()
+          .forEach(t -> source.execute("ALTER TABLE " + t + " ALTER g DROP EXPRESSION"));
+      replication.awaitOpen();
+      replication.assertSame();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void checkRefusesSuchAColumnAndAHeadThatSortsUnlikeItsShards(@TempDir Path folder)
+      throws IOException {
+    Database source = Servers.newDatabase(Postgres.Version.V15);
+    source.execute(TABLE.formatted("folded", "lower(name)"));
+    Path config = folder.resolve("tidemark.toml");
+    Files.writeString(
+        config,
+        """
+        source = "%s"
+        sites.main.heads = ["%s"]
+        sites.main.shards = [["%s"], ["%s"]]
+        [nodes.one]
+        roles = ["coordination", "queue", "capture", "gate", "apply"]
+        port = 7400
+        """
+            .formatted(
+                source.uri(),
+                Servers.newDatabase().uri(),
+                newIcuDatabase().uri(),
+                newIcuDatabase().uri()));
+    try (Scratch scratch = Scratch.create("locale")) {
+      List<String> arguments = List.of("check", "--config", config.toString());
+      assertThat(finish(Commands.start(scratch, "check", arguments), 2))
+          .contains("g of public.folded depends on the locale", "Name a collation")
+          .contains("the databases of site main differ in their locale", "ICU_LOCALE 'en-US'")
+          .contains("site main has another locale or encoding than the source");
+    }
+  }
+
+  private static Database newIcuDatabase() {
+    Database beside = Servers.newDatabase();
+    String name = beside.name() + "_icu";
+    beside.execute(
+        "CREATE DATABASE %s TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US'"
+            .formatted(name));
+    return new Database(beside.port(), name);
+  }
+}

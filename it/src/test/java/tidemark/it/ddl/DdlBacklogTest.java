@@ -1,0 +1,144 @@
+package tidemark.it.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
+import static tidemark.it.fixture.Replication.eventually;
+
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
+import tidemark.it.fixture.OpenTransaction;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.command.promote.RewindToLsn;
+
+/** A copy that is behind makes many schema changes in one transaction, and each keeps its LSN. */
+class DdlBacklogTest {
+  private static final String SCHEMA =
+      """
+      CREATE TYPE mood AS ENUM ('calm');
+      CREATE TABLE early (id int PRIMARY KEY, m mood); INSERT INTO early VALUES (1, 'calm');
+      CREATE TABLE t (id int PRIMARY KEY, a text, b varchar(5)); INSERT INTO t VALUES (1, 'a', 'b');
+      CREATE TABLE emptied (id int PRIMARY KEY); INSERT INTO emptied VALUES (1);
+      CREATE TABLE large (id int PRIMARY KEY, v int, pad text);
+      INSERT INTO large SELECT i, i, repeat('x', 1000) FROM generate_series(1, 9000) i
+      """;
+
+  private static final List<String> BACKLOG =
+      List.of(
+          "ALTER TABLE early ADD first int DEFAULT 1",
+          "CREATE TABLE fresh (id int NOT NULL, v text)",
+          "ALTER TABLE fresh ADD PRIMARY KEY (id)",
+          "ALTER TABLE fresh ADD w int",
+          "CREATE INDEX ON fresh (w)",
+          "ALTER TABLE t ADD c int DEFAULT 7",
+          "ALTER TABLE t ALTER c SET DEFAULT 8",
+          "ALTER TABLE t RENAME a TO swapping",
+          "ALTER TABLE t RENAME b TO a",
+          "ALTER TABLE t RENAME swapping TO b",
+          "ALTER TABLE t DROP c",
+          "ALTER TABLE t ADD c text DEFAULT 'again'",
+          "TRUNCATE emptied",
+          "CREATE TABLE brief (id int PRIMARY KEY)",
+          "ALTER TABLE brief RENAME TO briefer",
+          "DROP TABLE briefer",
+          "ALTER TABLE t RENAME TO former",
+          "CREATE TABLE t (other date PRIMARY KEY)",
+          "UPDATE former SET c = 'written'; INSERT INTO fresh VALUES (1, 'v', 2)",
+          "ALTER TABLE fresh DROP v",
+          "ALTER TYPE mood ADD VALUE 'new'",
+          "ALTER TABLE former ADD m mood DEFAULT 'new'",
+          "DROP TABLE emptied");
+
+  @Test
+  void aBacklogIsMadeInGroupsAndCanBeTakenBackToAnyOfItsCommits() throws SQLException {
+    try (Postgres server = Servers.small(Postgres.Version.V18)) {
+      Database source = Servers.newDatabase();
+      source.execute(SCHEMA);
+      try (Replication replication = Replication.between(source, server.createDatabase("copy"))) {
+        replication.assertSame();
+        overtakeTheIndexBuilder(replication);
+        takeBackToEachCommit(replication);
+      }
+    }
+  }
+
+  /** While it waits in one table's index, the other tables that it was about to look at change. */
+  private static void overtakeTheIndexBuilder(Replication replication) throws SQLException {
+    Database replica = replication.replica();
+    try (OpenTransaction reader =
+        OpenTransaction.on(replica, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE early")) {
+      replication.assertSameAfter(
+          "CREATE INDEX ON large (v); CREATE TABLE later (id int PRIMARY KEY, v int); CREATE INDEX ON later (v)");
+      eventually(() -> assertThat(replica.rows("TABLE pg_stat_progress_create_index")).hasSize(1));
+      replication.assertSameAfter("ALTER TABLE later RENAME v TO w");
+      reader.execute("COMMIT");
+    }
+    replication.assertSameAfter("DROP TABLE later; DROP INDEX large_v_idx");
+    eventually(
+        () ->
+            assertThat(replica.rows("SELECT FROM pg_class WHERE relname ~ '^index_.*[0-9]$'"))
+                .isEmpty());
+    assertThat(replication.run().log()).doesNotContain("left out the index");
+    replication.assertSameAfter("DROP TABLE large");
+  }
+
+  private static void takeBackToEachCommit(Replication replication) throws SQLException {
+    Database replica = replication.replica();
+    finish(replication.cluster().command("pause"), 0);
+    Map<Lsn, Map<String, List<String>>> states = new LinkedHashMap<>();
+    try (OpenTransaction source = OpenTransaction.on(replication.source(), "SELECT")) {
+      Session session = new Session(source.connection());
+      for (String statement : BACKLOG) {
+        session.execute(statement);
+        states.put(replication.sourceLsn(), contents(session));
+      }
+    }
+    // Nothing is published while this row is locked, so all can still be taken back.
+    try (OpenTransaction holder =
+        OpenTransaction.on(replica, "BEGIN; SELECT FROM tidemark.consistent FOR UPDATE")) {
+      finish(replication.cluster().command("resume"), 0);
+      eventually(
+          () -> assertThat(replica.value("SELECT to_regclass('emptied') IS NULL")).isEqualTo("t"));
+      replication.run().kill();
+      assertThat(replica.rows("SELECT FROM tidemark_data.quarantine")).isEmpty();
+      assertThat(
+              replica.rows(
+                  "SELECT FROM tidemark_data.catalog GROUP BY xmin::text HAVING count(DISTINCT lsn) > 1"))
+          .as("transactions that made the changes of several commits")
+          .isNotEmpty();
+
+      Session session = new Session(holder.connection());
+      for (Map.Entry<Lsn, Map<String, List<String>>> state : states.entrySet()) {
+        session.execute("SAVEPOINT ahead");
+        new RewindToLsn(session, state.getKey()).run(false);
+        assertThat(contents(session)).as("at %s", state.getKey()).isEqualTo(state.getValue());
+        session.execute("ROLLBACK TO ahead");
+      }
+    }
+  }
+
+  /** For each table or view, its rows and the names of its columns. */
+  private static Map<String, List<String>> contents(Session session) throws SQLException {
+    Map<String, List<String>> contents = new TreeMap<>();
+    for (String name :
+        session.texts(
+            "SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'v')")) {
+      contents.put(
+          name, session.texts("SELECT to_jsonb(r)::text FROM %s r ORDER BY 1".formatted(name)));
+      contents.put(
+          name + " columns",
+          session.texts(
+              "SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum",
+              name));
+    }
+    return contents;
+  }
+}

@@ -1,0 +1,95 @@
+package tidemark.it.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.eventually;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
+
+/** One statement on the source may need more locks on the replica than its lock table holds. */
+class LargeSchemaChangeTest {
+  private static final Map<String, String> SMALL_LOCK_TABLE =
+      Map.of("shared_buffers", "32MB", "max_locks_per_transaction", "15", "max_connections", "30");
+
+  private static final String SCHEMA =
+      """
+      CREATE TABLE postings (id int, day int, PRIMARY KEY (id, day)) PARTITION BY LIST (day);
+      DO $$ BEGIN FOR d IN 1..40 LOOP
+        EXECUTE format('CREATE TABLE day%s PARTITION OF postings FOR VALUES IN (%1$s)', d);
+      END LOOP; END $$;
+      INSERT INTO postings SELECT d, d FROM generate_series(1, 40) d
+      """;
+
+  /** Reading the parent would itself take most of the locks that there are. */
+  private static final String SOME_DAYS =
+      "SELECT id || note FROM (TABLE day1 UNION ALL TABLE day2 UNION ALL TABLE day25 UNION ALL TABLE day40) days";
+
+  @SideBySide
+  @ParameterizedTest(name = "{0} heads")
+  @ValueSource(ints = {0, 1})
+  void itIsMadeInStepsThatSurviveAKill(int heads) throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(SCHEMA);
+    try (Site site =
+            Site.start(
+                new Site.Layout(1, 1, heads, false), () -> Postgres.start(SMALL_LOCK_TABLE));
+        Connection first = takeSpareLocks(site.servers().get(0).database());
+        Connection second = heads == 0 ? first : takeSpareLocks(site.servers().get(1).database());
+        Replication replication =
+            heads == 0
+                ? Replication.between(source, site.copies().get(0).database())
+                : Replication.between(source, site, cluster -> cluster)) {
+      replication.catchUp();
+      Database copy = site.copies().get(0).database();
+      source.execute(
+          "ALTER TABLE postings ADD note text DEFAULT 'old'; INSERT INTO postings VALUES (3, 25, 'new')");
+      eventually(
+          () ->
+              assertThat(copy.rows("SELECT FROM pg_attribute WHERE attname = 'note'"))
+                  .isNotEmpty());
+      replication.run().kill();
+      replication.run().restart();
+      replication.catchUp();
+
+      assertThat(replication.replica().rows(SOME_DAYS))
+          .containsExactlyInAnyOrder("1old", "2old", "25old", "3new", "40old");
+
+      source.execute("TRUNCATE postings; INSERT INTO postings VALUES (4, 1, 'only')");
+      replication.catchUp();
+      assertThat(replication.replica().rows(SOME_DAYS)).containsExactly("4only");
+
+      replication.assertSameAfter("DROP TABLE postings; CREATE TABLE last (k int)");
+      eventually(
+          () ->
+              assertThat(copy.rows("SELECT FROM pg_class WHERE relname ~ '^versions_day'"))
+                  .isEmpty());
+      assertThat(List.of(first.isValid(0), second.isValid(0))).containsOnly(true);
+    }
+  }
+
+  /** The lock table can grow into spare shared memory. This leaves it only its nominal 450. */
+  private static Connection takeSpareLocks(Database database) throws SQLException {
+    Connection connection = database.connect();
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(
+          """
+          DO $$ DECLARE held int := 0; BEGIN
+            LOOP PERFORM pg_advisory_lock(held + 1); held := held + 1; END LOOP;
+          EXCEPTION WHEN out_of_memory THEN
+            FOR i IN 1..450 LOOP PERFORM pg_advisory_unlock(i); END LOOP;
+          END $$""");
+    }
+    return connection;
+  }
+}

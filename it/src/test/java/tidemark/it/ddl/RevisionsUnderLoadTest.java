@@ -1,0 +1,172 @@
+package tidemark.it.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.ddl.Books.AUDITS;
+import static tidemark.it.ddl.Books.MOST_UNSEEN;
+import static tidemark.it.ddl.Books.RETRYABLE;
+import static tidemark.it.ddl.Books.SCHEMA;
+import static tidemark.it.fixture.Copies.awaitFollowing;
+import static tidemark.it.fixture.Replication.eventually;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.it.fixture.Pairing;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.StartsEarly;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
+import tidemark.lab.rig.Wait;
+
+/**
+ * Revisions of every weight come in among transfers, while nodes are killed. Each transaction keeps
+ * the books balanced across its revision, so a reader that saw one apart from the other would know.
+ */
+@StartsEarly
+class RevisionsUnderLoadTest {
+
+  private static final List<String> REVISIONS =
+      List.of(
+          "UPDATE total SET entered = 1; TRUNCATE entries; INSERT INTO entries (amount) VALUES (1)",
+          "UPDATE total SET entered = entered + 9000; INSERT INTO entries (amount, pad) SELECT 1, repeat('x', 1000) FROM generate_series(1, 9000)",
+          "UPDATE total SET entered = 2; TRUNCATE entries; INSERT INTO entries (amount) VALUES (1), (1)",
+          // The old balances live on only in a column that the replica has to fill by itself.
+          "UPDATE total SET credited = 3 * 20000; ALTER TABLE accounts RENAME balance TO old; ALTER TABLE accounts ADD balance int NOT NULL DEFAULT 3; ALTER TABLE accounts DROP old",
+          "UPDATE total SET credited = credited; ALTER TABLE accounts ALTER balance TYPE int8",
+          "UPDATE total SET credited = credited + 20000; ALTER TABLE accounts ALTER balance TYPE int8 USING balance + 1",
+          "UPDATE total SET entered = 5; CREATE TABLE next (amount int, pad text); INSERT INTO next VALUES (5); DROP TABLE entries; ALTER TABLE next RENAME TO entries",
+          "UPDATE total SET entered = entered * 2; ALTER TABLE entries ALTER amount TYPE int USING amount * 2");
+
+  /** A digest of each table's current rows on a copy. */
+  private static final String HELD =
+      """
+      SELECT md5(query_to_xml(format('SELECT to_jsonb(t) - ''{_tm_from, _tm_to}''::text[] FROM %s t ORDER BY 1', oid::regclass), true, false, '')::text)
+      FROM pg_class WHERE relnamespace = 'tidemark_data'::regnamespace AND relname ~ '^current_' AND relkind = 'r' ORDER BY relname
+      """;
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD_SHARDS"})
+  void noReaderSeesARevisionApartFromItsTransaction(Pairing pairing) {
+    Random random = new Random(Long.getLong("revisions.seed", 1));
+    try (Postgres server = Servers.small(pairing.from)) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      try (Pairing.Running running = pairing.start(source)) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        try (Books books = new Books(replication)) {
+          for (int round = 0; round < Integer.getInteger("revisions.rounds", 2); round++) {
+            for (String revision : REVISIONS) {
+              source.execute("BEGIN; " + revision + "; COMMIT");
+              if (round > 0 && random.nextBoolean()) {
+                Wait.sleep(Duration.ofMillis(random.nextInt(400)));
+                replication.run().kill();
+                replication.run().restart();
+              }
+              if (round == 0 || random.nextBoolean()) {
+                AUDITS.forEach(books::awaitProgress);
+              }
+            }
+          }
+          AUDITS.forEach(books::awaitProgress);
+        }
+        replication.awaitOpen();
+        replication.assertSame();
+      }
+    }
+  }
+
+  /**
+   * What {@link Books#MOST_UNSEEN} leaves out: every transfer of a long backlog hands a row over.
+   */
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({
+    "OLD_TO_NEW, true",
+    "NEW_TO_OLD_SHARDS, true",
+    "OLD_TO_NEW, false",
+    "NEW_TO_OLD_SHARDS, false"
+  })
+  void aBacklogOfHandoversSurvivesKills(Pairing pairing, boolean revised) {
+    try (Postgres server = Servers.small(pairing.from)) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      try (Pairing.Running running = pairing.start(source)) {
+        Replication replication = running.replication();
+        replication.catchUp();
+        try (Books books = new Books(replication)) {
+          replication.run().kill();
+          for (String revision : REVISIONS) {
+            books.handOverRegardless(MOST_UNSEEN * 2 / 3);
+            // One of them has the accounts copied again, which would hide a handover that went
+            // wrong.
+            if (revised) {
+              source.execute("BEGIN; " + revision + "; COMMIT");
+            }
+          }
+          for (long kill = 1; kill <= 5; kill++) {
+            replication.run().restart();
+            books.awaitSeen(kill * MOST_UNSEEN);
+            replication.run().kill();
+          }
+          replication.run().restart();
+          AUDITS.forEach(books::awaitProgress);
+        }
+        replication.awaitOpen();
+        replication.assertSame();
+      }
+    }
+  }
+
+  /** Each revision meets a crash of some server, which stays away if it has a spare. In step. */
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0, 100ms", "2, 2, 2, 16MB"})
+  void revisionsSurviveTheLossOfAReplicaServer(int shards, int copies, int heads, String skew) {
+    Random random = new Random(Long.getLong("revisions.seed", 1));
+    try (Postgres server = Site.smallServer();
+        Site site = Site.start(new Site.Layout(shards, copies, heads, false), Site::smallServer)) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      List<Database> fronts =
+          (heads == 0 ? site.copies() : site.heads()).stream().map(Site.Server::database).toList();
+      try (Replication replication =
+          Replication.between(
+              source, site, cluster -> cluster.set("apply.skew", '"' + skew + '"'))) {
+        replication.catchUp();
+        try (Books books = new Books(replication, fronts, RETRYABLE + "|08...|57P0[23]")) {
+          for (String revision : REVISIONS) {
+            awaitFollowing(replication.cluster());
+            Postgres victim = site.servers().get(random.nextInt(site.servers().size())).postgres();
+            source.execute("BEGIN; " + revision + "; COMMIT");
+            Wait.sleep(Duration.ofMillis(random.nextInt(200)));
+            victim.kill();
+            if (copies > 1) {
+              AUDITS.forEach(books::awaitProgress);
+            }
+            victim.restart();
+            AUDITS.forEach(books::awaitProgress);
+          }
+        }
+        awaitFollowing(replication.cluster());
+        replication.catchUp();
+        // Whichever copies were read last, the others must hold the same.
+        for (int shard = 0; copies > 1 && shard < shards; shard++) {
+          List<Site.Server> both = site.copiesOf(shard);
+          eventually(
+              () ->
+                  assertThat(both.get(0).database().rows(HELD))
+                      .hasSize(3)
+                      .isEqualTo(both.get(1).database().rows(HELD)));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package tidemark.it.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.lab.rig.Database;
+
+/** {@code include} and {@code exclude} can change without a new copy of the other tables. */
+class SelectionChangeTest {
+  @Test
+  void tablesComeAndGoWhileTheOthersStayReadable() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE stays (k int PRIMARY KEY); CREATE TABLE goes (k int); CREATE TABLE comes (k int) PARTITION BY LIST (k)",
+        "CREATE TABLE part PARTITION OF comes DEFAULT; INSERT INTO comes VALUES (1); INSERT INTO stays VALUES (1)");
+    try (Replication replication =
+        Replication.between(
+            source, Servers.newDatabase(), cluster -> cluster.set("exclude", "[\"*.comes\"]"))) {
+      replication.catchUp();
+      Database replica = replication.replica();
+      assertThat(refusal(replica, "TABLE comes")).isEqualTo("42P01");
+
+      replication.cluster().set("exclude", "[\"*.goes\"]");
+      eventually(
+          () -> {
+            source.execute("UPDATE comes SET k = k + 1");
+            replica.rows(
+                "TABLE stays"); // A refusal would be no failed assertion, and end the test.
+            assertThat(refusal(replica, "TABLE comes")).isEmpty();
+            assertThat(refusal(replica, "TABLE goes")).isEqualTo("42P01");
+          });
+      replication.catchUp();
+      assertThat(replica.rows("TABLE comes")).isEqualTo(source.rows("TABLE comes"));
+      String identity = "SELECT relreplident FROM pg_class WHERE relname = 'goes'";
+      eventually(() -> assertThat(source.rows(identity)).isEqualTo(List.of("d")));
+      assertThat(source.rows("SELECT tablename FROM pg_publication_tables"))
+          .containsExactlyInAnyOrder("stays", "part");
+
+      replication.run().stop();
+      replication.cluster().set("exclude", "[]");
+      source.execute("INSERT INTO goes VALUES (1)");
+      replication.run().restart();
+      replication.awaitOpen();
+      replication.assertSame();
+      assertThat(replication.run().log()).doesNotContain("public.stays again");
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package tidemark.it.disks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.bookkeeper.client.BookKeeper.DigestType;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
+import org.apache.zookeeper.ZooKeeper;
+import org.junit.jupiter.api.Test;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
+
+class ExistingServersTest {
+  private static final ClusterShape SHAPE =
+      new ClusterShape(
+          List.of(
+              new ClusterShape.Node("capture1", List.of("capture")),
+              new ClusterShape.Node("gate1", List.of("gate", "apply"))));
+
+  @Test
+  @SuppressWarnings("try") // ZooKeeper's close can be interrupted.
+  void aClusterRunsBesideThemAndLeavesOnlyWhatIsNotItsOwn() throws Exception {
+    try (StockServers stock = new StockServers(3);
+        LoadedCluster run = new LoadedCluster(SHAPE, settings(stock));
+        Census census = new Census(run.config(), stock.plainUri());
+        ZooKeeper zooKeeper =
+            ZooKeeperClient.newBuilder().connectString(stock.plainAddress()).build()) {
+      await()
+          .atMost(LoadedCluster.PATIENCE)
+          .until(() -> census.ledgers().stream().anyMatch(each -> each.getEnsembleSize() == 3));
+      Map<String, byte[]> label =
+          Map.of("tidemark.attempt", "1".getBytes(UTF_8), "tidemark.owner", "shop".getBytes(UTF_8));
+      long neighbours =
+          census.client.createLedger(1, 1, 1, DigestType.CRC32C, new byte[0], label).getId();
+
+      stock.bookies.get(0).kill();
+      run.awaitReplicated(300);
+      run.kill("capture1");
+      run.start("capture1");
+      run.assertNothingLost();
+      assertThat(zooKeeper.exists("/apps/bank/tidemark/queues", false)).isNotNull();
+
+      run.kill("capture1", "gate1");
+      ChildProcess destroy = run.cluster.command("destroy", "--yes");
+      assertThat(destroy.awaitExit(LoadedCluster.PATIENCE)).as(destroy::log).isZero();
+      assertThat(zooKeeper.exists("/apps/bank/tidemark", false)).isNull();
+      assertThat(census.ledgers())
+          .extracting(LedgerMetadata::getLedgerId)
+          .containsExactly(neighbours);
+    }
+  }
+
+  private static Map<String, String> settings(StockServers stock) {
+    Map<String, String> settings = new HashMap<>(stock.settings("/apps/bank"));
+    settings.putAll(Map.of("tls.dir", "certs", "queue.rollover", "16kB"));
+    return settings;
+  }
+}

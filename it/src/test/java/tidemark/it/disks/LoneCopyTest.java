@@ -1,0 +1,70 @@
+package tidemark.it.disks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+import tidemark.lab.StartsEarly;
+
+/** One copy of the queues, with nothing to catch up from but the source. */
+@StartsEarly
+class LoneCopyTest {
+  @Test
+  void anOldOrEmptyQueueIsRefusedAndTheHintLeadsOn() throws Exception {
+    try (LoadedCluster run = new LoadedCluster("run", "32MB")) {
+      run.snapshot("run");
+      run.awaitReplicated(100);
+      run.kill("run");
+
+      run.rollBack("run");
+      BooleanSupplier old = run.logs("run", "ERROR: .*the queues are an old copy");
+      run.start("run");
+      run.until(old);
+      run.kill("run");
+
+      PathUtils.deleteDirectory(run.cluster.dataFolder("run").resolve("queue"));
+      BooleanSupplier gone = run.logs("run", "ERROR: .*the only copy of the queues is gone");
+      run.start("run");
+      run.until(gone);
+      run.kill("run");
+
+      run.wipe("run");
+      run.start("run");
+      run.assertNothingLost();
+    }
+  }
+
+  @Test
+  void theNextAttemptDeletesALedgerThatWasNeverChainedButNotAStrangers() throws Exception {
+    try (LoadedCluster run = new LoadedCluster("coordination+queue+gate+apply,capture", "32MB");
+        Census census = new Census(run.config())) {
+      long strangers = create(census, Map.of());
+      long leaked = create(census, Map.of("tidemark.attempt", "1".getBytes(UTF_8)));
+
+      run.start("capture1");
+
+      await()
+          .atMost(LoadedCluster.PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(census.ledgers())
+                      .extracting(LedgerMetadata::getLedgerId)
+                      .doesNotContain(leaked)
+                      .contains(strangers));
+      run.assertNothingLost();
+    }
+  }
+
+  private static long create(Census census, Map<String, byte[]> label) throws Exception {
+    return census
+        .client
+        .createLedger(1, 1, 1, BookKeeper.DigestType.CRC32C, new byte[0], label)
+        .getId();
+  }
+}

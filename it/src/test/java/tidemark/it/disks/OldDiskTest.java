@@ -1,0 +1,57 @@
+package tidemark.it.disks;
+
+import java.io.IOException;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import tidemark.lab.StartsEarly;
+
+/**
+ * The worst case for an old disk: of three nodes, one has missed some writes, one has forgotten
+ * them, and the only one that still has them is the last to come back. All start from a crash.
+ */
+@StartsEarly
+class OldDiskTest {
+  @Test
+  void aQueueNodeWithAnOldDiskDoesNotDenyAcknowledgedFrames() throws IOException {
+    try (LoadedCluster run = new LoadedCluster("coordination+gate+apply,3xqueue,capture", "32MB")) {
+      run.snapshot("queue1");
+      run.kill("queue3");
+      run.awaitReleased(300);
+      run.kill("capture1", "queue1", "queue2");
+      run.rollBack("queue1");
+
+      BooleanSupplier first = run.logs("queue1", "waiting for the other queue nodes");
+      BooleanSupplier third = run.logs("queue3", "waiting for the other queue nodes");
+      BooleanSupplier misled = run.logs("capture1", "has released log");
+      run.start("queue1", "queue3", "capture1");
+      run.until(() -> misled.getAsBoolean() || (first.getAsBoolean() && third.getAsBoolean()));
+      BooleanSupplier refused = run.logs("capture1", "capture: ");
+      run.start("capture1");
+      run.until(() -> misled.getAsBoolean() || refused.getAsBoolean());
+      run.start("queue2");
+
+      run.awaitReplicated(100);
+      run.assertNothingLost();
+    }
+  }
+
+  @Test
+  void aCoordinationNodeWithAnOldDiskDoesNotUndoTheChains() throws IOException {
+    try (LoadedCluster run = new LoadedCluster("3xcoordination+queue,capture+gate+apply", "16kB")) {
+      run.snapshot("queue1");
+      run.kill("queue3");
+      run.awaitReleased(1500);
+      run.kill("capture1", "queue1", "queue2");
+      run.rollBack("queue1");
+
+      BooleanSupplier waits = run.logs("queue1", "coordination: waiting for more members");
+      BooleanSupplier misled = run.logs("capture1", "has released log|capture: .*(read|recover)");
+      run.start("queue1", "queue3", "capture1");
+      run.until(() -> misled.getAsBoolean() || waits.getAsBoolean());
+      run.start("queue2");
+
+      run.awaitReplicated(100);
+      run.assertNothingLost();
+    }
+  }
+}

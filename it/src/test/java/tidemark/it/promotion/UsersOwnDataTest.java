@@ -1,0 +1,81 @@
+package tidemark.it.promotion;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.promotion.Promotions.awaitStored;
+import static tidemark.it.promotion.Promotions.holdCounter;
+import static tidemark.it.promotion.Promotions.promote;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.lab.rig.Database;
+import tidemark.node.command.promote.PromotionReport;
+
+/** What users have made on the replica outlasts a promotion, whatever it depends on. */
+class UsersOwnDataTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE counter (id int PRIMARY KEY, days int); INSERT INTO counter VALUES (1, 0);
+      CREATE TABLE plain (id int PRIMARY KEY); CREATE TABLE closed (id int PRIMARY KEY)
+      """;
+
+  private static final String USERS_OWN =
+      """
+      CREATE TABLE row_types (id int, p plain, c closed); INSERT INTO row_types VALUES (1, ROW(2), ROW(3));
+      CREATE VIEW on_closed AS SELECT id FROM closed; CREATE VIEW namesake AS SELECT 'mine';
+      CREATE MATERIALIZED VIEW channels AS SELECT count(*) > 0 FROM tidemark.progress
+      """;
+
+  private static final String TAKEN_BACK =
+      """
+      CREATE TYPE fleeting AS ENUM ('x'); CREATE TABLE newcomer (id int PRIMARY KEY, f fleeting);
+      UPDATE counter SET days = 1; INSERT INTO plain VALUES (7)
+      """;
+
+  @Test
+  void aPromotionDropsNothingOfTheirs() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(SCHEMA);
+    try (Replication replication =
+        Replication.between(
+            source,
+            Servers.newDatabase(),
+            cluster -> cluster.plan(Map.of("public.counter", "0", "public.plain", "1")))) {
+      Database replica = replication.replica();
+      replication.catchUp();
+      replica.execute(USERS_OWN);
+      source.execute("ALTER TABLE closed ADD _tm_from int; CREATE TABLE namesake (id int)");
+      eventually(() -> assertThat(refusal(replica, "TABLE closed")).isEqualTo("40001"));
+      PromotionReport report;
+      try (Connection blocker = holdCounter(replica)) {
+        source.execute(TAKEN_BACK);
+        awaitStored(replica, "plain", "id = 7");
+        replica.execute(
+            "CREATE TABLE new_types (id int, f fleeting); INSERT INTO new_types VALUES (1, 'x')");
+
+        report = promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
+      }
+
+      SoftAssertions.assertSoftly(
+          all -> {
+            all.assertThat(replica.rows("TABLE row_types")).containsExactly("1|(2)|(3)");
+            all.assertThat(replica.rows("TABLE new_types")).containsExactly("1|x");
+            all.assertThat(
+                    replica.rows("SELECT viewname FROM pg_views WHERE schemaname = 'public'"))
+                .containsExactlyInAnyOrder("on_closed", "namesake");
+            all.assertThat(refusal(replica, "TABLE on_closed")).isEqualTo("42P01");
+            all.assertThat(refusal(replica, "TABLE channels")).isEmpty();
+            all.assertThat(report.text()).contains("materialized view public.channels");
+          });
+      replica.execute("DROP MATERIALIZED VIEW channels");
+      promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
+      assertThat(replica.value("SELECT to_regnamespace('tidemark_data') IS NULL")).isEqualTo("t");
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package tidemark.it.reading;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tidemark.it.fixture.Replication.PATIENCE;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Site;
+
+/** A server that is not serving refuses with 40001. It does not deny that a table exists. */
+class KnownTablesTest {
+  private static final String SCHEMA =
+      "CREATE TYPE mood AS ENUM ('up'); CREATE TABLE t (k int PRIMARY KEY, m mood)";
+
+  @SideBySide
+  @Test
+  void aSpareHeadKnowsWhatIsPublishedAndOneThatIsFrozenHoldsNothingBack() throws SQLException {
+    try (Site site = Site.start(new Site.Layout(1, 1, 2, false), Site::smallServer);
+        Replication replication = replicate(site)) {
+      replication.catchUp();
+      int serving = refusal(site.heads().get(0).database(), "TABLE t").isEmpty() ? 0 : 1;
+      Database active = site.heads().get(serving).database();
+      Site.Server spare = site.heads().get(1 - serving);
+      eventually(() -> assertThat(refusal(spare.database(), "TABLE t")).isEqualTo("40001"));
+      try (Connection onSpare = spare.database().connect()) {
+        for (int i = 0; i < 4; i++) {
+          replication
+              .source()
+              .execute(
+                  "CREATE TABLE new%1$d (k int PRIMARY KEY); ALTER TABLE t ADD c%1$d int"
+                      .formatted(i));
+          String query = "SELECT c%1$d FROM t, new%1$d".formatted(i);
+          statesUntilAnswered(active, query);
+          assertThat(state(onSpare, query)).isEqualTo("40001");
+        }
+      }
+
+      // A reader holds up the drop on the active head. Until it is published, the table exists.
+      try (Connection reader = active.connect()) {
+        assertThat(state(reader, "BEGIN; LOCK new3 IN ACCESS SHARE MODE")).isEmpty();
+        replication.source().execute("DROP TABLE new3; CREATE TABLE heir (k int PRIMARY KEY)");
+        eventually(() -> assertThat(refusal(spare.database(), "TABLE heir")).isEqualTo("40001"));
+        String denial = refusal(spare.database(), "TABLE new3");
+        if (state(reader, "SELECT").isEmpty()) {
+          assertThat(denial).as("the reader has not been ended yet").isEqualTo("40001");
+        }
+      }
+      eventually(() -> assertThat(refusal(spare.database(), "TABLE new3")).isEqualTo("42P01"));
+
+      // A reader holds up a rename on the spare. The active head keeps the old name meanwhile.
+      try (Connection reader = spare.database().connect()) {
+        assertThat(state(reader, "BEGIN; LOCK heir IN ACCESS SHARE MODE")).isEmpty();
+        replication.source().execute("ALTER TABLE heir RENAME TO renamed");
+        eventually(() -> assertThat(refusal(active, "TABLE heir")).isEqualTo("42P01"));
+        assertThat(refusal(active, "TABLE renamed")).isEmpty();
+      }
+
+      spare.postgres().halt();
+      spare.wipe();
+      spare.postgres().restart();
+      eventually(() -> assertThat(refusal(spare.database(), "TABLE new0")).isEqualTo("40001"));
+      assertThatThrownBy(() -> spare.database().rows("TABLE new0"))
+          .hasStackTraceContaining("this head is not serving");
+
+      spare.postgres().pause();
+      try {
+        replication.source().execute("CREATE TABLE last (k int PRIMARY KEY)");
+        eventually(() -> assertThat(refusal(active, "TABLE last")).isEmpty());
+      } finally {
+        spare.postgres().resume();
+      }
+
+      assertAFullHeadServesNothingBeyondATableThatItLacks(replication, active, spare.database());
+    }
+  }
+
+  /** It cannot help denying the name, but then it gives no LSN at which that would be wrong. */
+  private static void assertAFullHeadServesNothingBeyondATableThatItLacks(
+      Replication replication, Database full, Database other) {
+    eventually(() -> assertThat(refusal(other, "TABLE last")).isEqualTo("40001"));
+    full.execute(
+        "CREATE FUNCTION no_space() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE disk_full; END $$",
+        "CREATE EVENT TRIGGER no_space ON ddl_command_start WHEN TAG IN ('CREATE FOREIGN TABLE') EXECUTE FUNCTION no_space()");
+    replication.source().execute("CREATE TABLE unknown (k int PRIMARY KEY)");
+    eventually(() -> assertThat(refusal(other, "TABLE unknown")).isEmpty());
+    assertThat(refusal(full, "SELECT tidemark.consistent_lsn()")).isEqualTo("40001");
+    assertThat(refusal(full, "TABLE last")).isEqualTo("40001");
+    assertThat(refusal(full, "TABLE unknown")).isEqualTo("42P01");
+  }
+
+  @SideBySide
+  @Test
+  void anEmptiedServerThatHasLearntOfATableNeverForgetsIt() throws SQLException {
+    try (Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication = replicate(site);
+        Connection writer = replication.source().connect()) {
+      replication.catchUp();
+      // The copy has to wait for this transaction.
+      state(writer, "BEGIN; INSERT INTO t VALUES (1, 'up')");
+      Site.Server server = site.servers().get(0);
+      server.postgres().halt();
+      server.wipe();
+      server.postgres().restart();
+      eventually(() -> assertThat(refusal(server.database(), "TABLE t")).isEqualTo("40001"));
+
+      state(writer, "COMMIT");
+      // The copy begins by ending the sessions that hold a snapshot.
+      assertThat(statesUntilAnswered(server.database(), "TABLE t"))
+          .allMatch(state -> state.matches("|40001|57P01|08..."));
+      replication.assertSame();
+    }
+  }
+
+  private static Replication replicate(Site site) {
+    Database source = Servers.newDatabase();
+    source.execute(SCHEMA);
+    return Replication.between(source, site, UnaryOperator.identity());
+  }
+
+  /** Asks without a pause, since the moments that matter last a few milliseconds. */
+  private static Set<String> statesUntilAnswered(Database database, String query)
+      throws SQLException {
+    Set<String> states = new HashSet<>();
+    for (long began = System.nanoTime(); !states.contains(""); ) {
+      try (Connection connection = database.connect()) {
+        while (!states.contains("") && !connection.isClosed()) {
+          assertThat(System.nanoTime() - began).as("%s", states).isLessThan(PATIENCE.toNanos());
+          states.add(state(connection, query));
+        }
+      }
+    }
+    return states;
+  }
+
+  private static String state(Connection connection, String sql) {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+      return "";
+    } catch (SQLException refused) {
+      return refused.getSQLState();
+    }
+  }
+}

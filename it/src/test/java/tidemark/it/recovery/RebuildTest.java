@@ -1,0 +1,225 @@
+package tidemark.it.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Copies.awaitFollowing;
+import static tidemark.it.fixture.Replication.PATIENCE;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.recovery.Rebuilds.cluster;
+import static tidemark.it.recovery.Rebuilds.lose;
+import static tidemark.it.recovery.Rebuilds.replicate;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.it.fixture.Transfers;
+import tidemark.lab.StartsEarly;
+import tidemark.lab.checker.CheckReport;
+import tidemark.lab.checker.Checker;
+import tidemark.lab.generator.GeneratorSource;
+import tidemark.lab.rig.ClusterShape;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Disk;
+import tidemark.lab.rig.GeneratorProcess;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Site;
+import tidemark.lab.workload.Workload;
+
+/** A copy that has no peer left is filled from the source again, while the load goes on. */
+@StartsEarly
+class RebuildTest {
+  /** The batch is still open, and partly staged, when the copy is lost. */
+  private static final String WITH_A_BATCH =
+      """
+      rate = { per-second = 200 }
+      table = [
+        { name = "small", mix = { insert = 1, update = 3, delete = 1 }, preloaded = 2000 },
+        { name = "wide", weight = 0, width = 1000 },
+      ]
+      batch = [{ table = "wide", rows = 30_000, channels = 4, at = 1, open = 12 }]
+      """;
+
+  @SideBySide
+  @ParameterizedTest
+  @CsvSource({"2, 1", "2, 2"})
+  void everyCopyOfAShardIsLostUnderAnOpenBatch(int shards, int copies) {
+    Workload workload = Workload.parse("test", WITH_A_BATCH);
+    try (GeneratorProcess generator = GeneratorProcess.start(workload);
+        Site site =
+            Site.start(new Site.Layout(shards, copies, shards - 1, false), Site::smallServer);
+        LocalCluster cluster = cluster(generator.source().uri(), site).start();
+        Checker checker =
+            Checker.start(site.uri(), generator.source().truth(), workload.readers())) {
+      GeneratorSource source = generator.source();
+      cluster.awaitReadable(PATIENCE);
+      awaitFollowing(cluster);
+      source.startLoad();
+      Database first = site.copies().get(0).database();
+      eventually(() -> assertThat(first.rows("SELECT 1 FROM tidemark_data.stage")).isNotEmpty());
+
+      lose(site.copiesOf(0));
+
+      eventually(() -> assertThat(source.batchEnd(0).filter(source.end()::covers)).isPresent());
+      assertThat(checker.awaitLsn(source.end(), PATIENCE)).as(cluster::logTails).isTrue();
+      awaitFollowing(cluster);
+      CheckReport report = checker.finish(source.stopLoad(), PATIENCE);
+      assertThat(report.details()).as(cluster::logTails).isEmpty();
+      assertThat(report.readsChecked()).isPositive();
+      assertThat(cluster.node("run").log()).contains("from the source").doesNotContain("\tat ");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aLoneServerIsEmptiedAndThenRestoredFromBeforeAnOpenTransaction() throws SQLException {
+    try (Postgres sourceServer = Postgres.start();
+        Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer)) {
+      Database source = sourceServer.createDatabase("source");
+      source.execute(Transfers.SCHEMA, "CREATE TABLE big (k int PRIMARY KEY, v text)");
+      Site.Server server = site.servers().get(0);
+      try (Replication replication = replicate(source, site, cluster(source.uri(), site));
+          Connection connection = source.connect();
+          Statement open = connection.createStatement()) {
+        try (Transfers load = new Transfers(replication)) {
+          load.awaitProgress();
+          lose(site.servers());
+          load.awaitProgress();
+
+          Disk disk = new Disk(server.postgres().dataFolder());
+          server.postgres().stop();
+          disk.keepImage();
+          server.postgres().restart();
+          open.execute(
+              "BEGIN; INSERT INTO big SELECT k, repeat('x', 1000) FROM generate_series(1, 60000) k");
+          String staged = "SELECT coalesce(sum(length(changes)), 0) > 4e7 FROM tidemark_data.stage";
+          eventually(() -> assertThat(server.database().value(staged)).isEqualTo("t"));
+          awaitTrimming(replication, load);
+          server.postgres().halt();
+          disk.restoreImage();
+          server.postgres().restart();
+
+          String waiting =
+              "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'transactionid' AND backend_type = 'walsender'";
+          eventually(() -> assertThat(source.rows(waiting)).isNotEmpty());
+          assertThat(refusal(server.database(), "TABLE total")).isEqualTo("40001");
+          open.execute("INSERT INTO big VALUES (0); COMMIT");
+          load.awaitProgress();
+        }
+        replication.assertSame();
+        assertThat(source.rows("SELECT slot_name FROM pg_replication_slots")).hasSize(1);
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aCopyThatIsAheadOfTheGateDoesNotAnswer() {
+    ClusterShape shape = ClusterShape.parse("coordination+queue+gate+apply,capture");
+    Workload workload = Workload.load("bank").withSize(0.001);
+    try (GeneratorProcess generator = GeneratorProcess.start(workload);
+        Site site = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        LocalCluster cluster = cluster(generator.source().uri(), site).shape(shape).start()) {
+      cluster.awaitReadable(PATIENCE);
+      cluster.awaitLsn(generator.source().buildBacklog(1), PATIENCE);
+      cluster.node("capture1").kill();
+      Lsn beyond = generator.source().buildBacklog(10);
+      lose(site.servers());
+
+      eventually(
+          () -> assertThat(cluster.node("queue1").log()).contains("is built, as of " + beyond));
+      awaitFollowing(cluster);
+      assertThat(refusal(site.heads().get(0).database(), "TABLE accounts")).isEqualTo("40001");
+      assertThat(
+              site.heads()
+                  .get(0)
+                  .database()
+                  .value("SELECT max(applied_lsn) - min(reach_lsn) FROM tidemark.progress"))
+          .as("no channel is ahead of another")
+          .isEqualTo("0");
+
+      cluster.node("capture1").restart();
+      try (Checker checker =
+          Checker.start(site.uri(), generator.source().truth(), workload.readers())) {
+        assertThat(checker.finish(beyond, PATIENCE).details()).isEmpty();
+      }
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aShardThatMissesARowFromALostOneIsFilledWithIt() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE docs (k int PRIMARY KEY, a text)",
+        "ALTER TABLE docs ALTER a SET STORAGE EXTERNAL",
+        "INSERT INTO docs SELECT k, repeat(k::text, 5000) FROM generate_series(1, 40) k");
+    try (Site site = Site.start(new Site.Layout(2, 1, 1, false), Site::smallServer);
+        Replication replication =
+            replicate(source, site, cluster(source.uri(), site).set("apply.skew", "1kB"))) {
+      replication.assertSame();
+      site.copies().get(0).postgres().halt();
+      source.execute("UPDATE docs SET k = k + 100");
+      lose(site.copiesOf(0));
+
+      replication.assertSameAfter("UPDATE docs SET k = k + 100");
+    }
+  }
+
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void theSchemaChangesBeforeAndWhileACopyIsBuilt(int copies) {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE t (k int PRIMARY KEY, v int); CREATE TABLE scratch (k int PRIMARY KEY)",
+        "INSERT INTO t SELECT k, k FROM generate_series(1, 5000) k");
+    try (Site site = Site.start(new Site.Layout(2, copies, 1, false), Site::smallServer);
+        Replication replication = replicate(source, site, cluster(source.uri(), site))) {
+      replication.assertSameAfter(
+          "ALTER TABLE t ADD a text DEFAULT 'a'; ALTER TABLE t RENAME v TO w");
+      awaitFollowing(replication.cluster());
+      Site.Server lost = site.copiesOf(0).get(0);
+      lose(List.of(lost));
+      AtomicInteger round = new AtomicInteger();
+      eventually(
+          () -> {
+            int n = round.incrementAndGet();
+            source.execute(
+                "TRUNCATE scratch; INSERT INTO scratch SELECT generate_series(1, %d)".formatted(n),
+                "UPDATE t SET w = w + 1 WHERE k %% 50 = %d %% 50".formatted(n));
+            if (n <= 12) {
+              // The second default rewrites the table, which is then copied again by itself.
+              source.execute(
+                  "ALTER TABLE t ADD c%d float8 DEFAULT %s"
+                      .formatted(n, n % 3 == 0 ? "random()" : "1"));
+            }
+            assertThat(n).isGreaterThan(12);
+            assertThat(replication.run().log())
+                .containsPattern("(?s)building.*copy main/0/0 is built");
+          });
+      awaitFollowing(replication.cluster());
+      site.copiesOf(0).stream().skip(1).forEach(other -> other.postgres().stop());
+
+      replication.catchUp();
+      eventually(replication::assertSame);
+    }
+  }
+
+  /** Capture trims twice a second what was durably applied; the status takes longer to start. */
+  private static void awaitTrimming(Replication replication, Transfers load) {
+    load.awaitProgress();
+    awaitFollowing(replication.cluster());
+    load.awaitProgress();
+  }
+}

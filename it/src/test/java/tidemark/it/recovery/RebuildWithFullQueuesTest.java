@@ -1,0 +1,91 @@
+package tidemark.it.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Copies.awaitFollowing;
+import static tidemark.it.fixture.Replication.contents;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.recovery.Rebuilds.cluster;
+import static tidemark.it.recovery.Rebuilds.lose;
+import static tidemark.it.recovery.Rebuilds.replicate;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.it.fixture.Copies;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Site;
+
+/** A copy is lost or given up while the queues are at their cap, and is still filled again. */
+class RebuildWithFullQueuesTest {
+
+  /**
+   * The snapshot lies many caps beyond capture. In step, the other shard's frames fill them too.
+   */
+  @SideBySide
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aCopyIsLostWhileTheQueuesAreAtTheirCap(int shards) {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE t (k int PRIMARY KEY, v text); INSERT INTO t SELECT generate_series(1, 100)");
+    try (Site site = Site.start(new Site.Layout(shards, 1, shards - 1, false), Site::smallServer);
+        Replication replication =
+            replicate(
+                source,
+                site,
+                cluster(source.uri(), site).set("queue.cap", "1MB").set("apply.skew", "256kB"))) {
+      replication.catchUp();
+      site.copies().get(0).postgres().halt();
+      for (int i = 0; i < 30; i++) {
+        source.execute("UPDATE t SET v = repeat('%d', 5000)".formatted(i % 10));
+      }
+      eventually(() -> assertThat(replication.run().log()).contains("have reached their cap"));
+
+      lose(site.copiesOf(0));
+
+      replication.assertSame();
+      assertThat(replication.run().log().lines().filter(line -> line.endsWith("from the source")))
+          .as("it does not take a try for each cap")
+          .hasSizeBetween(1, 4);
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aSecondSiteThatFillsTheQueuesIsGivenUpAndFilledWhenItReturns() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE t (k int PRIMARY KEY, v text); INSERT INTO t SELECT generate_series(1, 100)");
+    try (Site first = Site.start(new Site.Layout(2, 1, 1, false), Site::smallServer);
+        Site second = Site.start("second", Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication =
+            replicate(
+                source,
+                first,
+                cluster(source.uri(), first)
+                    .site(second)
+                    .set("queue.cap", "16MB")
+                    .set("apply.give-up", "3s"))) {
+      replication.catchUp();
+      awaitFollowing(replication.cluster());
+      Site.Server remote = second.servers().get(0);
+      remote.postgres().stop();
+      for (int i = 0; i < 10; i++) {
+        source.execute("UPDATE t SET v = repeat('%d', 50000)".formatted(i));
+      }
+      replication.assertSame();
+      assertThat(Copies.states(replication.cluster())).contains("given up");
+
+      remote.postgres().restart();
+      String reached =
+          "SELECT 1 / (tidemark.consistent_lsn() >= '%s')::int".formatted(replication.sourceLsn());
+      eventually(() -> assertThat(refusal(remote.database(), reached)).isEmpty());
+      assertThat(contents(remote.database(), source)).isEqualTo(contents(source, source));
+      assertThat(replication.run().log()).contains("building [second] from the source");
+    }
+  }
+}

@@ -1,0 +1,247 @@
+package tidemark.it.security;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.lab.StartsEarly;
+import tidemark.lab.bank.Bank;
+import tidemark.lab.bank.BankLoad;
+import tidemark.lab.checker.CheckReport;
+import tidemark.lab.checker.Checker;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.ClusterShape;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.LocalCluster;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.workload.Workload;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.security.CertificateAuthority;
+import tidemark.node.base.security.CertificateFolder;
+import tidemark.node.io.cluster.Message;
+import tidemark.node.io.cluster.ReplicatorIdentity;
+
+/** A cluster under the bank's load and the checker's eye, with strangers at every port. */
+@StartsEarly
+class StrangersTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final ClusterShape SHAPE =
+      ClusterShape.parse("3xcoordination,queue+capture+gate+apply");
+  private static final byte[] SRVR = "srvr".getBytes(US_ASCII);
+  private static final int NO_SUCH_LEDGER = 1;
+  private static final int UNAUTHORIZED = 102;
+  private static final int HUNG_UP = -1;
+
+  @TempDir Path elsewhere;
+
+  private Config config;
+  private NodeConfig worker;
+
+  private interface Trouble {
+    void make(LocalCluster cluster) throws Exception;
+  }
+
+  @Test
+  void withTlsOnlyMembersAreServedAndStrangersHarmNothing() throws Exception {
+    replicate(
+        true,
+        cluster -> {
+          CertificateFolder ours = new CertificateFolder(config.tls().orElseThrow());
+          CertificateFolder theirs = new CertificateFolder(elsewhere);
+          CertificateAuthority.complete(theirs, List.of());
+          Caller member = Caller.withTls("a member", ours, Optional.of(ours.operator()));
+          NodeConfig leader = leader(member);
+          knock(member, leader, true);
+          knock(Caller.PLAIN, leader, false);
+          knock(Caller.withTls("no certificate", ours, Optional.empty()), leader, false);
+          knock(Caller.withTls("a foreigner", ours, Optional.of(theirs.operator())), leader, false);
+          assertThat(smuggle(member)).isEqualTo(HUNG_UP);
+          try (Siege siege = new Siege()) {
+            siege.unfinished(worker.queuePort());
+            besiege(siege, leader);
+            assertThat(read(member)).isEqualTo(NO_SUCH_LEDGER);
+            electBehindIdlers(siege, cluster, member);
+            await().atMost(PATIENCE).until(() -> siege.open() == 0);
+          }
+        });
+  }
+
+  @Test
+  void withoutTlsGarbageAndIdlersHarmNothing() throws Exception {
+    replicate(
+        false,
+        cluster -> {
+          try (Siege siege = new Siege()) {
+            besiege(siege, leader(Caller.PLAIN));
+            assertThat(read(Caller.PLAIN)).isEqualTo(NO_SUCH_LEDGER);
+          }
+        });
+  }
+
+  private void replicate(boolean tls, Trouble trouble) throws Exception {
+    try (Postgres server = Postgres.start();
+        Bank bank =
+            Bank.open(
+                server.createDatabase("ledger"), BankLoad.of(4, 200, BankLoad.Keys.SKEWED, 100))) {
+      Database replica = server.createDatabase("replica");
+      LocalCluster.Builder wanted = LocalCluster.between(bank.uri(), replica).shape(SHAPE);
+      try (LocalCluster cluster =
+              (tls ? wanted.set("tls.dir", "certs") : wanted).channels(4).start();
+          Checker checker =
+              Checker.start(replica.uri(), bank.truth(), Workload.load("bank").readers())) {
+        config = cluster.config();
+        worker = config.member("queue1");
+        cluster.awaitReadable(PATIENCE);
+        bank.startLoad();
+        trouble.make(cluster);
+        CheckReport report = checker.finish(bank.stopLoad(), PATIENCE);
+        assertThat(report.details()).as(cluster::logTails).isEmpty();
+        assertThat(report.readsChecked()).isPositive();
+        assertThat(cluster.status().get("channels")).hasSize(4);
+        assertThat(cluster.nodes()).allMatch(ChildProcess::isAlive);
+        if (tls) {
+          destroy(cluster, bank.database());
+        }
+      }
+    }
+  }
+
+  private static void destroy(LocalCluster cluster, Database source) {
+    ChildProcess early = cluster.command("destroy", "--yes");
+    assertThat(early.awaitExit(PATIENCE)).isOne();
+    assertThat(early.log()).contains("Tidemark is running");
+    cluster.nodes().forEach(ChildProcess::kill);
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                source
+                    .rows(
+                        "SELECT 1 FROM pg_stat_activity WHERE application_name = 'tidemark capture'")
+                    .isEmpty());
+    ChildProcess destroy = cluster.command("destroy", "--yes");
+    assertThat(destroy.awaitExit(PATIENCE)).as(destroy::log).isZero();
+    assertThat(source.rows("TABLE pg_event_trigger")).isEmpty();
+  }
+
+  private NodeConfig leader(Caller caller) {
+    List<NodeConfig> quorum = config.membersWith(NodeConfig.Role.COORDINATION);
+    return await()
+        .atMost(PATIENCE)
+        .until(
+            () -> quorum.stream().filter(peer -> leads(peer, caller)).findAny(),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  private static boolean leads(NodeConfig peer, Caller caller) {
+    try {
+      return caller.ask(peer.coordinationPort(), SRVR).contains("Mode: leader");
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Speaks each port's own protocol. A member shows that the words are right. */
+  private void knock(Caller caller, NodeConfig leader, boolean welcome) throws IOException {
+    byte[] status =
+        Bytes.concat(
+            Caller.framed(ReplicatorIdentity.of(config).introduction().encode()),
+            Caller.framed(new Message.StatusRequest().encode()));
+    byte[] voter = ByteBuffer.allocate(8).putLong(99).array();
+    byte[] line = "srvr\n".getBytes(US_ASCII); // TLS judges nothing shorter than its header.
+    int wait = welcome ? 300 : 8000;
+    assertThat(
+            List.of(
+                caller.ask(worker.port(), status).contains("consistent_lsn"),
+                !List.of(UNAUTHORIZED, HUNG_UP).contains(read(caller)),
+                caller.ask(leader.coordinationPort(), line).contains("Mode:"),
+                caller.isKept(leader.quorumPort(), new byte[5], wait),
+                caller.isKept(leader.electionPort(), voter, wait)))
+        .as("whether %s is served by gate, queue, coordination, quorum and election", caller)
+        .containsOnly(welcome);
+  }
+
+  /** Asks the queue node for an entry, in the wire protocol that nodes use. Returns its code. */
+  private int read(Caller caller) throws IOException {
+    return exchange(caller, new byte[0], readRequest());
+  }
+
+  /**
+   * All but the last byte of the request is sent before TLS begins, as a forger on the path could.
+   */
+  private int smuggle(Caller member) throws IOException {
+    byte[] request = readRequest();
+    return exchange(member, Arrays.copyOf(request, request.length - 1), new byte[] {0, 0, 0, 0});
+  }
+
+  private static byte[] readRequest() {
+    return Caller.framed(ByteBuffer.allocate(20).putInt(0x02020000).putLong(1L << 30).array());
+  }
+
+  private int exchange(Caller caller, byte[] before, byte[] after) throws IOException {
+    try (Socket plain = Caller.connect(worker.queuePort())) {
+      try {
+        if (caller.tls().isPresent()) {
+          ByteBuffer opening = ByteBuffer.allocate(Caller.START_TLS.length + before.length);
+          plain.getOutputStream().write(opening.put(Caller.START_TLS).put(before).array());
+          Caller.frame(plain);
+        }
+        Socket socket = caller.upgrade(plain);
+        socket.getOutputStream().write(after);
+        return ByteBuffer.wrap(Caller.frame(socket)).getInt(4);
+      } catch (SocketTimeoutException e) {
+        throw e;
+      } catch (IOException e) {
+        return HUNG_UP;
+      }
+    }
+  }
+
+  private void besiege(Siege siege, NodeConfig leader) {
+    for (int port :
+        List.of(
+            worker.port(),
+            worker.queuePort(),
+            leader.coordinationPort(),
+            leader.quorumPort(),
+            leader.electionPort())) {
+      siege.garbage(port);
+      siege.idle(port, 300);
+    }
+    siege.unfinished(worker.port());
+    siege.promises(leader.coordinationPort(), 0);
+    siege.promises(leader.quorumPort(), 12);
+  }
+
+  /** Restarted members must hear from the third, whose election port has a queue of idlers. */
+  private void electBehindIdlers(Siege siege, LocalCluster cluster, Caller member) {
+    assertThat(cluster.nodes()).allMatch(ChildProcess::isAlive);
+    cluster.node("coordination2").kill();
+    cluster.node("coordination3").kill();
+    siege.idle(config.member("coordination1").electionPort(), 45);
+    cluster.node("coordination2").restart();
+    cluster.node("coordination3").restart();
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .until(
+            () ->
+                member
+                    .ask(config.member("coordination2").coordinationPort(), SRVR)
+                    .contains("Mode:"));
+  }
+}

@@ -1,0 +1,186 @@
+package tidemark.it.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.eventually;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Pairing;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.CuttableProxy;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+
+/** A backlog is decoded in stretches, by several sessions, and nothing falls between them. */
+class BacklogTest {
+  private static final String TABLES =
+      "CREATE TABLE t (k serial PRIMARY KEY, v text); CREATE TABLE n (k int PRIMARY KEY, v int);"
+          + " INSERT INTO n VALUES (1, 0)";
+
+  private static final String WRITES =
+      """
+      DO $$ BEGIN FOR i IN 1..200 LOOP
+        SET LOCAL synchronous_commit = off;
+        INSERT INTO t (v) VALUES (i); UPDATE n SET v = v + 1; COMMIT;
+      END LOOP; END $$""";
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
+  void transactionsAndSchemaChangesCrossTheStretches(Pairing pairing) throws SQLException {
+    try (Postgres server = Postgres.start(pairing.from, Map.of());
+        Replication replication = pairing.start(create(server)).replication()) {
+      Database source = replication.source();
+      replication.assertSameAfter(WRITES);
+      replication.run().kill();
+      try (Connection connection = source.connect();
+          Statement open = connection.createStatement()) {
+        open.execute("BEGIN; INSERT INTO t (v) VALUES ('in the first stretch')");
+        writeSegments(source, 3);
+        source.execute("ALTER TABLE n ADD later int DEFAULT 7");
+        writeSegments(source, 5);
+        open.execute("INSERT INTO t (v) VALUES ('in the third'); COMMIT");
+      }
+      writeSegments(source, 1);
+      replication.run().restart();
+
+      replication.assertSameAfter(WRITES);
+      assertThat(replication.run().log()).contains("in 3 sessions").doesNotContain("takes over");
+      eventually(() -> assertThat(source.rows("TABLE pg_replication_slots")).hasSize(1));
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aLargeTransactionIsLeftToTheWalsender() {
+    try (Postgres server = Postgres.start();
+        Replication replication = Pairing.NEW_TO_OLD.start(create(server)).replication()) {
+      Database source = replication.source();
+      replication.catchUp();
+      replication.run().kill();
+      writeSegments(source, 3);
+      source.execute("INSERT INTO t (v) SELECT repeat('x', 1000) FROM generate_series(1, 20000)");
+      writeSegments(source, 2);
+      replication.run().restart();
+
+      replication.assertSameAfter(WRITES);
+      assertThat(replication.run().log()).containsOnlyOnce("one walsender takes over");
+    }
+  }
+
+  /** Decoders would get through all of it before they gave up, and then the walsender again. */
+  @SideBySide
+  @Test
+  void afterAStopInALargeTransactionNoDecoderIsTried() throws SQLException {
+    try (Postgres server = Postgres.start();
+        Replication replication = Pairing.NEW_TO_OLD.start(create(server)).replication();
+        Connection connection = replication.source().connect();
+        Statement open = connection.createStatement()) {
+      Database source = replication.source();
+      replication.catchUp();
+      open.execute(
+          "BEGIN; INSERT INTO t (v) SELECT repeat('x', 100) FROM generate_series(1, 150000)");
+      // The slot passes a quiet source's last commit only once capture has noted where it stands.
+      source.execute("UPDATE n SET v = v + 1");
+      String released =
+          "SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn >= '%s'"
+              .formatted(source.rows("SELECT pg_current_wal_flush_lsn()").get(0));
+      eventually(() -> assertThat(source.rows(released)).hasSize(1));
+      replication.run().kill();
+      open.execute("COMMIT");
+      writeSegments(source, 8);
+      replication.run().restart();
+
+      replication.assertSameAfter(WRITES);
+      assertThat(replication.run().log()).doesNotContain("decoding a backlog");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aWalsenderThatFallsBehindIsGivenUpInMidStream() {
+    try (Postgres server = Postgres.start();
+        CuttableProxy proxy = new CuttableProxy(server::port)) {
+      Database source = create(server);
+      Database slowed = new Database(proxy.port(), source.name());
+      try (Replication replication = Replication.between(slowed, Servers.newDatabase())) {
+        replication.catchUp();
+        replication.assertSameAfter(WRITES);
+
+        // Over a minute's worth for this link, and beyond that a long log.
+        proxy.set(CuttableProxy.Cut.SLOW);
+        source.execute(WRITES.replace("VALUES (i)", "VALUES (repeat('x', 150000))"));
+        writeSegments(source, 18);
+        eventually(() -> assertThat(replication.run().log()).contains("too far ahead"));
+        proxy.set(CuttableProxy.Cut.NONE);
+
+        replication.assertSameAfter(WRITES);
+        assertThat(replication.run().log())
+            .contains("decoding a backlog")
+            .doesNotContain("takes over");
+      }
+    }
+  }
+
+  /** After a failover to that standby, the replica would have what the source has not. */
+  @SideBySide
+  @Test
+  void nothingIsDecodedThatASynchronizedStandbyLacks() {
+    try (Postgres server = Postgres.start();
+        Replication replication = Replication.between(create(server), Servers.newDatabase())) {
+      Database source = replication.source();
+      replication.catchUp();
+      replication.run().kill();
+      writeSegments(source, 6);
+      source.execute(
+          "SELECT pg_create_physical_replication_slot('standby', true)",
+          "SELECT pg_replication_slot_advance('standby', pg_current_wal_flush_lsn())",
+          "ALTER SYSTEM SET synchronized_standby_slots = standby",
+          "SELECT pg_reload_conf()");
+      Lsn limit =
+          Lsn.parse(
+              source.value(
+                  "SELECT restart_lsn FROM pg_replication_slots WHERE slot_name = 'standby'"));
+      writeSegments(source, 3);
+
+      replication.run().restart();
+
+      String count = "SELECT v FROM n";
+      eventually(
+          () ->
+              assertThat(Integer.parseInt(replication.replica().value(count)))
+                  .isGreaterThanOrEqualTo(1200));
+      assertThat(replication.run().log()).contains("decoding a backlog");
+      String waiting =
+          "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'WaitForStandbyConfirmation'";
+      eventually(() -> assertThat(source.rows(waiting)).isNotEmpty());
+      assertThat(limit.covers(Lsn.parse(replication.cluster().status().path("gate_lsn").asText())))
+          .isTrue();
+      assertThat(replication.replica().value(count)).isEqualTo("1200");
+
+      source.execute("ALTER SYSTEM RESET synchronized_standby_slots", "SELECT pg_reload_conf()");
+      replication.assertSame();
+    }
+  }
+
+  private static Database create(Postgres server) {
+    Database source = server.createDatabase("source");
+    source.execute(TABLES);
+    return source;
+  }
+
+  /** A backlog is measured in bytes of log, which come cheaply in segments of 16 MB. */
+  private static void writeSegments(Database source, int segments) {
+    for (int i = 0; i < segments; i++) {
+      source.execute(WRITES, "SELECT pg_switch_wal()");
+    }
+  }
+}

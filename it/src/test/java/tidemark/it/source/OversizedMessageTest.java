@@ -1,0 +1,123 @@
+package tidemark.it.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+
+/** Nothing that a user of the source writes is too large for capture to get past it. */
+class OversizedMessageTest {
+  /** The heap is small to keep the test short: a message fills all of it, and a row half. */
+  private static final String HEAP = "-Xmx160m";
+
+  private static final String SCHEMA =
+      """
+      CREATE FUNCTION megabytes(n int) RETURNS text LANGUAGE sql AS $$ SELECT repeat(repeat('x', 1024), n * 1024) $$;
+      CREATE TABLE bystander (k serial PRIMARY KEY);
+      CREATE TABLE copied (k int PRIMARY KEY, v text); INSERT INTO copied VALUES (1, megabytes(80));
+      CREATE TABLE streamed (k int PRIMARY KEY, v text);
+      DO $$ BEGIN
+        EXECUTE format('CREATE TABLE wide (k int PRIMARY KEY, %s)', (
+          SELECT string_agg(format('c%s text DEFAULT repeat(repeat(''x'', 1000), 2000)', n), ', ') FROM generate_series(1, 35) n));
+      END $$
+      """;
+
+  @Test
+  void aMessageIsDroppedAndARowClosesItsTable() {
+    // A server of its own: others' slots would have to decode all this too.
+    try (Postgres server = Postgres.start(Map.of("fsync", "off"))) {
+      Database source = server.createDatabase("source");
+      source.execute(SCHEMA);
+      try (Replication replication =
+          Replication.between(source, Servers.newDatabase(), node -> node.jvmOption(HEAP))) {
+        replication.catchUp();
+        assertClosed(replication, "copied", "A row takes 80 MB");
+        source.execute("UPDATE copied SET v = 'short'");
+        sendAHugeMessageIntoABacklog(replication);
+        sendHugeMessages(replication);
+        sendALargeNotice(replication);
+        sendHugeRows(replication);
+      }
+    }
+  }
+
+  private static void sendHugeMessages(Replication replication) {
+    String forged =
+        "(SELECT min(slot_name::text) FROM pg_replication_slots) || '_' || repeat('0', 64)";
+    replication
+        .source()
+        .execute(
+            "SELECT pg_logical_emit_message(false, megabytes(160), '')",
+            "SELECT pg_logical_emit_message(true, %s, megabytes(160)); INSERT INTO bystander DEFAULT VALUES"
+                .formatted(forged),
+            "SELECT pg_logical_emit_message(true, %s, megabytes(1))".formatted(forged));
+    assertGoesOn(replication);
+  }
+
+  /**
+   * It comes first: decoders are not used if they would have to reread much more than they gain.
+   */
+  private static void sendAHugeMessageIntoABacklog(Replication replication) {
+    replication.run().kill();
+    replication
+        .source()
+        .execute(
+            "SELECT pg_logical_emit_message(false, 'other', megabytes(160))",
+            "INSERT INTO bystander DEFAULT VALUES");
+    replication.run().restart();
+    assertGoesOn(replication);
+    assertThat(replication.run().log()).contains("decoding a backlog");
+  }
+
+  /** Tidemark's own notices can be large too, and must not be dropped. */
+  private static void sendALargeNotice(Replication replication) {
+    replication
+        .source()
+        .execute(
+            """
+            DO $$ BEGIN
+              EXECUTE format('CREATE TYPE label AS ENUM (%s)',
+                (SELECT string_agg(quote_literal(lpad(n::text, 60, '0')), ', ') FROM generate_series(1, 5000) n));
+            END $$;
+            CREATE TABLE labelled (v label PRIMARY KEY); INSERT INTO labelled VALUES (enum_last(NULL::label))
+            """);
+    replication.catchUp();
+    assertThat(replication.replica().rows("SELECT v::text::int FROM labelled"))
+        .containsExactly("5000");
+  }
+
+  private static void sendHugeRows(Replication replication) {
+    replication
+        .source()
+        .execute(
+            "INSERT INTO streamed VALUES (1, 'fine'), (2, megabytes(80))",
+            "INSERT INTO wide (k) VALUES (1)");
+    assertGoesOn(replication);
+    assertClosed(replication, "streamed", "A row takes 80 MB");
+    assertClosed(replication, "wide", "values of less than 2 MB");
+    replication.source().execute("DELETE FROM streamed WHERE k = 2", "DELETE FROM wide");
+    replication.awaitOpen();
+    replication.assertSame();
+  }
+
+  private static void assertClosed(Replication replication, String table, String reason) {
+    assertThat(refusal(replication.replica(), "TABLE " + table)).isEqualTo("40001");
+    eventually(
+        () ->
+            assertThat(replication.cluster().status().toString())
+                .contains("public." + table, reason));
+  }
+
+  private static void assertGoesOn(Replication replication) {
+    replication.source().execute("INSERT INTO bystander DEFAULT VALUES");
+    replication.catchUp();
+    String rows = "TABLE bystander ORDER BY k";
+    assertThat(replication.replica().rows(rows)).isEqualTo(replication.source().rows(rows));
+  }
+}

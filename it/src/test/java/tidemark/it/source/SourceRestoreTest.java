@@ -1,0 +1,181 @@
+package tidemark.it.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.PATIENCE;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.fixture.Replication.refusal;
+import static tidemark.it.source.Sources.NAME;
+import static tidemark.it.source.Sources.OURS;
+import static tidemark.it.source.Sources.TABLE;
+import static tidemark.it.source.Sources.assertStoppedAt;
+import static tidemark.it.source.Sources.createSource;
+import static tidemark.it.source.Sources.overtake;
+import static tidemark.it.source.Sources.restartAndAwait;
+import static tidemark.it.source.Sources.withoutDataDirectory;
+
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Pairing;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.SideBySide;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Disk;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Postgres.Version;
+import tidemark.lab.rig.Wait;
+
+/** A source that is set back stops the replica before it takes in anything wrong. */
+class SourceRestoreTest {
+
+  @SideBySide
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_TO_NEW", "NEW_TO_OLD"})
+  void aSourceThatIsRestoredFromAnImageStopsIt(Pairing pairing) throws IOException {
+    try (Postgres server = Postgres.start(pairing.from, Map.of());
+        Replication replication = pairing.start(createSource(server, TABLE)).replication()) {
+      replication.catchUp();
+      keepImage(server);
+      replication.assertSameAfter("SELECT pg_switch_wal()", "INSERT INTO t VALUES (2)");
+      server.stop();
+      new Disk(server.dataFolder()).restoreImage();
+      server.restart();
+      assertStoppedAt(replication, "Its log ends below", "1", "2");
+
+      // From here on it has the same timeline, the slot, and all of our LSNs.
+      replication.run().kill();
+      replication.source().execute("SELECT pg_switch_wal()", "CREATE SEQUENCE s");
+      overtake(replication.source());
+      restartAndAwait(replication, "is no longer in it");
+      assertStoppedAt(replication, "is no longer in it", "1", "2");
+
+      withoutDataDirectory(replication, "HINT:");
+      assertStoppedAt(replication, "has lost log that had been read", "1", "2");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void aRestoredSourceStopsItThoughNoCommitWasLost() {
+    try (Postgres server = Postgres.start();
+        Replication replication =
+            Pairing.NEW_TO_OLD.start(createSource(server, TABLE)).replication()) {
+      Database source = replication.source();
+      replication.catchUp();
+      keepImage(server);
+      source.execute("SELECT pg_switch_wal()");
+      Lsn idle = Lsn.parse(source.value("SELECT pg_logical_emit_message(false, '', '', true)"));
+      replication.cluster().awaitLsn(idle, PATIENCE);
+      replication.run().kill();
+      server.stop();
+      new Disk(server.dataFolder()).restoreImage();
+      server.restart();
+      source.execute("INSERT INTO t VALUES (2)"); // Below our position: it would be skipped.
+      overtake(source);
+      replication.run().restart();
+      assertStoppedAt(replication, "that was not there when that was read", "1");
+    }
+  }
+
+  /**
+   * The server reports an unchanged start time, as if its memory had been restored with its disk.
+   */
+  @SideBySide
+  @Test
+  void aSourceThatIsSetBackWithoutARestartStopsIt() {
+    String sameStart =
+        """
+        ALTER FUNCTION pg_postmaster_start_time RENAME TO true_start_time;
+        CREATE FUNCTION pg_catalog.pg_postmaster_start_time() RETURNS timestamptz RETURN 'epoch'::timestamptz;
+        """;
+    try (Postgres server = Postgres.start();
+        Replication replication =
+            Pairing.NEW_TO_OLD.start(createSource(server, sameStart + TABLE)).replication()) {
+      replication.catchUp();
+      keepImage(server);
+      replication.assertSameAfter("SELECT pg_switch_wal()", "INSERT INTO t VALUES (2)");
+      replication.run().pause();
+      restoreImage(server);
+      overtake(replication.source());
+      replication.run().resume();
+      assertStoppedAt(replication, "is no longer in it", "1", "2");
+    }
+  }
+
+  /** Capture is gone before it can note the commit, and only the queues know of it. */
+  @SideBySide
+  @Test
+  void anImageThatLacksOnlyTheLastCommitStopsItWhileTheReplicaIsAway() {
+    try (Postgres server = Postgres.start();
+        Postgres replica = Postgres.start();
+        Replication replication =
+            Replication.between(createSource(server, TABLE), replica.createDatabase("replica"))) {
+      replication.catchUp();
+      keepImage(server);
+      replication.source().execute("SELECT pg_switch_wal()");
+      eventually(
+          () -> assertThat(replication.source().rows("SELECT active" + OURS)).containsExactly("t"));
+      replication.source().execute("INSERT INTO t VALUES (2)");
+      Wait.until(PATIENCE, () -> replication.replica().rows("TABLE t").size() == 2);
+      replication.run().kill();
+      replica.stop();
+      restoreImage(server);
+      overtake(replication.source());
+      restartAndAwait(replication, "is no longer in it");
+      replica.restart();
+      assertStoppedAt(replication, "is no longer in it", "1", "2");
+    }
+  }
+
+  @SideBySide
+  @Test
+  void anotherClusterAndASlotThatIsAheadOrInvalidStopIt() {
+    try (Postgres server = Postgres.start(Version.V15, Map.of());
+        Replication replication =
+            Pairing.OLD_TO_NEW.start(createSource(server, TABLE)).replication()) {
+      Database source = replication.source();
+      replication.catchUp();
+      server.stop();
+      new Disk(server.dataFolder()).keepImage();
+      server.wipe(NAME);
+      server.restart();
+      source.execute(TABLE, "INSERT INTO t VALUES (404)");
+      assertStoppedAt(replication, "is not the one that the replica was copied from", "1");
+      server.stop();
+      new Disk(server.dataFolder()).restoreImage();
+      server.restart();
+      replication.assertSameAfter("INSERT INTO t VALUES (2)");
+
+      replication.run().kill();
+      source.execute("INSERT INTO t VALUES (3)");
+      String advance = "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn())" + OURS;
+      eventually(() -> assertThat(refusal(source, advance)).isEmpty());
+      source.execute("INSERT INTO t VALUES (4)");
+      replication.run().restart();
+      assertStoppedAt(replication, "advanced or recreated the slot", "1", "2");
+
+      source.execute("ALTER SYSTEM SET max_slot_wal_keep_size = 0", "SELECT pg_reload_conf()");
+      eventually(
+          () -> {
+            source.execute("SELECT pg_switch_wal()", "CHECKPOINT");
+            assertThat(source.value("SELECT wal_status" + OURS)).isEqualTo("lost");
+          });
+      assertStoppedAt(replication, "dropped or invalidated", "1", "2");
+    }
+  }
+
+  private static void keepImage(Postgres server) {
+    server.stop();
+    new Disk(server.dataFolder()).keepImage();
+    server.restart();
+  }
+
+  private static void restoreImage(Postgres server) {
+    server.halt();
+    new Disk(server.dataFolder()).restoreImage();
+    server.restart();
+  }
+}

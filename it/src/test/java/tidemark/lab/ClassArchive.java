@@ -1,0 +1,76 @@
+package tidemark.lab;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.platform.launcher.TestExecutionListener;
+import org.junit.platform.launcher.TestPlan;
+import tidemark.it.fixture.Replication;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Jvm;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Scratch;
+import tidemark.lab.rig.Site;
+
+/**
+ * The suite starts some thousand JVMs, and loading the same classes is a third of what a node's
+ * start costs. So one replication is run to learn which they are, and they are dumped into an
+ * archive that later JVMs map. The tests do not wait for it, and pass without it.
+ */
+public final class ClassArchive implements TestExecutionListener {
+  /** For fewer, making the archive costs more than it saves. */
+  private static final int LEAST_TEST_CLASSES = 10;
+
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  @Override
+  public void testPlanExecutionStarted(TestPlan plan) {
+    int classes =
+        plan.getRoots().stream().mapToInt(engine -> plan.getChildren(engine).size()).sum();
+    if (classes >= LEAST_TEST_CLASSES) {
+      Thread maker = new Thread(ClassArchive::make, "class-archive");
+      maker.setDaemon(true);
+      maker.start();
+    }
+  }
+
+  private static void make() {
+    Scratch untilTheEnd = Scratch.create("classes");
+    Path list = untilTheEnd.folder().resolve("classes.txt");
+    Path archive = untilTheEnd.folder().resolve("classes.jsa");
+    listClassesOfARun(list);
+    List<String> dump =
+        List.of(
+            Jvm.program(),
+            "-Xshare:dump",
+            "-XX:+UseG1GC",
+            "-Xmx512m",
+            "-XX:SharedClassListFile=" + list,
+            "-XX:SharedArchiveFile=" + archive,
+            "-cp",
+            Jvm.jars());
+    ChildProcess dumper = ChildProcess.start(untilTheEnd, "dump", dump);
+    if (dumper.awaitExit(PATIENCE) == 0) {
+      System.setProperty(Jvm.ARCHIVE, archive.toString());
+    } else {
+      System.err.println("The tests go on without an archive of classes:\n" + dumper.logTail());
+    }
+  }
+
+  private static void listClassesOfARun(Path list) {
+    try (Postgres server = Site.smallServer()) {
+      Database source = server.createDatabase("source");
+      source.execute("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)");
+      try (Replication replication =
+          Replication.between(
+              source,
+              server.createDatabase("replica"),
+              cluster -> cluster.jvmOption("-XX:DumpLoadedClassList=" + list))) {
+        replication.catchUp();
+        replication.assertSameAfter("UPDATE t SET k = 2");
+        replication.run().stop();
+      }
+    }
+  }
+}

@@ -1,2 +1,0 @@
-/** The command line, as an operator uses it. */
-package tidemark.lab.product.commands;

@@ -1,2 +1,0 @@
-/** Any table, key and value arrives unchanged, at any number of tables and channels. */
-package tidemark.lab.product.data;

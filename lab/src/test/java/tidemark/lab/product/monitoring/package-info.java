@@ -1,2 +1,0 @@
-/** The status, the page, the metrics and the alerts tell the truth. */
-package tidemark.lab.product.monitoring;

@@ -1,2 +1,0 @@
-/** A reader gets the source's answer or an error to retry on, from one server and from shards. */
-package tidemark.lab.product.reading;

@@ -1,2 +1,0 @@
-/** Tidemark, a copy or a head is lost, and replication goes on with nothing lost or doubled. */
-package tidemark.lab.product.recovery;

@@ -1,2 +1,0 @@
-/** Schema changes take effect at their own LSN, or hold the replica and say why. */
-package tidemark.lab.product.revision;

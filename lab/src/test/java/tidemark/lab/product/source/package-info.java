@@ -1,5 +1,0 @@
-/**
- * Reading the source's log: backlogs, silent rollbacks, and a source that crashes, fails over or is
- * restored.
- */
-package tidemark.lab.product.source;

@@ -1,0 +1,26 @@
+package tidemark.node.base.config;
+
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.log.VersionedFormat;
+
+/** Something that only a change of options or settings can mend. The exit code is 2. */
+public final class ConfigException extends ProblemException {
+  public ConfigException(String message, String detail, String hint) {
+    super(message, detail, hint);
+  }
+
+  public ConfigException(List<Problem> problems) {
+    super(problems);
+  }
+
+  /** Fails unless this release reads what it has found stored. */
+  public static void requireReadable(VersionedFormat format, String what, int version) {
+    Optional<Problem> refusal = format.refusal(what, version);
+    if (refusal.isPresent()) {
+      throw new ConfigException(List.of(refusal.get()));
+    }
+  }
+}

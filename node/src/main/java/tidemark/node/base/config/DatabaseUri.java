@@ -1,0 +1,162 @@
+package tidemark.node.base.config;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A PostgreSQL database, named as for psql.
+ *
+ * @param keywords libpq's connection keywords and their values, with all defaults filled in
+ */
+public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
+  private static final List<String> SSL_MODES =
+      List.of("disable", "allow", "prefer", "require", "verify-ca", "verify-full");
+
+  /** Where the usual builds of PostgreSQL put their sockets. */
+  private static final List<String> SOCKET_FOLDERS =
+      List.of("/var/run/postgresql", "/run/postgresql", "/tmp");
+
+  /** Throws {@link IllegalArgumentException} with the reason, which does not repeat the text. */
+  public static DatabaseUri parse(String text) {
+    return parse(text, System.getenv());
+  }
+
+  public static DatabaseUri parse(String text, Map<String, String> environment) {
+    DatabaseUri uri = parseWithHosts(text, environment);
+    if (uri.hasSeveralHosts()) {
+      throw new IllegalArgumentException("Only the source's may list several hosts.");
+    }
+    return uri;
+  }
+
+  /** It may list several hosts, of which the one that is a primary is meant. */
+  static DatabaseUri parseWithHosts(String text, Map<String, String> environment) {
+    DatabaseUri parsed =
+        new DatabaseUri(new LibpqKeywords(environment).complete(ConnectionString.parse(text)));
+    parsed.checkServers();
+    parsed.checkChoices();
+    return parsed;
+  }
+
+  private void checkServers() {
+    if (!ports().stream()
+        .allMatch(port -> port.matches("[1-9]\\d{0,4}") && Integer.parseInt(port) <= 65535)) {
+      throw new IllegalArgumentException("Its port is not a number from 1 to 65535.");
+    }
+    if (ports().size() != 1 && ports().size() != hosts().size()) {
+      throw new IllegalArgumentException("It needs one port, or one for each host.");
+    }
+    if (hasSeveralHosts() && hosts().stream().anyMatch(host -> host.startsWith("/"))) {
+      throw new IllegalArgumentException("A Unix socket cannot be one of several hosts.");
+    }
+  }
+
+  private void checkChoices() {
+    String sslMode = keywords.getOrDefault("sslmode", "prefer");
+    if (!SSL_MODES.contains(sslMode)) {
+      throw new IllegalArgumentException("Its sslmode is not one of " + SSL_MODES + ".");
+    }
+    if ("system".equals(keywords.get("sslrootcert")) && !sslMode.equals("verify-full")) {
+      throw new IllegalArgumentException("sslrootcert=system needs sslmode=verify-full.");
+    }
+    if (!keywords.getOrDefault("target_session_attrs", "any").matches("any|primary|read-write")) {
+      throw new IllegalArgumentException("Its target_session_attrs must admit a primary.");
+    }
+    if (!keywords.getOrDefault("connect_timeout", "0").matches("\\d{1,6}")) {
+      throw new IllegalArgumentException("Its connect_timeout is not a number of seconds.");
+    }
+  }
+
+  private List<String> hosts() {
+    return each("host", "localhost");
+  }
+
+  private List<String> ports() {
+    return each("port", "5432");
+  }
+
+  private String port(int ofHost) {
+    return ports().get(ofHost % ports().size());
+  }
+
+  private List<String> each(String keyword, String ifEmpty) {
+    return Stream.of(keywords.get(keyword).split(",", -1))
+        .map(value -> value.isEmpty() ? ifEmpty : value)
+        .toList();
+  }
+
+  public String user() {
+    return keywords.get("user");
+  }
+
+  public String database() {
+    return keywords.get("dbname");
+  }
+
+  /** The keywords, with the password that the password file has now if none was given. */
+  public Map<String, String> keywordsWithPassword() {
+    Map<String, String> all = new HashMap<>(keywords);
+    for (int i = 0; i < hosts().size() && all.containsKey("passfile"); i++) {
+      String host = SOCKET_FOLDERS.contains(hosts().get(i)) ? "localhost" : hosts().get(i);
+      PasswordFile.find(Path.of(all.get("passfile")), List.of(host, port(i), database(), user()))
+          .ifPresent(password -> all.putIfAbsent("password", password));
+    }
+    return all;
+  }
+
+  /** The file that the keyword names, or else the usual one in the user's home if that exists. */
+  public Optional<Path> sslFile(String keyword, String usualName) {
+    return Optional.ofNullable(keywords.get(keyword))
+        .map(Path::of)
+        .or(
+            () ->
+                Optional.ofNullable(keywords.get(LibpqKeywords.SSL_FOLDER))
+                    .map(folder -> Path.of(folder, usualName))
+                    .filter(Files::exists));
+  }
+
+  /** The Unix socket to use: the one that is named, or without a host, one that exists now. */
+  public Optional<Path> socket() {
+    String name = ".s.PGSQL." + port(0);
+    if (keywords.get("host").startsWith("/")) {
+      return Optional.of(Path.of(keywords.get("host"), name));
+    }
+    return SOCKET_FOLDERS.stream()
+        .filter(folder -> keywords.containsKey(LibpqKeywords.ANY_SOCKET))
+        .map(folder -> Path.of(folder, name))
+        .filter(Files::exists)
+        .findFirst();
+  }
+
+  /** As in a URI: {@code host:port}, or several of those with commas between them. */
+  public String address() {
+    return IntStream.range(0, hosts().size())
+        .mapToObj(i -> asInUri(hosts().get(i)) + ":" + port(i))
+        .collect(Collectors.joining(","));
+  }
+
+  private static String asInUri(String host) {
+    return host.contains(":") ? "[" + host + "]" : host.replace("/", "%2F");
+  }
+
+  public boolean hasSeveralHosts() {
+    return keywords.get("host").contains(",");
+  }
+
+  /** Whether both name one database in the same words, whoever connects and however. */
+  public boolean isSameDatabase(DatabaseUri other) {
+    return address().equals(other.address()) && database().equals(other.database());
+  }
+
+  @Override
+  public String toString() {
+    return "postgresql://" + user() + "@" + address() + "/" + database();
+  }
+}

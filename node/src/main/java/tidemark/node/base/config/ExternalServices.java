@@ -1,0 +1,73 @@
+package tidemark.node.base.config;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The {@code [existing]} section: a ZooKeeper and a BookKeeper that someone else runs.
+ *
+ * @param servers ZooKeeper's, as {@code host:port,host:port}
+ * @param folder the path in ZooKeeper under which this replicator lives; empty for the top
+ * @param bookKeeper the {@code metadataServiceUri} of the bookies
+ * @param authority the certificate that vouches for both, if they are reached by TLS
+ * @param certificate ours, with its key, if they ask for one
+ */
+public record ExternalServices(
+    String servers,
+    String folder,
+    URI bookKeeper,
+    Optional<Path> authority,
+    Optional<Path> certificate) {
+  private static final String HOST = "[\\w.-]+:\\d{1,5}";
+  private static final String FOLDER = "(/[\\w-][\\w.-]*)";
+
+  /** Empty if the file has no such section, or after a complaint. */
+  static Optional<ExternalServices> read(TomlSection root, Path base) {
+    TomlSection section = root.section("existing");
+    Optional<String> zooKeeper =
+        section.get(
+            "zookeeper",
+            shaped(HOST + "(," + HOST + ")*" + FOLDER + "*", "zk1:2181,zk2:2181/bank"));
+    Optional<URI> bookKeeper =
+        section
+            .get(
+                "bookkeeper",
+                shaped(
+                    "zk(\\+\\w+)?://" + HOST + "(;" + HOST + ")*" + FOLDER + "+",
+                    "zk+hierarchical://zk1:2181;zk2:2181/ledgers"))
+            .map(URI::create);
+    Optional<Path> authority = section.get("ca", TomlSection::text).map(base::resolve);
+    Optional<Path> certificate = section.get("certificate", TomlSection::text).map(base::resolve);
+    boolean plaintext = section.get("plaintext", TomlSection::flag).orElse(false);
+    if (!root.has("existing")) {
+      return Optional.empty();
+    }
+    if (!section.has("zookeeper") || !section.has("bookkeeper")) {
+      root.complain("existing", "[existing] is incomplete", "It needs zookeeper and bookkeeper.");
+    }
+    if (authority.isEmpty() && (certificate.isPresent() || (root.has("tls") && !plaintext))) {
+      root.complain(
+          "existing",
+          "[existing] names no \"ca\", so rows would travel to it unencrypted",
+          "Name the authority of those servers, or say plaintext = true and give no certificate.");
+    }
+    return zooKeeper.flatMap(
+        address -> {
+          String[] parts = address.split("/", 2);
+          String folder = parts.length > 1 ? parts[1] : "";
+          return bookKeeper.map(
+              uri -> new ExternalServices(parts[0], folder, uri, authority, certificate));
+        });
+  }
+
+  private static Function<Object, String> shaped(String pattern, String example) {
+    return value -> {
+      if (!TomlSection.text(value).matches(pattern)) {
+        throw new IllegalArgumentException("Write it like \"" + example + "\".");
+      }
+      return TomlSection.text(value);
+    };
+  }
+}

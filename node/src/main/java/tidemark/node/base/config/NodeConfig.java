@@ -1,0 +1,66 @@
+package tidemark.node.base.config;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * One node of the cluster. It listens on up to five ports, from {@code port} on.
+ *
+ * @param forwardedQueue where other nodes reach its queue, if not at the address it listens on
+ * @param site the one site that it applies for, if it is bound to one
+ */
+public record NodeConfig(
+    String name,
+    String host,
+    int port,
+    Optional<String> forwardedQueue,
+    Optional<String> site,
+    Set<Role> roles,
+    Path dataDir) {
+  public static final int PORTS = 5;
+
+  /**
+   * What a node can do. The gate has one leader, and capture one for each share; the others share
+   * their work.
+   */
+  public enum Role {
+    COORDINATION,
+    QUEUE,
+    CAPTURE,
+    GATE,
+    APPLY;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** Where it takes links, if it can be the gate or capture. */
+  public InetSocketAddress linkAddress() {
+    return new InetSocketAddress(host, port);
+  }
+
+  public int queuePort() {
+    return port + 1;
+  }
+
+  public String queueAddress() {
+    return forwardedQueue.orElse(host + ":" + queuePort());
+  }
+
+  public int coordinationPort() {
+    return port + 2;
+  }
+
+  public int quorumPort() {
+    return port + 3;
+  }
+
+  public int electionPort() {
+    return port + 4;
+  }
+}

@@ -1,0 +1,47 @@
+package tidemark.node.base.config;
+
+import java.util.ArrayList;
+import java.util.List;
+import tidemark.core.routing.Shard;
+
+/**
+ * A replica with a consistent LSN of its own: one server, or shards behind heads.
+ *
+ * @param heads none if it is one server, which readers then connect to directly
+ * @param copies every copy of every shard, shard by shard
+ * @param waitsForClosedTables whether it publishes only LSNs at which no table is closed
+ */
+public record Site(
+    String name, List<DatabaseUri> heads, List<Copy> copies, boolean waitsForClosedTables) {
+  /** The name of the site that the top-level {@code replica} setting makes. */
+  public static final String DEFAULT = "replica";
+
+  public static Site ofOneServer(String name, DatabaseUri uri) {
+    return new Site(name, List.of(), List.of(new Copy(name, Shard.WHOLE, 0, uri, false)), false);
+  }
+
+  static Site ofShards(String name, List<DatabaseUri> heads, List<List<DatabaseUri>> shards) {
+    List<Copy> copies = new ArrayList<>();
+    for (int shard = 0; shard < shards.size(); shard++) {
+      for (int index = 0; index < shards.get(shard).size(); index++) {
+        copies.add(
+            new Copy(
+                name, new Shard(shard, shards.size()), index, shards.get(shard).get(index), true));
+      }
+    }
+    return new Site(name, heads, copies, false);
+  }
+
+  Site waitingForClosedTables(boolean waits) {
+    return new Site(name, heads, copies, waits);
+  }
+
+  /** Where readers connect. */
+  public List<DatabaseUri> entrances() {
+    return heads.isEmpty() ? List.of(copies.get(0).uri()) : heads;
+  }
+
+  public int shards() {
+    return copies.get(0).shard().count();
+  }
+}

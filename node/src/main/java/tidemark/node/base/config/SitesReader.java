@@ -1,0 +1,81 @@
+package tidemark.node.base.config;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Reads the {@code [sites.NAME]} sections. */
+final class SitesReader {
+  private SitesReader() {}
+
+  /** {@code replica} is the top-level setting, which makes the first site. */
+  static List<Site> read(TomlSection root, Optional<DatabaseUri> replica) {
+    List<Site> sites = new ArrayList<>();
+    boolean waits = waitsForClosedTables(root).orElse(false);
+    replica.ifPresent(
+        uri -> sites.add(Site.ofOneServer(Site.DEFAULT, uri).waitingForClosedTables(waits)));
+    TomlSection all = root.section("sites");
+    for (String name : all.keys()) {
+      boolean thisWaits = waitsForClosedTables(all.section(name)).orElse(waits);
+      site(all, name).ifPresent(site -> sites.add(site.waitingForClosedTables(thisWaits)));
+    }
+    if (sites.stream().map(Site::shards).filter(shards -> shards > 1).distinct().count() > 1) {
+      root.complain(
+          "sites", "the sites differ in shards", "Each must have the same number, or one.");
+    }
+    List<String> databases =
+        sites.stream()
+            .flatMap(
+                site -> Stream.concat(site.heads().stream(), site.copies().stream().map(Copy::uri)))
+            .map(uri -> uri.address() + "/" + uri.database())
+            .toList();
+    if (Set.copyOf(databases).size() < databases.size()
+        || sites.stream().map(Site::name).distinct().count() < sites.size()) {
+      root.complain(
+          "sites", "a site or a database is named twice", "Each head and copy needs its own.");
+    }
+    return sites;
+  }
+
+  private static Optional<Site> site(TomlSection all, String name) {
+    TomlSection site = all.section(name);
+    Optional<DatabaseUri> replica = site.get("replica", SitesReader::uri);
+    Optional<List<DatabaseUri>> heads = site.get("heads", value -> some(value, SitesReader::uri));
+    Optional<List<List<DatabaseUri>>> shards =
+        site.get("shards", value -> some(value, shard -> some(shard, SitesReader::uri)));
+    if (site.has("heads") != site.has("shards") || site.has("replica") == site.has("shards")) {
+      all.complain(
+          name,
+          "site " + name + " is not valid",
+          "It needs either a replica, or heads and shards.");
+    }
+    return replica
+        .map(uri -> Site.ofOneServer(name, uri))
+        .or(() -> heads.flatMap(front -> shards.map(back -> Site.ofShards(name, front, back))));
+  }
+
+  private static Optional<Boolean> waitsForClosedTables(TomlSection section) {
+    return section.get(
+        "on-closed-table",
+        value ->
+            switch (TomlSection.text(value)) {
+              case "wait" -> true;
+              case "continue" -> false;
+              default -> throw new IllegalArgumentException("It must be \"continue\" or \"wait\".");
+            });
+  }
+
+  private static DatabaseUri uri(Object value) {
+    return DatabaseUri.parse(TomlSection.text(value));
+  }
+
+  private static <T> List<T> some(Object value, Function<Object, T> element) {
+    if (TomlSection.list(value).isEmpty()) {
+      throw new IllegalArgumentException("A list is empty.");
+    }
+    return TomlSection.list(value).stream().map(element).toList();
+  }
+}

@@ -1,0 +1,37 @@
+package tidemark.node.base.config;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Which tables are replicated: those that a pattern includes and none excludes. A pattern is a
+ * qualified name without quotes, in which {@code *} stands for any text and {@code ?} for any one
+ * character. What it says of a parent holds for the partitions and children below.
+ */
+public record TableSelection(List<String> include, List<String> exclude) {
+  /** Two selections with the same patterns are equal, and no {@code include} means every table. */
+  public TableSelection {
+    include = include.isEmpty() ? List.of("*") : include.stream().distinct().sorted().toList();
+    exclude = exclude.stream().distinct().sorted().toList();
+  }
+
+  /** The patterns that name exactly one table, which had better exist. */
+  public List<String> names() {
+    return Stream.concat(include.stream(), exclude.stream())
+        .filter(pattern -> !pattern.contains("*") && !pattern.contains("?"))
+        .toList();
+  }
+
+  /** The patterns as SQL's {@code LIKE} takes them. */
+  public static List<String> asLike(List<String> patterns) {
+    return patterns.stream()
+        .map(
+            pattern -> pattern.replaceAll("[\\\\%_]", "\\\\$0").replace('*', '%').replace('?', '_'))
+        .toList();
+  }
+
+  @Override
+  public String toString() {
+    return "include = " + include + " and exclude = " + exclude;
+  }
+}

@@ -1,0 +1,157 @@
+package tidemark.node.base.postgres;
+
+import java.io.IOException;
+import java.net.UnknownHostException;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import tidemark.core.Problem;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.task.Scope;
+
+/** Opens sessions that all spell values alike, whatever the server's defaults are. */
+public final class Database {
+  /**
+   * Values travel as text, so all who write or read that text must agree on the settings that shape
+   * it: our sessions, and the functions that we install on either side.
+   */
+  private static final List<String> SPELLING =
+      List.of(
+          "SET DateStyle = ISO",
+          "SET IntervalStyle = postgres",
+          "SET TimeZone = UTC",
+          "SET extra_float_digits = 3",
+          "SET bytea_output = hex",
+          "SET lc_monetary = 'C'");
+
+  /** The same, as the clauses of a {@code CREATE FUNCTION}. */
+  public static final String SPELLING_CLAUSES = String.join(" ", SPELLING);
+
+  /** Nothing that the server's or the role's defaults say may change what our statements do. */
+  private static final String SESSION =
+      """
+      SET search_path = pg_catalog, pg_temp; %s;
+      SET xmloption = content; SET array_nulls = on; SET standard_conforming_strings = on;
+      SET quote_all_identifiers = off; SET row_security = off; SET jit = off; SET constraint_exclusion = partition;
+      SET statement_timeout = 0; SET lock_timeout = 0; SET idle_session_timeout = 0;
+      SET idle_in_transaction_session_timeout = 0; SET default_transaction_read_only = off;
+      SET default_transaction_isolation = 'read committed'; SET synchronous_commit = on;
+      SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3;
+      SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'
+      """
+          .formatted(String.join("; ", SPELLING));
+
+  private static final int OLDEST_VERSION = 15;
+
+  private final String role;
+  private final DatabaseUri uri;
+
+  /** {@code role} is what messages call it. */
+  public Database(String role, DatabaseUri uri) {
+    this.role = role;
+    this.uri = uri;
+  }
+
+  public static Database source(DatabaseUri uri) {
+    return new Database("source", uri);
+  }
+
+  public static Database replica(DatabaseUri uri) {
+    return new Database("replica", uri);
+  }
+
+  /** A session in autocommit, shown in {@code pg_stat_activity} as "tidemark PURPOSE". */
+  public Session open(Scope scope, String purpose) throws SQLException {
+    return open(scope, purpose, Map.of());
+  }
+
+  public Session open(Scope scope, String purpose, Map<String, String> driverSettings)
+      throws SQLException {
+    DriverSettings settings = DriverSettings.of(uri, "tidemark " + purpose, driverSettings);
+    Session session =
+        new Session(
+            scope.ownConnection(
+                DriverManager.getConnection(settings.url(), settings.properties())));
+    int version = session.connection().getMetaData().getDatabaseMajorVersion();
+    if (version < OLDEST_VERSION) {
+      throw new SQLException("it runs PostgreSQL " + version, "0A000");
+    }
+    session.execute(SESSION);
+    return session.withNetworkTimeout(Duration.ZERO);
+  }
+
+  /** Whether the server may just be down for now, as opposed to being given wrongly. */
+  public static boolean isAway(SQLException failure) {
+    String state = Objects.toString(failure.getSQLState(), "08");
+    return (state.startsWith("08") && !state.equals("08004")) || state.startsWith("57P");
+  }
+
+  /** Whether a statement failed for want of a privilege. */
+  public static boolean isDenied(SQLException failure) {
+    return "42501".equals(failure.getSQLState());
+  }
+
+  /** Whether a statement gave up waiting for a lock, or was chosen to end a deadlock. */
+  public static boolean isLockWait(SQLException failure) {
+    return "55P03".equals(failure.getSQLState()) || "40P01".equals(failure.getSQLState());
+  }
+
+  /** Whether the server has met text that it cannot give in UTF-8. */
+  public static boolean isUndecodable(SQLException failure) {
+    return "22P05".equals(failure.getSQLState()) || "22021".equals(failure.getSQLState());
+  }
+
+  /**
+   * Whether the server refused a statement for what it says, or for the rows and objects that it
+   * meets. The others are about the connection, the transaction (classes 25 and 40), resources such
+   * as disk space (53), a cancellation (57), the operating system (58, except a missing library), a
+   * lock, or a worker that has been replaced.
+   */
+  public static boolean isRejection(SQLException failure) {
+    return !Objects.toString(failure.getSQLState(), "08000")
+        .matches("(08|25|28|40|53|57|F0)...|58(?!P01)...|55P03|TM001");
+  }
+
+  /** The server's message, without the detail and the hint that the driver puts below it. */
+  public static String firstLine(SQLException failure) {
+    return String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
+  }
+
+  public Problem cannotUse(SQLException failure) {
+    String hint =
+        switch (Objects.toString(failure.getSQLState(), "")) {
+          case "28P01", "08004" -> "Put the right password in the URI, PGPASSWORD or ~/.pgpass.";
+          case "28000" -> "Check the user's name, and that pg_hba.conf lets it in.";
+          case "3D000" ->
+              "Check the name, or run: CREATE DATABASE %s;".formatted(Sql.name(uri.database()));
+          case "0A000" -> "Tidemark needs PostgreSQL " + OLDEST_VERSION + " or newer.";
+          case "42501" -> "Connect as a user with more rights.";
+          default ->
+              failure.getMessage() != null
+                      && failure.getMessage().matches("(?s).*(SSL|ertificate|PgjdbcHostname).*")
+                  ? "Check sslmode and sslrootcert, and that the server's certificate names this host."
+                  : "Check the host and port, and that the server is running.";
+        };
+    return new Problem("cannot use the " + role + " at " + uri, reason(failure), hint);
+  }
+
+  /**
+   * The driver's own words for a host that is unknown, or a socket that is missing, name neither.
+   */
+  private static String reason(SQLException failure) {
+    if (failure.getCause() instanceof UnknownHostException unknown) {
+      return "The host is unknown: " + unknown.getMessage() + ".";
+    }
+    return failure.getCause() instanceof IOException cause
+            && "The connection attempt failed.".equals(failure.getMessage())
+        ? "The connection failed: " + cause.getMessage() + "."
+        : failure.getMessage();
+  }
+
+  public DatabaseUri uri() {
+    return uri;
+  }
+}

@@ -1,0 +1,91 @@
+package tidemark.node.base.postgres;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tidemark.core.Problem;
+
+/**
+ * Runs each query inside a {@code SECURITY DEFINER} function of another role, where the role cannot
+ * be changed back. The function is made in the reading transaction and never committed, so no other
+ * session sees it, and nothing depends on the role afterwards.
+ *
+ * @param types of the table's columns, by name
+ */
+record DefinerFunctionReader(Session session, String relation, Map<String, String> types)
+    implements RestrictedTableReader {
+  /** Its result is kept whole before the first row is sent, and a piece should fit into memory. */
+  private static final String FUNCTION =
+      """
+      CREATE FUNCTION pg_temp.tidemark_read(query text) RETURNS SETOF record LANGUAGE plpgsql STABLE SECURITY DEFINER
+        SET work_mem = '64MB' AS 'BEGIN RETURN QUERY EXECUTE query; END';
+      ALTER FUNCTION pg_temp.tidemark_read OWNER TO %s;
+      """;
+
+  /** A view's owner decides which rows are read, and its reader as whom the query is planned. */
+  private static final String VIEW =
+      """
+      CREATE TEMP VIEW tidemark_rows AS SELECT ctid, xmin, tableoid, * FROM ONLY %s;
+      GRANT SELECT ON pg_temp.tidemark_rows TO %s;
+      """;
+
+  static DefinerFunctionReader create(Session session, TableAccess access) throws SQLException {
+    Optional<Problem> refusal = access.refusal();
+    if (refusal.isPresent()) {
+      throw new SQLException(refusal.get().message() + ". " + refusal.get().hint(), "42501");
+    }
+    StringBuilder script = new StringBuilder(SILENCE_EVENT_TRIGGERS);
+    String role = access.reader().orElse("tidemark_sandbox_" + session.backendPid());
+    if (access.reader().isEmpty()) {
+      script.append("CREATE ROLE %s ROLE CURRENT_USER;".formatted(role));
+    }
+    if (!access.readsAllRows()) {
+      script.append(VIEW.formatted(access.table(), role));
+    }
+    session.execute(script + FUNCTION.formatted(role) + "SET TRANSACTION READ ONLY");
+    Map<String, String> types = new HashMap<>();
+    session.list(
+        "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = ?::regclass",
+        row -> types.put(row.getString(1), row.getString(2)),
+        access.table());
+    return new DefinerFunctionReader(
+        session, access.readsAllRows() ? access.table() : "pg_temp.tidemark_rows", types);
+  }
+
+  @Override
+  public List<String> typesOf(List<String> columns) {
+    return columns.stream().map(column -> types.getOrDefault(column, "text")).toList();
+  }
+
+  @Override
+  public <T> T run(String query, List<String> result, Asking<T> asking)
+      throws IOException, SQLException {
+    String columns =
+        IntStream.range(0, result.size())
+            .mapToObj(i -> "c" + i + " " + result.get(i))
+            .collect(Collectors.joining(", "));
+    session.execute("SAVEPOINT sandbox");
+    try {
+      T answer =
+          asking.ask(
+              "SELECT * FROM pg_temp.tidemark_read(%s) AS (%s)"
+                  .formatted(Sql.literal(query), columns));
+      // The owner's code may have left a search path or a prepared statement for us to trip over.
+      session.execute("ROLLBACK TO sandbox; RELEASE sandbox; DEALLOCATE ALL");
+      return answer;
+    } catch (IOException | SQLException | RuntimeException e) {
+      session.connection().abort(Runnable::run);
+      throw e;
+    }
+  }
+
+  @Override
+  public void endTransaction() throws SQLException {
+    session.execute("ROLLBACK");
+  }
+}

@@ -1,0 +1,84 @@
+package tidemark.node.base.postgres;
+
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * A table's pages, cut into pieces that can be read side by side. A piece keeps its bounds while
+ * the table grows.
+ *
+ * @param tableBytes with the large values, which lie outside these pages
+ */
+public record PageRanges(long count, int perPiece, long tableBytes) {
+  private static final int MOST_PER_PIECE = 4096;
+
+  /** The pages from {@code first} up to, but not including, {@code end}. */
+  public record Range(long first, long end) {
+    public String condition() {
+      return between(first, end);
+    }
+
+    public boolean canBeHalved() {
+      return end - first > 1;
+    }
+
+    public List<Range> halves() {
+      long middle = (first + end) / 2;
+      return List.of(new Range(first, middle), new Range(middle, end));
+    }
+  }
+
+  /** {@code table} is a name, or an OID in digits. */
+  public static PageRanges of(Session session, String table) throws SQLException {
+    return session
+        .first(
+            "SELECT pg_relation_size(t), pg_table_size(t), current_setting('block_size')::int"
+                + " FROM regclassin(?::cstring) t",
+            row -> of(row.getLong(1), row.getLong(2), row.getInt(3)),
+            table)
+        .orElseThrow();
+  }
+
+  /** Where most bytes are in large values, a few pages are already much work. */
+  private static PageRanges of(long heapBytes, long tableBytes, int pageBytes) {
+    long ratio = tableBytes < (64 << 20) ? 1 : tableBytes / Math.max(1, heapBytes);
+    int perPiece = ratio < 4 ? MOST_PER_PIECE : ratio < 64 ? 256 : 16;
+    return new PageRanges(heapBytes / pageBytes, perPiece, tableBytes);
+  }
+
+  /** How many pages the table has now. */
+  public static long countOf(Session session, String table) throws SQLException {
+    return session.number(
+        "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::int", table);
+  }
+
+  /**
+   * The condition that a row lies on a page from {@code first} up to, but not including, {@code
+   * end}.
+   */
+  public static String between(long first, long end) {
+    return "ctid >= '(%d,0)' AND ctid < '(%d,0)'".formatted(first, end);
+  }
+
+  public int pieces() {
+    return (int) (count / perPiece) + 1;
+  }
+
+  public long bytes(int piece) {
+    long pages = Math.max(0, Math.min(perPiece, count - first(piece)));
+    return pages * (tableBytes / Math.max(1, count));
+  }
+
+  public Range range(int piece) {
+    return new Range(first(piece), first(piece + 1));
+  }
+
+  /** Numbers the row at this {@code ctid} within its piece. Full pages give dense numbers. */
+  public int place(long page, int item) {
+    return item * perPiece + (int) (page % perPiece);
+  }
+
+  private long first(int piece) {
+    return (long) piece * perPiece;
+  }
+}

@@ -1,0 +1,75 @@
+package tidemark.node.base.postgres;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * Reads a table without lending Tidemark's rights to its owner. PostgreSQL calls the functions in a
+ * table's index expressions whenever it plans a query of it, as whoever asks, and the owner can add
+ * such an index at any moment. So a sandbox goes by who owns the table. Its indexes matter only if
+ * that role is trusted, and has used another role's function.
+ */
+public sealed interface RestrictedTableReader
+    permits RestrictedTableReader.Direct, DefinerFunctionReader {
+  /**
+   * Keeps this transaction's DDL from setting off event triggers, as far as our role may. Before
+   * PostgreSQL 17, an {@code ENABLE ALWAYS} trigger still fires.
+   */
+  String SILENCE_EVENT_TRIGGERS =
+      """
+      DO $$ BEGIN SET LOCAL event_triggers = off;
+      EXCEPTION WHEN undefined_object OR insufficient_privilege THEN
+        BEGIN SET LOCAL session_replication_role = replica; EXCEPTION WHEN insufficient_privilege THEN NULL; END;
+      END $$;
+      """;
+
+  /** Sends a query, and takes its result. */
+  @FunctionalInterface
+  interface Asking<T> {
+    T ask(String query) throws IOException, SQLException;
+  }
+
+  /** For a table whose owner has our rights anyway. */
+  record Direct(Session session, String relation) implements RestrictedTableReader {
+    @Override
+    public List<String> typesOf(List<String> columns) {
+      return List.of();
+    }
+
+    @Override
+    public <T> T run(String query, List<String> result, Asking<T> asking)
+        throws IOException, SQLException {
+      return asking.ask(query);
+    }
+
+    @Override
+    public void endTransaction() throws SQLException {
+      session.execute("COMMIT");
+    }
+  }
+
+  /**
+   * The session must be in a transaction that may write, and must have locked the table before its
+   * {@code access} was looked up, so that the owner has not changed since.
+   */
+  static RestrictedTableReader enter(Session session, TableAccess access) throws SQLException {
+    return access.trusted()
+        ? new Direct(session, access.table())
+        : DefinerFunctionReader.create(session, access);
+  }
+
+  /**
+   * What queries have to select from. It has the table's columns, {@code ctid} and {@code xmin}.
+   */
+  String relation();
+
+  /** What {@link #run} has to be told of a query that selects these columns. */
+  List<String> typesOf(List<String> columns);
+
+  /** {@code result} has the types of the query's columns. */
+  <T> T run(String query, List<String> result, Asking<T> asking) throws IOException, SQLException;
+
+  /** Leaves nothing behind, in the database or in the session. */
+  void endTransaction() throws SQLException;
+}

@@ -1,0 +1,156 @@
+package tidemark.node.base.postgres;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.postgresql.PGConnection;
+import org.postgresql.PGStatement;
+import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyManager;
+import org.postgresql.copy.CopyOut;
+import tidemark.core.Problem;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+
+/** A connection, with the few ways in which Tidemark uses one. */
+public record Session(Connection connection) {
+  /** Reads the current row of a result. */
+  @FunctionalInterface
+  public interface RowReader<T> {
+    T read(ResultSet row) throws SQLException;
+  }
+
+  /** Takes one row of a {@code COPY}, with the newline that ends it. */
+  @FunctionalInterface
+  public interface RowTaker {
+    void take(byte[] row) throws IOException;
+  }
+
+  /** Reads a row that begins with an LSN and its time, as {@code tidemark.consistent} does. */
+  public static TimedLsn moment(ResultSet row) throws SQLException {
+    return new TimedLsn(new Lsn(row.getLong(1)), row.getLong(2));
+  }
+
+  /** Runs a script as it is: nothing in it is a parameter or an escape. */
+  public void execute(String script) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      // The server would keep each until our next collection, and look at all of them at every DDL.
+      statement.unwrap(PGStatement.class).setPrepareThreshold(0);
+      statement.execute(script);
+    }
+  }
+
+  /** Runs one or more statements in a single round trip. */
+  public void call(String sql, Object... parameters) throws SQLException {
+    try (PreparedStatement statement = prepare(sql, parameters)) {
+      statement.execute();
+    }
+  }
+
+  public <T> List<T> list(String sql, RowReader<T> reader, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = prepare(sql, parameters);
+        ResultSet rows = statement.executeQuery()) {
+      List<T> values = new ArrayList<>();
+      while (rows.next()) {
+        values.add(reader.read(rows));
+      }
+      return values;
+    }
+  }
+
+  public <T> Optional<T> first(String sql, RowReader<T> reader, Object... parameters)
+      throws SQLException {
+    return list(sql, reader, parameters).stream().filter(Objects::nonNull).findFirst();
+  }
+
+  public List<String> texts(String sql, Object... parameters) throws SQLException {
+    return list(sql, row -> row.getString(1), parameters);
+  }
+
+  public String text(String sql, Object... parameters) throws SQLException {
+    return texts(sql, parameters).get(0);
+  }
+
+  public long number(String sql, Object... parameters) throws SQLException {
+    return Long.parseLong(text(sql, parameters));
+  }
+
+  /** For a query that gives a {@code pg_lsn}. */
+  public Lsn lsn(String sql, Object... parameters) throws SQLException {
+    return Lsn.parse(text(sql, parameters));
+  }
+
+  public boolean holds(String sql, Object... parameters) throws SQLException {
+    return first(sql, row -> row.getBoolean(1), parameters).orElse(false);
+  }
+
+  /** Whether there is a table or a view of this qualified name. */
+  public boolean has(String relation) throws SQLException {
+    return holds("SELECT to_regclass(?) IS NOT NULL", relation);
+  }
+
+  /** Fails if the connection has been lost, as it is when the server restarts. */
+  public void ping() throws SQLException {
+    call("SELECT");
+  }
+
+  /** The rows of a query that gives a message, a detail and a hint. */
+  public List<Problem> problems(String sql, Object... parameters) throws SQLException {
+    return list(
+        sql, row -> new Problem(row.getString(1), row.getString(2), row.getString(3)), parameters);
+  }
+
+  /** From now on, a server that is silent for this long counts as gone. Zero is never. */
+  public Session withNetworkTimeout(Duration limit) throws SQLException {
+    connection.setNetworkTimeout(Runnable::run, (int) limit.toMillis());
+    return this;
+  }
+
+  public CopyManager copy() throws SQLException {
+    return connection.unwrap(PGConnection.class).getCopyAPI();
+  }
+
+  /** Runs a {@code COPY ... FROM STDIN} whose rows are the first {@code length} bytes. */
+  public void copyIn(String statement, byte[] rows, int length) throws SQLException {
+    CopyIn copy = copy().copyIn(statement);
+    copy.writeToCopy(rows, 0, length);
+    copy.endCopy();
+  }
+
+  /** Runs a {@code COPY ... TO STDOUT}. A row that is too large for the heap ends the session. */
+  public void copyOut(String statement, RowTaker taker) throws IOException, SQLException {
+    CopyDataReader rows = new CopyDataReader(this);
+    CopyOut copy = copy().copyOut(statement);
+    for (OptionalInt length = rows.nextLength(); length.isPresent(); length = rows.nextLength()) {
+      if (length.getAsInt() > CopyDataReader.LARGEST_ROW_BYTES) {
+        connection.abort(Runnable::run);
+        throw new CopyDataReader.RowTooLargeException(length.getAsInt());
+      }
+      taker.take(rows.read(length.getAsInt()));
+    }
+    copy.readFromCopy(); // Reads the end of the COPY, or throws the server's error.
+  }
+
+  public int backendPid() throws SQLException {
+    return connection.unwrap(PGConnection.class).getBackendPID();
+  }
+
+  private PreparedStatement prepare(String sql, Object[] parameters) throws SQLException {
+    PreparedStatement statement = connection.prepareStatement(sql);
+    for (int i = 0; i < parameters.length; i++) {
+      statement.setObject(i + 1, parameters[i]);
+    }
+    return statement;
+  }
+}

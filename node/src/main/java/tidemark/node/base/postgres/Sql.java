@@ -1,0 +1,88 @@
+package tidemark.node.base.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.Table;
+
+/** SQL text: quoting, and templates kept as resources beside the class that uses them. */
+public final class Sql {
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\{([a-z_]+)}");
+
+  /** At most the jar's own SQL files. A schema change fills a dozen of them for each table. */
+  private static final Map<String, String> RESOURCES = new ConcurrentHashMap<>();
+
+  /** Starts a transaction all of whose statements see one snapshot. */
+  public static final String BEGIN_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+
+  private Sql() {}
+
+  public static String name(String identifier) {
+    return '"' + identifier.replace("\"", "\"\"") + '"';
+  }
+
+  public static String name(Table table) {
+    return name(table.schema()) + "." + name(table.name());
+  }
+
+  public static String name(ParentTable parent) {
+    return name(parent.schema()) + "." + name(parent.name());
+  }
+
+  public static String columns(Table table) {
+    return table.columns().stream().map(c -> name(c.name())).collect(Collectors.joining(", "));
+  }
+
+  /** Joins lists with commas. Any of them may be empty, as the columns of a table can be. */
+  public static String list(String... lists) {
+    return Stream.of(lists).filter(list -> !list.isEmpty()).collect(Collectors.joining(", "));
+  }
+
+  public static String literal(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
+
+  /**
+   * Starts a transaction in the snapshot that another session has exported under this name. It is
+   * not read-only, since it may have to make a {@link RestrictedTableReader}.
+   */
+  public static String beginIn(String snapshot) {
+    return "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT " + literal(snapshot);
+  }
+
+  /** The text of a resource that has no placeholders. */
+  public static String load(Class<?> owner, String resource) {
+    return RESOURCES.computeIfAbsent(
+        owner.getPackageName() + "/" + resource, key -> read(owner, resource));
+  }
+
+  private static String read(Class<?> owner, String resource) {
+    try (InputStream in = owner.getResourceAsStream(resource)) {
+      return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Fills each {@code {placeholder}} in one pass, so that no value is taken for another. */
+  public static String template(Class<?> owner, String resource, Map<String, String> values) {
+    return fill(load(owner, resource), values::get);
+  }
+
+  /** The same for a text that is at hand. */
+  public static String fill(String template, UnaryOperator<String> values) {
+    return PLACEHOLDER
+        .matcher(template)
+        .replaceAll(found -> Matcher.quoteReplacement(values.apply(found.group(1))));
+  }
+}

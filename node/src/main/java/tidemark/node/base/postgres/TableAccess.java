@@ -1,0 +1,57 @@
+package tidemark.node.base.postgres;
+
+import java.sql.SQLException;
+import java.util.Optional;
+import tidemark.core.Problem;
+
+/**
+ * As whom a {@link RestrictedTableReader} can read a table. Names are quoted.
+ *
+ * @param owner the role that can put code into the table
+ * @param trusted whether that role has our rights anyway
+ * @param reader a role that we can act as, and that has nothing which the owner should not get: the
+ *     owner, or else the one that {@code tidemark grants} makes for this purpose
+ * @param readsAllRows whether that role can read the whole table by its own rights
+ * @param canCreateRole whether we can make up a reader if there is none
+ */
+public record TableAccess(
+    String table,
+    String owner,
+    boolean trusted,
+    Optional<String> reader,
+    boolean readsAllRows,
+    boolean canCreateRole) {
+  private static final String QUERY = Sql.load(TableAccess.class, "table-access.sql");
+
+  /** The session must not be in an old snapshot. Empty if there is no such table. */
+  public static Optional<TableAccess> find(Session session, String table) throws SQLException {
+    return session.first(
+        QUERY,
+        row ->
+            new TableAccess(
+                table,
+                row.getString(1),
+                row.getBoolean(2),
+                Optional.ofNullable(row.getString(3)),
+                row.getBoolean(4),
+                row.getBoolean(5)),
+        table);
+  }
+
+  public static TableAccess of(Session session, String table) throws SQLException {
+    return find(session, table)
+        .orElseThrow(() -> new SQLException("table " + table + " is gone", "42P01"));
+  }
+
+  /** Why there is no safe way to read the table, if there is none. */
+  public Optional<Problem> refusal() {
+    return trusted || reader.isPresent() || canCreateRole
+        ? Optional.empty()
+        : Optional.of(
+            new Problem(
+                "reading %s could run code of %s with Tidemark's rights".formatted(table, owner),
+                "Tidemark has no less privileged role to read it as.",
+                "Have a superuser run the output of \"tidemark grants\". Or grant %s to Tidemark's role, and TEMPORARY on the database to both."
+                    .formatted(owner)));
+  }
+}

@@ -1,0 +1,130 @@
+package tidemark.node.base.security;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
+import org.apache.zookeeper.util.ServiceUtils;
+import tidemark.node.base.task.Scope;
+
+/**
+ * A member of a ZooKeeper quorum, with a lobby on its election port and on its quorum port.
+ *
+ * <p>ZooKeeper greets the connections to its election port one after the other, so a few that say
+ * nothing keep every voter out, with or without TLS. Here each is greeted on its own thread.
+ */
+public class GuardedQuorumPeer extends QuorumPeer {
+  private static final int ROOM = 32;
+
+  private final CompletableFuture<Void> started;
+
+  /** A subclass's constructor. */
+  @FunctionalInterface
+  public interface Maker {
+    GuardedQuorumPeer make(CompletableFuture<Void> started) throws SaslException;
+  }
+
+  protected GuardedQuorumPeer(CompletableFuture<Void> started) throws SaslException {
+    this.started = started;
+  }
+
+  /** Returns once the peer has loaded its data and listens. It stops with the scope. */
+  public static void start(Scope scope, Properties settings, Maker maker) throws Exception {
+    QuorumPeerConfig config = new QuorumPeerConfig();
+    config.parseProperties(settings);
+    // It must not carry on as if a snapshot had been written. This sends it back to the election.
+    ServiceUtils.setSystemExitProcedure(
+        code -> {
+          throw new UncheckedIOException(new IOException("ZooKeeper gave up, with code " + code));
+        });
+    CompletableFuture<Void> started = new CompletableFuture<>();
+    QuorumPeerMain main =
+        new QuorumPeerMain() {
+          @Override
+          protected QuorumPeer getQuorumPeer() throws SaslException {
+            return maker.make(started);
+          }
+        };
+    scope.own(main::close);
+    scope.spawn(
+        "coordination",
+        () -> {
+          try {
+            main.runFromConfig(config);
+          } catch (IOException | RuntimeException e) {
+            started.completeExceptionally(e);
+            throw e;
+          } finally {
+            main.close();
+          }
+        });
+    started.get(1, TimeUnit.MINUTES);
+  }
+
+  @Override
+  public synchronized void start() {
+    super.start();
+    started.complete(null);
+  }
+
+  @Override
+  public QuorumCnxManager createCnxnManager() {
+    HandshakeLimiter handshakeLimiter = new HandshakeLimiter(ROOM);
+    return new QuorumCnxManager(
+        this,
+        getMyId(),
+        getView(),
+        new NullQuorumAuthServer(),
+        new NullQuorumAuthLearner(),
+        getTickTime() * getSyncLimit(),
+        getQuorumListenOnAllIPs(),
+        quorumCnxnThreadsSize,
+        /* quorumSaslAuthEnabled= */ false) {
+      @Override
+      public void receiveConnection(Socket socket) {
+        handshakeLimiter.enter(socket);
+        Thread greeter =
+            new Thread(
+                () -> {
+                  super.receiveConnection(socket);
+                  handshakeLimiter.leave(socket);
+                },
+                "election greeter");
+        greeter.setDaemon(true);
+        greeter.start();
+      }
+    };
+  }
+
+  @Override
+  protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
+    HandshakeLimiter handshakeLimiter = new HandshakeLimiter(ROOM);
+    return new Leader(this, new LeaderZooKeeperServer(log, this, getZkDb())) {
+      @Override
+      public void addLearnerHandler(LearnerHandler learner) {
+        handshakeLimiter.enter(learner.getSocket());
+        super.addLearnerHandler(learner);
+      }
+
+      /** Called once the learner has introduced itself. */
+      @Override
+      public void registerLearnerHandlerBean(LearnerHandler learner, Socket socket) {
+        handshakeLimiter.leave(socket);
+        super.registerLearnerHandlerBean(learner, socket);
+      }
+    };
+  }
+}

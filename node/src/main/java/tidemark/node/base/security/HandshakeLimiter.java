@@ -1,0 +1,79 @@
+package tidemark.node.base.security;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The connections to one port that have not yet shown who they are. When it is full, the one that
+ * has waited longest is turned away rather than the newcomer, so idle strangers cannot keep a
+ * member out.
+ */
+public final class HandshakeLimiter {
+  private static final int PATIENCE_SECONDS = 10;
+  private static final ScheduledThreadPoolExecutor TIMER = timer();
+
+  private final int room;
+  private final Map<Closeable, Future<?>> waiting = new LinkedHashMap<>();
+
+  /** {@code room} times what one connection can make its server allocate must fit in memory. */
+  public HandshakeLimiter(int room) {
+    this.room = room;
+  }
+
+  /** The connection will be closed unless it {@link #leave leaves} soon. */
+  public void enter(Closeable connection) {
+    Closeable oldest;
+    synchronized (this) {
+      waiting.put(
+          connection,
+          TIMER.schedule(() -> turnAway(connection), PATIENCE_SECONDS, TimeUnit.SECONDS));
+      if (waiting.size() <= room) {
+        return;
+      }
+      oldest = waiting.keySet().iterator().next();
+      leave(oldest);
+    }
+    close(oldest);
+  }
+
+  /** The connection is known now, or has ended. Returns whether it was still waiting. */
+  public synchronized boolean leave(Closeable connection) {
+    Future<?> deadline = waiting.remove(connection);
+    if (deadline != null) {
+      deadline.cancel(false);
+    }
+    return deadline != null;
+  }
+
+  private void turnAway(Closeable connection) {
+    if (leave(connection)) {
+      close(connection);
+    }
+  }
+
+  private static void close(Closeable connection) {
+    try {
+      connection.close();
+    } catch (IOException e) {
+      // It has gone by itself.
+    }
+  }
+
+  private static ScheduledThreadPoolExecutor timer() {
+    ScheduledThreadPoolExecutor timer =
+        new ScheduledThreadPoolExecutor(
+            1,
+            task -> {
+              Thread thread = new Thread(task, "lobby");
+              thread.setDaemon(true);
+              return thread;
+            });
+    timer.setRemoveOnCancelPolicy(true);
+    return timer;
+  }
+}

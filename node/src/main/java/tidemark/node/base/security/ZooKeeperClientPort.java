@@ -1,0 +1,59 @@
+package tidemark.node.base.security;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.Properties;
+import org.apache.zookeeper.server.NIOServerCnxn;
+import org.apache.zookeeper.server.NIOServerCnxnFactory;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
+import tidemark.node.base.config.NodeConfig;
+
+/**
+ * ZooKeeper's client port. Without TLS it allocates up to a megabyte for whatever length the first
+ * four bytes announce, hence the lobby. Public because it is made by name.
+ */
+public final class ZooKeeperClientPort extends NIOServerCnxnFactory {
+  private final HandshakeLimiter handshakeLimiter = new HandshakeLimiter(64);
+
+  /** Has the server listen with TLS only if this process has an identity, and else without. */
+  public static void configure(Properties settings, NodeConfig self) {
+    boolean tls = TlsIdentity.current().isPresent();
+    String port = tls ? "secureClientPort" : "clientPort";
+    settings.put(port + "Address", self.host());
+    settings.put(port, Integer.toString(self.coordinationPort()));
+    settings.put(
+        "serverCnxnFactory",
+        (tls ? NettyServerCnxnFactory.class : ZooKeeperClientPort.class).getName());
+    settings.put("sslQuorum", Boolean.toString(tls));
+  }
+
+  @Override
+  protected NIOServerCnxn createConnection(
+      SocketChannel socket, SelectionKey key, SelectorThread selector) throws IOException {
+    Connection connection = new Connection(socket, key, selector);
+    handshakeLimiter.enter(connection.end);
+    return connection;
+  }
+
+  private final class Connection extends NIOServerCnxn {
+    final Closeable end = () -> close(DisconnectReason.CONNECTION_EXPIRED);
+
+    Connection(SocketChannel socket, SelectionKey key, SelectorThread selector) throws IOException {
+      super(getZooKeeperServer(), socket, key, ZooKeeperClientPort.this, selector);
+    }
+
+    @Override
+    public void setSessionId(long session) {
+      handshakeLimiter.leave(end);
+      super.setSessionId(session);
+    }
+
+    @Override
+    public void close(DisconnectReason reason) {
+      handshakeLimiter.leave(end);
+      super.close(reason);
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package tidemark.node.base.terminal;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import picocli.CommandLine.Help.Ansi;
+
+/**
+ * The last line of a terminal, which is drawn over again and again. It stands in for standard
+ * error, so that whatever else is written there goes above it.
+ */
+final class LastLine extends OutputStream {
+  private static final String ERASE = "\r\033[K";
+
+  /** A line that wrapped could not be erased. */
+  private static final String UNWRAPPED = "\033[?7l%s\033[?7h";
+
+  /** Absent unless standard error is a terminal. */
+  static final Optional<LastLine> OF_PROCESS = install();
+
+  private final PrintStream terminal;
+  private boolean drawn;
+
+  private LastLine(PrintStream terminal) {
+    this.terminal = terminal;
+  }
+
+  private static Optional<LastLine> install() {
+    if (!isTerminal() || System.getenv().getOrDefault("TERM", "dumb").equals("dumb")) {
+      return Optional.empty();
+    }
+    LastLine line = new LastLine(System.err);
+    System.setErr(new PrintStream(line, true, Charset.defaultCharset()));
+    return Optional.of(line);
+  }
+
+  /** Java itself knows only whether the other two streams are one. */
+  private static boolean isTerminal() {
+    try {
+      return Files.readSymbolicLink(Path.of("/proc/self/fd/2"))
+          .toString()
+          .matches("/dev/(pts/|tty).*");
+    } catch (IOException e) {
+      return Ansi.AUTO.enabled();
+    }
+  }
+
+  synchronized void draw(String text) {
+    terminal.print(ERASE + UNWRAPPED.formatted(text.replaceAll("\\p{Cntrl}", " ")));
+    terminal.flush();
+    drawn = true;
+  }
+
+  synchronized void erase() {
+    if (drawn) {
+      terminal.print(ERASE);
+      terminal.flush();
+      drawn = false;
+    }
+  }
+
+  @Override
+  public void write(int one) {
+    write(new byte[] {(byte) one}, 0, 1);
+  }
+
+  @Override
+  public synchronized void write(byte[] bytes, int offset, int length) {
+    erase();
+    terminal.write(bytes, offset, length);
+    terminal.flush();
+  }
+}

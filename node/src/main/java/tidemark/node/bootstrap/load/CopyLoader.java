@@ -1,0 +1,313 @@
+package tidemark.node.bootstrap.load;
+
+import java.io.OutputStream;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.postgresql.copy.PGCopyOutputStream;
+import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
+import tidemark.node.io.definitions.DefinitionReading;
+import tidemark.node.io.definitions.StoredDefinitions;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.layout.SecondaryIndexes;
+import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
+
+/** Creates and fills a copy's tables, for one attempt. Several threads may use it at once. */
+public final class CopyLoader {
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  /** What a server has to spare with its default settings. */
+  private static final int INDEX_WORKERS = 7;
+
+  /** A {@code COPY} in progress. */
+  public final class Load {
+    private final Session session;
+    private final PGCopyOutputStream rows;
+
+    private final HintBits hintBits;
+    private final long start;
+
+    private Load(String table, String statement) throws SQLException {
+      session = beginFenced();
+      hintBits = hintBitsByTable.computeIfAbsent(table, HintBits::new);
+      start = hintBits.begin(session);
+      rows = new PGCopyOutputStream(session.copy().copyIn(statement), BUFFER_BYTES);
+    }
+
+    /** Takes rows in {@code COPY} text format. */
+    public OutputStream rows() {
+      return rows;
+    }
+
+    /** Commits, and returns the number of rows. */
+    public long finish() throws SQLException {
+      long count = rows.endCopy();
+      end();
+      return count;
+    }
+
+    public void abandon() throws SQLException {
+      session.connection().abort(Runnable::run);
+    }
+
+    void finish(String lastStatement, Object... parameters) throws SQLException {
+      rows.endCopy();
+      session.call(lastStatement, parameters);
+      end();
+    }
+
+    private void end() throws SQLException {
+      session.execute("COMMIT");
+      hintBits.follow(session, start);
+      idle.add(session);
+    }
+  }
+
+  /** What is done in one fenced transaction. */
+  interface Work<T> {
+    T in(Session session) throws SQLException;
+  }
+
+  private final Scope scope;
+  private final Copy copy;
+  private final int attempt;
+  private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
+
+  private final Map<String, HintBits> hintBitsByTable = new ConcurrentHashMap<>();
+
+  /** By table, the error with which the server rejected some of its rows. */
+  private final Map<Integer, String> rejections = new ConcurrentHashMap<>();
+
+  private volatile ReducedCatalog created = ReducedCatalog.of(Catalog.EMPTY);
+  private volatile Set<Integer> reduced = Set.of();
+  private volatile boolean mayHaveTypes;
+
+  public CopyLoader(Scope scope, Copy copy, int attempt) {
+    this.scope = scope;
+    this.copy = copy;
+    this.attempt = attempt;
+    mayHaveTypes = attempt > 1;
+  }
+
+  /**
+   * Removes the tables of an earlier attempt, and creates them empty, except for some that are to
+   * be kept as they are. Their views refuse readers below {@code since}. What the server cannot
+   * create is put in quarantine.
+   */
+  public void create(Catalog catalog, Lsn since, List<Table> kept) throws SQLException {
+    create(created.following(catalog), since, kept);
+  }
+
+  /** The same, beginning with what a peer could create. */
+  public void create(ReducedCatalog catalog, Lsn since, List<Table> kept) throws SQLException {
+    created = new StorageBuilder(this, copy.behindHead(), since).build(catalog, kept, mayHaveTypes);
+    mayHaveTypes = true;
+    reduced = created.reductions().keySet();
+    quarantineReduced(since);
+  }
+
+  /**
+   * Records what {@link #create} left out. It has to be done again after taking a peer's records.
+   */
+  public void quarantineReduced(Lsn since) throws SQLException {
+    fenced(
+        session -> {
+          session.execute(CatalogVersions.replaceLatest(created));
+          new QuarantineTable(session).addReductions(created, since);
+          return since;
+        });
+  }
+
+  /** Whether the table's rows are wanted: it has been created in full, and none was rejected. */
+  public boolean accepts(Table table) {
+    return !reduced.contains(table.id()) && !rejections.containsKey(table.id());
+  }
+
+  /** Rethrows the failure, unless the server has rejected the table's rows. */
+  void reject(Table table, SQLException failure) throws SQLException {
+    if (!Database.isRejection(failure)) {
+      throw failure;
+    }
+    rejections.putIfAbsent(table.id(), Database.firstLine(failure));
+  }
+
+  /**
+   * Puts the tables whose rows were rejected in quarantine. They are emptied and given their key,
+   * so that their storage is what later schema changes expect.
+   */
+  public void quarantineRejected(Lsn since) throws SQLException {
+    for (Table table : created.held().tables()) {
+      if (rejections.containsKey(table.id())) {
+        TableLayout layout = new TableLayout(table);
+        pieces().forgetRows(table);
+        execute("TRUNCATE " + layout.versions());
+        pieces().once(table, 0, layout.indexes().key());
+        fenced(
+            session -> {
+              new QuarantineTable(session)
+                  .add(created.source(), table.id(), since, rejections.get(table.id()));
+              return table;
+            });
+      }
+    }
+  }
+
+  /** Keeps a reading of the source's definitions, so that a new copy can be promoted at once. */
+  public void define(DefinitionReading reading) throws SQLException {
+    execute(StoredDefinitions.insertion(reading));
+  }
+
+  public FinishedPieces pieces() {
+    return new FinishedPieces(this);
+  }
+
+  /** Each row ends in one more value, its {@code _tm_from}. */
+  public Load beginTagged(Table table) throws SQLException {
+    TableLayout layout = new TableLayout(table);
+    return begin(layout.current(), layout.copyInWithLsn());
+  }
+
+  public void forgetCatalog() throws SQLException {
+    execute("DELETE FROM tidemark_data.catalog; DELETE FROM tidemark_data.quarantine");
+  }
+
+  public Load begin(String table, String copyStatement) throws SQLException {
+    return new Load(table, copyStatement);
+  }
+
+  /**
+   * One task for each index, largest table first; they may run side by side. A build gets its
+   * parallel workers as it starts or never, so each asks only for its share of them.
+   */
+  public List<Task> indexTasks() throws SQLException {
+    Catalog catalog = created.held();
+    Map<Table, Double> bytes = new HashMap<>();
+    double all = 1;
+    for (Table table : catalog.tables()) {
+      String size =
+          "SELECT pg_relation_size(%s)".formatted(Sql.literal(new TableLayout(table).current()));
+      bytes.put(table, Double.valueOf(texts(size).get(0)));
+      all += bytes.get(table) * (1 + table.indexes().size());
+    }
+    List<Task> tasks = new ArrayList<>();
+    for (Table table :
+        catalog.tables().stream().sorted(Comparator.comparing(t -> -bytes.get(t))).toList()) {
+      String share =
+          "SET LOCAL max_parallel_maintenance_workers = %d; "
+              .formatted(Math.round(INDEX_WORKERS * bytes.get(table) / all));
+      tasks.add(() -> indexKey(table, share));
+      IntStream.range(0, table.indexes().size())
+          .forEach(i -> tasks.add(() -> index(table, i, share)));
+    }
+    return tasks;
+  }
+
+  private void indexKey(Table table, String settings) throws SQLException {
+    try {
+      pieces().once(table, 0, settings + new TableLayout(table).indexes().key());
+    } catch (SQLException e) {
+      reject(table, e);
+    }
+  }
+
+  private void index(Table table, int nth, String settings) throws SQLException {
+    TableLayout layout = new TableLayout(table);
+    String definition = table.indexes().get(nth);
+    String both = layout.indexes().onBoth(definition);
+    try {
+      pieces().once(table, 1 + nth, settings + both);
+    } catch (SQLException e) {
+      SecondaryIndexes.leaveOut(table, definition, e);
+    }
+  }
+
+  /**
+   * These come after the indexes, whose expressions have statistics of their own. Before PostgreSQL
+   * 18 a parent's children have to be named too, or the planner takes an empty undo for ten pages.
+   */
+  public List<Task> analyzeTasks() {
+    return created.held().tables().stream()
+        .map(TableLayout::new)
+        .flatMap(layout -> Stream.of(layout.current(), layout.undo(), layout.versions()))
+        .<Task>map(table -> () -> execute("ANALYZE " + table))
+        .toList();
+  }
+
+  List<String> texts(String query) throws SQLException {
+    return fenced(session -> session.texts(query));
+  }
+
+  /** Each in a transaction of its own: one for thousands of tables would run out of locks. */
+  void executeEach(List<String> scripts) throws SQLException {
+    for (String script : scripts) {
+      execute(script);
+    }
+  }
+
+  void execute(String script) throws SQLException {
+    fenced(
+        session -> {
+          session.execute(script);
+          return script;
+        });
+  }
+
+  void call(String statement, Object... parameters) throws SQLException {
+    fenced(
+        session -> {
+          session.call(statement, parameters);
+          return statement;
+        });
+  }
+
+  <T> T fenced(Work<T> work) throws SQLException {
+    Session session = beginFenced();
+    try {
+      T result = work.in(session);
+      commit(session);
+      return result;
+    } catch (SQLException e) {
+      session.connection().abort(Runnable::run);
+      throw e;
+    }
+  }
+
+  /** A transaction, which fails if a later attempt has begun and holds it off until it ends. */
+  private Session beginFenced() throws SQLException {
+    Session session = idle.poll();
+    if (session == null) {
+      session = Database.replica(copy.uri()).open(scope, "load");
+      session.execute(
+          "SET maintenance_work_mem = '256MB'; SET max_parallel_workers_per_gather = 0");
+    }
+    session.execute("BEGIN");
+    if (!session.holds("SELECT attempt = ? FROM tidemark_data.setup FOR SHARE", attempt)) {
+      throw Installation.overtaken();
+    }
+    return session;
+  }
+
+  private void commit(Session session) throws SQLException {
+    session.execute("COMMIT");
+    idle.add(session);
+  }
+}

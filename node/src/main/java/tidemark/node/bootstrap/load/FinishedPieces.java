@@ -1,0 +1,159 @@
+package tidemark.node.bootstrap.load;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Table;
+import tidemark.node.io.replica.layout.TableLayout;
+
+/**
+ * The record of a copy's finished pieces, each written in the transaction that wrote its rows.
+ *
+ * <p>A copied row is older than anything that can be read, so its {@code _tm_from} is free to hold
+ * a negative <em>tag</em>: its piece and its place there. By that a later attempt finds it again,
+ * whether or not the table has a key.
+ */
+public final class FinishedPieces {
+  private static final int PLACE_BITS = 24;
+
+  /** Which piece of which table. */
+  public record Name(Table table, int piece) {
+    public long tag(int place) {
+      return -1 - ((long) piece << PLACE_BITS | place);
+    }
+  }
+
+  /**
+   * The snapshot that a piece was last read from.
+   *
+   * @param slot the name of the one that the snapshot came with
+   * @param rows how many the piece had then, on all shards together
+   */
+  public record Done(String stamp, String slot, Lsn lsn, long horizon, long rows) {}
+
+  private final CopyLoader loader;
+
+  FinishedPieces(CopyLoader loader) {
+    this.loader = loader;
+  }
+
+  /** By table and piece. */
+  public Map<Integer, Map<Integer, Done>> all() throws SQLException {
+    Map<Integer, Map<Integer, Done>> all = new HashMap<>();
+    loader.fenced(
+        session ->
+            session.list(
+                "SELECT * FROM tidemark_data.piece WHERE piece >= 0",
+                row ->
+                    all.computeIfAbsent(row.getInt("source_table"), id -> new HashMap<>())
+                        .put(row.getInt("piece"), done(row))));
+    return all;
+  }
+
+  private static Done done(ResultSet row) throws SQLException {
+    return new Done(
+        row.getString("stamp"),
+        row.getString("slot"),
+        new Lsn(row.getLong("lsn")),
+        row.getLong("horizon"),
+        row.getLong("rows"));
+  }
+
+  /** The places of the piece's rows; none if it has not been read. */
+  public BitSet places(Name name) throws SQLException {
+    return loader
+        .fenced(
+            session ->
+                session.first(
+                    "SELECT places FROM tidemark_data.piece WHERE source_table = ? AND piece = ?",
+                    row -> BitSet.valueOf(row.getBytes(1)),
+                    name.table().id(),
+                    name.piece()))
+        .orElseGet(BitSet::new);
+  }
+
+  /** Commits the load, together with the record of what the piece now holds. */
+  public void finish(CopyLoader.Load load, Name name, Done done, BitSet places)
+      throws SQLException {
+    load.finish(
+        "INSERT INTO tidemark_data.piece VALUES (?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (source_table, piece) DO UPDATE"
+            + " SET (slot, lsn, horizon, rows, places) = (excluded.slot, excluded.lsn, excluded.horizon, excluded.rows, excluded.places)",
+        name.table().id(),
+        name.piece(),
+        done.stamp(),
+        done.slot(),
+        done.lsn().bits(),
+        done.horizon(),
+        done.rows(),
+        places.toByteArray());
+  }
+
+  /** Takes places out of a piece. Their rows stay until {@link #removeStale}. */
+  public void markStale(Name name, BitSet kept, BitSet stale) throws SQLException {
+    loader.call(
+        "UPDATE tidemark_data.piece SET places = ?, stale = stale || ? WHERE source_table = ? AND piece = ?",
+        kept.toByteArray(),
+        stale.stream().mapToLong(name::tag).toArray(),
+        name.table().id(),
+        name.piece());
+  }
+
+  /** Tags have no index, so this is one pass over the table for all its pieces. */
+  public void removeStale(Table table) throws SQLException {
+    String marked = "source_table = " + table.id() + " AND stale IS NOT NULL";
+    loader.execute(
+        """
+        SET LOCAL enable_nestloop = off; SET LOCAL enable_mergejoin = off; SET LOCAL work_mem = '64MB';
+        DELETE FROM %1$s WHERE _tm_from IN (SELECT unnest(stale) FROM tidemark_data.piece WHERE %2$s)
+          AND EXISTS (SELECT FROM tidemark_data.piece WHERE %2$s);
+        UPDATE tidemark_data.piece SET stale = NULL WHERE %2$s
+        """
+            .formatted(new TableLayout(table).current(), marked));
+  }
+
+  /** The next attempt will copy the table from its start. */
+  public void forget(Table table) throws SQLException {
+    loader.call("DELETE FROM tidemark_data.piece WHERE source_table = ?", table.id());
+  }
+
+  void forgetRows(Table table) throws SQLException {
+    loader.call(
+        "DELETE FROM tidemark_data.piece WHERE source_table = ? AND piece >= 0", table.id());
+  }
+
+  /** One of the pieces that are from the latest snapshot. */
+  public Optional<Done> newest() throws SQLException {
+    String query = "SELECT * FROM tidemark_data.piece WHERE piece >= 0 ORDER BY lsn DESC LIMIT 1";
+    return loader.fenced(session -> session.first(query, FinishedPieces::done));
+  }
+
+  public void forgetAllBut(Set<Integer> tables) throws SQLException {
+    loader.call(
+        "DELETE FROM tidemark_data.piece WHERE source_table <> ALL (?)",
+        tables.stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  /**
+   * Runs one of the table's scripts for an index, unless an earlier attempt has. It is recorded as
+   * a piece with a negative number.
+   */
+  void once(Table table, int nth, String script) throws SQLException {
+    loader.fenced(
+        session -> {
+          boolean first =
+              session.holds(
+                  "INSERT INTO tidemark_data.piece VALUES (?, ?) ON CONFLICT DO NOTHING RETURNING true",
+                  table.id(),
+                  -1 - nth);
+          if (first) {
+            session.execute(script);
+          }
+          return first;
+        });
+  }
+}

@@ -1,0 +1,175 @@
+package tidemark.node.bootstrap.load;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.routing.Router;
+import tidemark.core.routing.Shard;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
+import tidemark.node.io.cluster.CopyProgress;
+import tidemark.node.io.definitions.DefinitionReading;
+import tidemark.node.io.source.Source;
+
+/** Brings the rows of a snapshot into copies that are empty, or that an earlier attempt began. */
+public final class InitialCopy {
+  private static final Logger LOG = LoggerFactory.getLogger(InitialCopy.class);
+
+  /** Each keeps a core of the source busy. */
+  private static final int MOST_CONNECTIONS = 8;
+
+  private final Source.Snapshot snapshot;
+  private final Router router;
+  private final Map<Shard, CopyLoader> loaders;
+  private final Consumer<CopyProgress> progress;
+
+  public InitialCopy(
+      Source.Snapshot snapshot,
+      Router router,
+      Map<Shard, CopyLoader> loaders,
+      Consumer<CopyProgress> progress) {
+    this.snapshot = snapshot;
+    this.loaders = loaders;
+    this.progress = progress;
+    this.router = router;
+  }
+
+  public static int connections(Config config) {
+    return Math.min(MOST_CONNECTIONS, config.apply().connections());
+  }
+
+  /**
+   * The copies are to refuse readers below {@code since}. Returns the catalog that they have, in
+   * which any table that was altered under the snapshot is closed.
+   */
+  public Catalog run(Scope scope, Lsn since, int connections) throws Exception {
+    long started = System.nanoTime();
+    Catalog catalog = router.catalog();
+    LOG.info("copying {} tables as of {}", catalog.tables().size(), snapshot.lsn());
+    try (CopyProgressMeter meter = new CopyProgressMeter("the copy from the source", progress)) {
+      List<TableCopy> tables =
+          catalog.tables().stream()
+              .filter(table -> !catalog.closed().containsKey(table.id()))
+              .map(table -> new TableCopy(snapshot, router.route(table.id()).orElseThrow(), meter))
+              .toList();
+      for (Map.Entry<Shard, CopyLoader> shard : loaders.entrySet()) {
+        create(shard.getKey(), shard.getValue(), tables, since);
+      }
+      load(scope, tables, meter, connections);
+      snapshot.release();
+      Catalog built = closeLeftOut(tables, since);
+      index(scope, since, meter, connections);
+      storeDefinitions();
+      LOG.info(
+          "copied {} rows in {} ms, and kept {} from an earlier attempt",
+          meter.copiedRows(),
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started),
+          meter.keptRows());
+      return built;
+    }
+  }
+
+  /**
+   * A table that is truncated or rewritten before it has been read has to be copied again. Those
+   * that often are tend to be small, so the small ones that start afresh go first.
+   */
+  private static void load(
+      Scope scope, List<TableCopy> tables, CopyProgressMeter meter, int connections)
+      throws Exception {
+    tables.forEach(TableCopy::count);
+    Map<Boolean, List<TableCopy>> begun =
+        tables.stream()
+            .sorted(Comparator.comparingLong(TableCopy::size))
+            .collect(Collectors.partitioningBy(TableCopy::isBegun));
+    List<TableCopy> resumed = begun.get(true);
+    meter.copy(scope, connections, tasks(begun.get(false), TableCopy::loads));
+    meter.step(
+        scope,
+        "finding the rows that have changed",
+        connections,
+        tasks(resumed, TableCopy::checks));
+    meter.step(
+        scope,
+        "removing the rows that have changed",
+        connections,
+        tasks(resumed, TableCopy::removals));
+    meter.copy(scope, connections, tasks(resumed, TableCopy::loads));
+  }
+
+  private void index(Scope scope, Lsn since, CopyProgressMeter meter, int connections)
+      throws Exception {
+    List<Task> indexes = new ArrayList<>();
+    for (CopyLoader loader : loaders.values()) {
+      indexes.addAll(loader.indexTasks());
+    }
+    meter.step(scope, "building the indexes", connections, indexes);
+    for (CopyLoader loader : loaders.values()) {
+      loader.quarantineRejected(since);
+    }
+    meter.step(scope, "analyzing", connections, tasks(loaders.values(), CopyLoader::analyzeTasks));
+  }
+
+  private Catalog closeLeftOut(List<TableCopy> tables, Lsn since) throws SQLException {
+    List<Integer> leftOut = new ArrayList<>();
+    Catalog closed = router.catalog();
+    for (SchemaChange.Close close :
+        tables.stream().flatMap(copy -> copy.leftOut().stream()).toList()) {
+      leftOut.addAll(close.tables());
+      closed = close.applyTo(closed).catalog();
+    }
+    if (leftOut.isEmpty()) {
+      return router.catalog();
+    }
+    Catalog catalog =
+        closed.committedAt(new TimedLsn(snapshot.lsn(), System.currentTimeMillis() * 1000));
+    LOG.info(
+        "could not be read, and closed until copied again: {}",
+        leftOut.stream().map(catalog::nameOf).toList());
+    List<Table> rest = catalog.tables().stream().filter(t -> !leftOut.contains(t.id())).toList();
+    for (CopyLoader loader : loaders.values()) {
+      loader.create(catalog, since, rest);
+    }
+    return catalog;
+  }
+
+  private void create(Shard shard, CopyLoader loader, List<TableCopy> tables, Lsn since)
+      throws SQLException {
+    Map<Integer, Map<Integer, FinishedPieces.Done>> done = loader.pieces().all();
+    List<Table> kept = new ArrayList<>();
+    for (TableCopy copy : tables) {
+      if (copy.addTarget(shard, loader, done.getOrDefault(copy.table().id(), Map.of()))) {
+        kept.add(copy.table());
+      }
+    }
+    loader.create(router.catalog(), since, kept);
+  }
+
+  private void storeDefinitions() throws SQLException {
+    Optional<DefinitionReading> reading = snapshot.definitions();
+    if (reading.isPresent()) {
+      for (CopyLoader loader : loaders.values()) {
+        loader.define(reading.get());
+      }
+    }
+  }
+
+  private static <T> List<Task> tasks(Collection<T> owners, Function<T, List<Task>> tasks) {
+    return owners.stream().flatMap(owner -> tasks.apply(owner).stream()).toList();
+  }
+}

@@ -1,0 +1,157 @@
+package tidemark.node.bootstrap.load;
+
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.core.schema.UserType;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.ddl.RetiredObjects;
+import tidemark.node.io.replica.head.SchemaMarker;
+import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.view.ReaderViews;
+import tidemark.node.io.replica.view.ShardView;
+
+/**
+ * Creates the types, tables and views of a copy that is about to be filled, each in a transaction
+ * of its own. If the server rejects some, it starts over with those in a smaller form.
+ */
+final class StorageBuilder {
+  private final CopyLoader loader;
+  private final boolean behindHead;
+  private final Lsn since;
+  private ReducedCatalog catalog = ReducedCatalog.of(Catalog.EMPTY);
+
+  StorageBuilder(CopyLoader loader, boolean behindHead, Lsn since) {
+    this.loader = loader;
+    this.behindHead = behindHead;
+    this.since = since;
+  }
+
+  /**
+   * Returns what it could create.
+   *
+   * @param kept the tables that an earlier attempt has made, and that stay as they are
+   * @param mayHaveTypes whether an earlier attempt may have made types
+   */
+  ReducedCatalog build(ReducedCatalog wanted, List<Table> kept, boolean mayHaveTypes)
+      throws SQLException {
+    catalog = wanted;
+    loader.execute("DROP TEXT SEARCH CONFIGURATION IF EXISTS " + Installation.DOOR);
+    loader.executeEach(loader.texts(SchemaMarker.DROP_ALL));
+    loader.execute(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
+            + " AND application_name = 'tidemark reader' AND pg_has_role(usesysid, 'USAGE')");
+    Set<Integer> keptIds = new HashSet<>(kept.stream().map(Table::id).toList());
+    removeAllBut(keptIds);
+    if (kept.stream().noneMatch(Table::mayUseOwnTypes)) {
+      createTypes(mayHaveTypes);
+    } else {
+      noteMissingTypes();
+    }
+    while (!createEach(tableScripts(keptIds))
+        || !createEach(loader.fenced(session -> views().replace(session, since)))) {
+      removeAllBut(keptIds);
+    }
+    if (behindHead) {
+      loader.execute(ShardView.createStandIns(ReducedCatalog.of(Catalog.EMPTY), catalog));
+    }
+    loader.fenced(
+        session -> {
+          views().reattachAfterReplacing(session);
+          return RetiredObjects.sweep(session, Catalog.EMPTY, Lsn.MAX, Integer.MAX_VALUE);
+        });
+    loader.execute(TypeBuilder.FINISH + "; " + CatalogVersions.begin(catalog, since));
+    loader.execute(Installation.OPEN_DOOR);
+    return catalog;
+  }
+
+  /** First takes out of {@code kept} the tables that can no longer be held in full. */
+  private void removeAllBut(Set<Integer> kept) throws SQLException {
+    kept.removeAll(catalog.reductions().keySet());
+    loader.pieces().forgetAllBut(kept);
+    loader.executeEach(loader.fenced(views()::clear));
+    loader.executeEach(
+        loader.texts(
+            Sql.template(
+                CopyLoader.class,
+                "leftovers.sql",
+                Map.of("kept", Arrays.toString(kept.toArray())))));
+  }
+
+  /** A shard has no view under the table's name: that would answer with a part of the rows. */
+  private ReaderViews views() {
+    Catalog shown = behindHead ? Catalog.EMPTY : catalog.held();
+    return new ReaderViews(new CatalogDiff(Catalog.EMPTY, shown, Set.of()));
+  }
+
+  private void createTypes(boolean mayHaveTypes) throws SQLException {
+    TypeBuilder types = new TypeBuilder(loader, catalog.source(), mayHaveTypes);
+    for (UserType type : catalog.source().types()) {
+      Optional<String> error = catalog.omits(type) ? Optional.empty() : attempt(types.script(type));
+      if (error.isPresent()) {
+        catalog = catalog.withoutTypes(List.of(type.id()), error.get());
+      }
+    }
+  }
+
+  /** The types stay as the earlier attempt left them, and it may have had to leave some out. */
+  private void noteMissingTypes() throws SQLException {
+    Optional<CatalogVersions.Entry> earlier =
+        loader.fenced(session -> new CatalogVersions(session).latestAfter(-1));
+    for (UserType type : earlier.map(entry -> entry.source().types()).orElse(List.of())) {
+      if (!earlier.orElseThrow().catalog().types().contains(type)) {
+        catalog = catalog.withoutTypes(List.of(type.id()), ReducedCatalog.lackOf(type));
+      }
+    }
+  }
+
+  private Map<Integer, String> tableScripts(Set<Integer> kept) {
+    Catalog held = catalog.held();
+    Map<Integer, String> scripts = new LinkedHashMap<>();
+    for (Table table : held.tables()) {
+      scripts.put(
+          table.id(),
+          (kept.contains(table.id()) ? "" : new TableLayout(table).create())
+              + (behindHead ? new ShardView(table).create(held, since) : ""));
+    }
+    return scripts;
+  }
+
+  /** Returns false if the catalog had to be reduced. */
+  private boolean createEach(Map<Integer, String> scriptsByRelation) throws SQLException {
+    boolean all = true;
+    for (Map.Entry<Integer, String> each : scriptsByRelation.entrySet()) {
+      Optional<String> error = attempt(each.getValue());
+      if (error.isPresent()) {
+        catalog = catalog.reducing(List.of(each.getKey()), error.get());
+        all = false;
+      }
+    }
+    return all;
+  }
+
+  private Optional<String> attempt(String script) throws SQLException {
+    try {
+      loader.execute(script);
+      return Optional.empty();
+    } catch (SQLException e) {
+      if (!Database.isRejection(e)) {
+        throw e;
+      }
+      return Optional.of(Database.firstLine(e));
+    }
+  }
+}

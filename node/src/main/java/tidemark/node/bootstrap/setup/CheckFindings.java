@@ -1,0 +1,197 @@
+package tidemark.node.bootstrap.setup;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.TextColumns;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.DatabaseLocale;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.security.CertificateFolder;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.ReplicaSuitability;
+import tidemark.node.io.replica.SiteLocaleCheck;
+import tidemark.node.io.replica.layout.StandInTypes;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.objects.SourceCatalog;
+
+/**
+ * What {@code tidemark check} finds. Beyond the {@link Preflight}, which looks only at what a start
+ * cannot do without, it visits every head and copy, and warns of what is merely unwise.
+ *
+ * @param setUp whether a first copy has been made
+ */
+public record CheckFindings(
+    boolean setUp, List<Server> servers, List<Problem> errors, List<Problem> warnings) {
+  /** It is written as JSON, so the version of a server that does not answer is null. */
+  public record Server(String role, String uri, String version, boolean tls) {}
+
+  public static CheckFindings of(Config config) {
+    return new Surveyor(config).survey();
+  }
+
+  @JsonProperty
+  public boolean ok() {
+    return errors.isEmpty();
+  }
+
+  private static final class Surveyor {
+    @FunctionalInterface
+    private interface Look {
+      void at(Scope scope, Session session) throws SQLException;
+    }
+
+    private final Config config;
+    private final List<Server> servers = new ArrayList<>();
+    private final Set<Problem> errors = new LinkedHashSet<>();
+    private final Set<Problem> warnings = new LinkedHashSet<>();
+    private Optional<DatabaseLocale> sourceLocale = Optional.empty();
+    private Catalog sourceCatalog = Catalog.EMPTY;
+    private boolean setUp;
+
+    Surveyor(Config config) {
+      this.config = config;
+    }
+
+    CheckFindings survey() {
+      try {
+        errors.addAll(Preflight.check(config, false).unfitTables());
+      } catch (ProblemException e) {
+        errors.addAll(e.problems());
+      }
+      if (config.source() instanceof DatabaseUri uri) {
+        visit("source", uri, this::source);
+      }
+      for (Site site : config.sites()) {
+        errors.addAll(new SiteLocaleCheck(site).problems());
+        site.heads().forEach(head -> visit("head", head, (scope, session) -> head(head, session)));
+        for (Copy copy : site.copies()) {
+          visit(Preflight.label(copy), copy.uri(), (scope, session) -> copy(copy, session));
+        }
+      }
+      nodes();
+      return new CheckFindings(setUp, servers, List.copyOf(errors), List.copyOf(warnings));
+    }
+
+    private void visit(String role, DatabaseUri uri, Look look) {
+      Database database = new Database(role, uri);
+      Server server = new Server(role, uri.toString(), null, false);
+      try (Scope scope = new Scope()) {
+        Session session = database.open(scope, "check");
+        server =
+            new Server(
+                role,
+                uri.toString(),
+                session.text("SHOW server_version").split(" ")[0],
+                session.holds("SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()"));
+        look.at(scope, session);
+      } catch (SQLException e) {
+        errors.add(database.cannotUse(e));
+      } catch (ProblemException e) {
+        errors.addAll(e.problems());
+      }
+      servers.add(server);
+    }
+
+    private void source(Scope scope, Session session) throws SQLException {
+      warnings.addAll(Source.of(config).advice(scope));
+      sourceLocale = Optional.of(DatabaseLocale.of(session));
+      sourceCatalog =
+          new SourceCatalog(config.selection())
+              .describeAllSteadily(session)
+              .applyTo(Catalog.EMPTY)
+              .catalog();
+    }
+
+    /** An empty database is tried with the source's types. One in use has them, or stand-ins. */
+    private void types(Session session, UnaryOperator<Problem> about) throws SQLException {
+      ReplicaSuitability replicaSuitability = new ReplicaSuitability(session);
+      if (replicaSuitability.contents().isEmpty() && replicaSuitability.isWritable()) {
+        ReplicaSuitability.TypeTrial trial = replicaSuitability.tryTypes(sourceCatalog);
+        trial.errors().stream().map(about).forEach(errors::add);
+        warnings.addAll(trial.warnings());
+      } else {
+        warnings.addAll(TextColumns.warnings(sourceCatalog, StandInTypes.on(session)));
+      }
+    }
+
+    private void locale(Copy copy, Session session) throws SQLException {
+      DatabaseLocale own = DatabaseLocale.of(session);
+      if (sourceLocale.isPresent() && !sourceLocale.get().equals(own)) {
+        warnings.add(
+            new Problem(
+                "site %s has another locale or encoding than the source".formatted(copy.site()),
+                "The source has %s, and the site %s. Readers' queries may sort and fold text differently."
+                    .formatted(sourceLocale.get().options(), own.options()),
+                "For the same answers as on the source: "
+                    + sourceLocale.get().createDatabase("replica")));
+      }
+    }
+
+    private void head(DatabaseUri uri, Session session) throws SQLException {
+      types(session, found -> found.about("the head at " + uri));
+      new ReplicaSuitability(session)
+          .headProblems()
+          .forEach(found -> errors.add(found.about("the head at " + uri)));
+    }
+
+    private void copy(Copy copy, Session session) throws SQLException {
+      Installation installation = new Installation(session);
+      setUp |= Setup.on(installation).isPresent();
+      for (Problem found : installation.fitness().copyProblems(config.apply().connections())) {
+        errors.add(Preflight.about(copy, found));
+      }
+      types(session, found -> Preflight.about(copy, found));
+      locale(copy, session);
+      if (!session.holds("SELECT current_setting('fsync')::bool")) {
+        warnings.add(
+            new Problem(
+                "fsync is off at " + copy.uri(),
+                "A power loss could take back what has been published.",
+                "Run: ALTER SYSTEM SET fsync = on; SELECT pg_reload_conf();"));
+      }
+    }
+
+    private void nodes() {
+      if (config.tls().isEmpty() && !config.members().stream().allMatch(Surveyor::isOnLoopback)) {
+        warnings.add(
+            new Problem(
+                "nodes beyond loopback will not start without TLS",
+                "",
+                "Add a [tls] section and run \"tidemark certs\", or start them with --insecure."));
+      }
+      config
+          .tls()
+          .map(folder -> new CertificateFolder(folder).trusted())
+          .filter(file -> !Files.isReadable(file))
+          .ifPresent(
+              file ->
+                  errors.add(
+                      new Problem(
+                          "cannot read " + file,
+                          "",
+                          "Run \"tidemark certs\" once, and hand out its files.")));
+    }
+
+    private static boolean isOnLoopback(NodeConfig member) {
+      InetSocketAddress address = member.linkAddress();
+      return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+    }
+  }
+}

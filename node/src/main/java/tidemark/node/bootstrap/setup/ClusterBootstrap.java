@@ -1,0 +1,278 @@
+package tidemark.node.bootstrap.setup;
+
+import java.security.SecureRandom;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.core.routing.Router;
+import tidemark.core.routing.RoutingPlan;
+import tidemark.core.routing.RoutingPlanner;
+import tidemark.core.routing.Shard;
+import tidemark.core.schema.Catalog;
+import tidemark.node.Json;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.load.CopyLoader;
+import tidemark.node.bootstrap.load.FinishedPieces;
+import tidemark.node.bootstrap.load.InitialCopy;
+import tidemark.node.io.cluster.CaptureWarnings;
+import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.LeadershipLostException;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.queue.QueueReset;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.source.Source;
+
+/** Gets from whatever state the cluster is found in to a stored {@link Setup}. */
+public final class ClusterBootstrap {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterBootstrap.class);
+
+  private final Config config;
+  private final Source source;
+  private final Database replica;
+  private final CaptureWarnings notes;
+
+  public ClusterBootstrap(Config config, Source source, CaptureWarnings notes) {
+    this.config = config;
+    this.source = source;
+    this.notes = notes;
+    replica = Database.replica(config.replica());
+  }
+
+  static RoutingPlanner planner(Config config) {
+    return new RoutingPlanner(
+        config.channels().orElse(Config.DEFAULT_CHANNELS), config.shards(), config.plan());
+  }
+
+  /**
+   * The copies that are filled from the source: one of each shard. The rest are built from them.
+   */
+  static List<Copy> firstCopies(Config config) {
+    Set<Shard> seen = new HashSet<>();
+    return config.copies().stream().filter(copy -> seen.add(copy.shard())).toList();
+  }
+
+  public Setup prepare(Scope parent, ZooKeeperSession zooKeeper, Leadership leadership)
+      throws Exception {
+    Optional<Setup> known = Setup.read(zooKeeper);
+    if (known.isPresent()) {
+      return known.get().checkFits(config);
+    }
+    try (Scope scope = parent.own(new Scope())) {
+      Optional<FullResyncRequest> resync = checkedResync(scope);
+      if (resync.isEmpty()) {
+        Preflight.Warnings warnings = Preflight.check(config, true);
+        if (!warnings.outages().isEmpty()) {
+          throw new ProblemException(warnings.outages());
+        }
+        warnings
+            .unfitTables()
+            .forEach(table -> LOG.warn("starting with a closed table: {}", table));
+      }
+      QueueReset.run(zooKeeper, leadership);
+      VerifiedSourceRecord.forget(leadership);
+      Installation installation = new Installation(replica.open(scope, "setup"));
+      Optional<Installation.Stored> whole =
+          installation.stored().filter(s -> s.setup().isPresent() && resync.isEmpty());
+      Setup setup =
+          whole.isPresent()
+              ? adopt(scope, installation, whole.get())
+              : copy(scope, installation, resync);
+      setup.store(leadership);
+      return setup;
+    }
+  }
+
+  /**
+   * Each shard that is being copied again knows of the request, in case the first loses its disk.
+   */
+  private Optional<FullResyncRequest> checkedResync(Scope parent) throws SQLException {
+    try (Scope scope = parent.own(new Scope())) {
+      for (Copy copy : firstCopies(config)) {
+        Session session;
+        try {
+          session = Database.replica(copy.uri()).open(scope, "setup");
+        } catch (SQLException e) {
+          return Optional.empty(); // The preflight check explains it.
+        }
+        if (FullResyncRequest.on(session).isPresent()) {
+          return Optional.of(new FullResync(config).checked(session, Optional.empty()));
+        } else if (new Installation(session).stored().isPresent()) {
+          break;
+        }
+      }
+      return Optional.empty();
+    }
+  }
+
+  private Setup copy(Scope scope, Installation installation, Optional<FullResyncRequest> resync)
+      throws Exception {
+    Optional<Setup> previous = resync.flatMap(FullResyncRequest::previous);
+    previous.ifPresent(new FullResync(config)::closeHeads);
+    Optional<Installation.Stored> earlier = earlierAttempt(scope, installation);
+    String id = earlier.map(Installation.Stored::id).orElseGet(ClusterBootstrap::newId);
+    int attempt =
+        1
+            + Math.max(
+                earlier.map(Installation.Stored::attempt).orElse(0),
+                previous.map(setup -> setup.slot().attempt()).orElse(0));
+    List<Target> targets = new ArrayList<>();
+    Map<Shard, CopyLoader> loaders = new LinkedHashMap<>();
+    for (Copy copy : firstCopies(config)) {
+      Installation target =
+          targets.isEmpty() ? installation : Installation.open(scope, copy.uri(), "setup");
+      Optional<Installation.Stored> found = target.stored();
+      if (targets.isEmpty()
+          && found.flatMap(Installation.Stored::setup).isPresent()
+          && (resync.isEmpty() || FullResyncRequest.on(target.session()).isEmpty())) {
+        throw new LeadershipLostException("capture"); // Another attempt has finished meanwhile.
+      }
+      if (resync.isPresent()) {
+        resync.get().save(target.session()); // The copy is about to forget its set-up and its LSN.
+      }
+      Installation.Stored begun = target.beginCopy(id, copy, found, attempt);
+      if (resync.isPresent()) {
+        FullResyncRequest.make(target.session());
+        resync.get().save(target.session());
+      }
+      // The first is attached last: once it is whole, all are.
+      targets.add(0, new Target(copy.shard(), target, begun));
+      loaders.put(copy.shard(), new CopyLoader(scope, copy, begun.attempt()));
+    }
+    forgetLostPast(scope, loaders.values());
+    notes.obstacle("creating the slot, which waits for the source's open transactions to end");
+    LOG.info("creating a replication slot on {}", config.source());
+    Source.Snapshot snapshot =
+        source.snapshot(scope, id, targets.get(targets.size() - 1).stored().attempt());
+    resync.ifPresent(request -> FullResync.checkNotBehind(snapshot.lsn(), request.floor()));
+    // The heads' tables are partitioned by the plan, and stay.
+    RoutingPlan plan =
+        previous
+            .map(Setup::plan)
+            .map(old -> new RoutingPlan(snapshot.lsn(), old.channels(), old.shards(), old.slices()))
+            .orElseGet(() -> planner(config).plan(snapshot.catalog().tables(), snapshot.lsn()));
+    Catalog catalog =
+        new InitialCopy(snapshot, new Router(snapshot.catalog(), plan), loaders, notes::copying)
+            .run(
+                scope,
+                resync.isPresent() ? snapshot.lsn() : Lsn.ZERO,
+                InitialCopy.connections(config));
+    Setup setup = Setup.first(id, snapshot.slot(), catalog, plan, config);
+    for (Target target : targets) {
+      target.attach(setup);
+    }
+    for (Target target : resync.isPresent() ? targets : List.<Target>of()) {
+      FullResyncRequest.fulfil(target.installation().session());
+    }
+    return setup;
+  }
+
+  private static String newId() {
+    byte[] random = new byte[6];
+    new SecureRandom().nextBytes(random);
+    return HexFormat.of().formatHex(random);
+  }
+
+  /**
+   * The first shard knows it, unless that has lost its disk. Another's word counts only if its copy
+   * is unfinished, so that a whole one is never taken for ours and emptied.
+   */
+  private Optional<Installation.Stored> earlierAttempt(Scope scope, Installation first)
+      throws SQLException {
+    Optional<Installation.Stored> found = first.stored();
+    List<Copy> copies = firstCopies(config);
+    for (int shard = 1; found.isEmpty() && shard < copies.size(); shard++) {
+      found =
+          Installation.open(scope, copies.get(shard).uri(), "setup")
+              .stored()
+              .filter(stored -> stored.setup().isEmpty());
+    }
+    return found;
+  }
+
+  /** A restored source gives out the ids and places of the rows that it has lost a second time. */
+  private void forgetLostPast(Scope scope, Collection<CopyLoader> loaders) throws SQLException {
+    for (CopyLoader loader : loaders) {
+      Optional<FinishedPieces.Done> newest = loader.pieces().newest();
+      if (newest.isPresent() && !source.remembers(scope, newest.get().slot(), newest.get().lsn())) {
+        LOG.warn(
+            "the source has no trace of the copy that was begun at {}; starting over",
+            newest.get().lsn());
+        loader.pieces().forgetAllBut(Set.of());
+      }
+    }
+  }
+
+  /** The replica is whole but the queues are gone. The source still has what they held. */
+  private Setup adopt(Scope scope, Installation installation, Installation.Stored stored)
+      throws Exception {
+    if (installation.isBeingFed()) {
+      throw ReplicaAdvisoryLock.refusal(config.replica());
+    }
+    Setup earlier = Setup.in(stored).orElseThrow();
+    Lsn released = source.released(scope, earlier.slot());
+    List<Target> targets = new ArrayList<>();
+    Lsn consistent = Lsn.MAX;
+    for (Copy copy : firstCopies(config)) {
+      Installation each = Installation.open(scope, copy.uri(), "setup");
+      Installation.Stored whole =
+          each.stored()
+              .filter(found -> found.id().equals(stored.id()) && found.setup().isPresent())
+              .orElseThrow(
+                  () ->
+                      new ProblemException(
+                          "the queues are gone, and so is copy " + copy.name(),
+                          "",
+                          "List a copy that is whole as the first of its shard."));
+      targets.add(new Target(copy.shard(), each, whole));
+      consistent = consistent.min(each.applied());
+    }
+    checkNothingLost(consistent, released);
+    LOG.info("found a replica at {} but no queues; rebuilding them from the source", consistent);
+    // The slot can trail the oldest catalog that is left, whose commit is as good a place to begin.
+    CatalogVersions.Entry revision = new CatalogVersions(installation.session()).at(released);
+    Setup setup = earlier.withNewQueues(released.max(revision.since()), revision.source());
+    for (Target target : targets) {
+      target.attach(setup);
+    }
+    return setup;
+  }
+
+  private static void checkNothingLost(Lsn consistent, Lsn released) {
+    if (!consistent.covers(released)) {
+      throw new ProblemException(
+          "the queues are gone, and held changes that the replica has not",
+          "The replica is at %s, but the source has released its log up to %s."
+              .formatted(consistent, released),
+          "Bring the queue and coordination nodes' folders back, or run \"tidemark resync --all\" to"
+              + " copy the tables again.");
+    }
+  }
+
+  /** A copy that is being prepared, and the attempt that may do so. */
+  private record Target(Shard shard, Installation installation, Installation.Stored stored) {
+    void attach(Setup setup) throws SQLException {
+      installation.attach(
+          stored,
+          Json.write(setup),
+          setup.queues(),
+          shard.channels(setup.channels()),
+          setup.start());
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package tidemark.node.bootstrap.setup;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.ReceivedWalExtent;
+import tidemark.node.io.source.Source;
+
+/**
+ * {@code tidemark resync --all}: a first copy over again, into the databases that are there, with a
+ * new slot and new queues. It is the way on when the WAL can no longer be followed.
+ *
+ * <p>The command leaves a {@link FullResyncRequest} on the first copy. Capture's leader sees that,
+ * and removes the {@link Setup} from ZooKeeper. Every role then starts again and waits for a new
+ * one, which {@link ClusterBootstrap} makes as it made the first. Each step can be repeated.
+ */
+public final class FullResync {
+  private static final Logger LOG = LoggerFactory.getLogger(FullResync.class);
+  private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Config config;
+  private final Source source;
+
+  public FullResync(Config config) {
+    this.config = config;
+    source = Source.of(config);
+  }
+
+  /** Changes nothing, and fails if the tables could not be copied now. */
+  public void check(Session first) throws SQLException {
+    checked(first, Optional.empty());
+  }
+
+  /** Gives up the present set-up, if that has been asked for and a new one can be made. */
+  public void discardSetup(Session first, ZooKeeperSession zooKeeper, Leadership leadership)
+      throws Exception {
+    // In this order: a request is fulfilled before its set-up is stored, so this is not that one.
+    Optional<Setup> present = Setup.read(zooKeeper);
+    if (present.isPresent() && FullResyncRequest.on(first).isPresent()) {
+      checked(first, present).save(first);
+      LOG.info(
+          "giving up slot {} and the queues, to copy all tables again",
+          present.get().slot().name());
+      Setup.discard(leadership);
+      new SchemaHistory(zooKeeper, present.get()).erase();
+    }
+  }
+
+  /**
+   * The request, with all that the copies know. Nothing is given up before this has passed: if the
+   * source is gone, an old state is better than none.
+   */
+  FullResyncRequest checked(Session first, Optional<Setup> present) throws SQLException {
+    Optional<Problem> promoted = PromotedCheck.problem(first, config.replica());
+    if (promoted.isPresent()) {
+      throw new ProblemException(List.of(promoted.get()));
+    }
+    FullResyncRequest request = survey(present);
+    try (Scope scope = new Scope()) {
+      if (request.previous().isPresent()) {
+        source.recopying(scope, request.previous().get().slot()); // Refuses another database.
+      }
+      List<Problem> problems = new ArrayList<>(source.inspect(scope, true).problems());
+      request.previous().ifPresent(setup -> problems.addAll(setup.conflictsWith(config)));
+      if (!problems.isEmpty()) {
+        throw new ProblemException(problems);
+      }
+      checkNotBehind(source.gauge(scope, "").read().flushed(), request.floor());
+      return request;
+    } catch (ConfigException e) {
+      // Not a reason for a node to exit: the replica has its readers.
+      throw new ProblemException(e.problems());
+    } catch (IOException | SQLException e) {
+      throw new ProblemException(List.of(source.cannotUse(e)));
+    }
+  }
+
+  /**
+   * A shard that is being filled refuses its head's connections. Readers are to get 40001 and not
+   * that, so the heads of the first copies are closed beforehand.
+   */
+  void closeHeads(Setup previous) {
+    String script =
+        Sql.template(
+            FullResync.class, "close-head.sql", Map.of("queues", Long.toString(previous.queues())));
+    for (DatabaseUri head : config.sites().get(0).heads()) {
+      try (Scope scope = new Scope()) {
+        Session session =
+            new Database("head", head).open(scope, "setup").withNetworkTimeout(HEAD_TIMEOUT);
+        session.execute(script);
+        Installation.awaitPresentReaders(session);
+      } catch (SQLException e) {
+        // No answer can be wrong: a shard that has been filled anew refuses this head's LSN.
+        LOG.info("could not close the head at {}: {}", head, Database.firstLine(e));
+      }
+    }
+  }
+
+  private FullResyncRequest survey(Optional<Setup> present) {
+    Lsn floor = Lsn.ZERO;
+    Optional<Setup> previous = present;
+    for (Copy copy : config.copies()) {
+      Database database = Database.replica(copy.uri());
+      try (Scope scope = new Scope()) {
+        Session session = database.open(scope, "check");
+        Optional<Installation.Stored> stored = new Installation(session).stored();
+        Optional<FullResyncRequest> request = FullResyncRequest.on(session);
+        previous =
+            previous
+                .or(() -> request.flatMap(FullResyncRequest::previous))
+                .or(() -> stored.flatMap(Setup::in));
+        floor = floor.max(request.map(FullResyncRequest::floor).orElse(Lsn.ZERO));
+        if (stored.isPresent()) {
+          floor =
+              floor.max(
+                  ReceivedWalExtent.read(session, stored.get().id())
+                      .map(ReceivedWalExtent::furthest)
+                      .orElse(Lsn.ZERO));
+        }
+      } catch (SQLException e) {
+        if (ClusterBootstrap.firstCopies(config).contains(copy)) {
+          throw new ProblemException(List.of(database.cannotUse(e)));
+        }
+        // Any other is built from the first of its shard when it returns.
+      }
+    }
+    return new FullResyncRequest(floor, previous);
+  }
+
+  /** A source that was restored from a backup can stand below what readers have seen. */
+  static void checkNotBehind(Lsn source, Lsn floor) {
+    if (!source.covers(floor)) {
+      throw new ProblemException(
+          "the source's WAL ends below the replica's position",
+          "The source is at %s and the replica has reached %s, so a new copy would move the consistent LSN backward."
+              .formatted(source, floor),
+          "Repeat this on the source until its result is above the replica's position, and try again:"
+              + " SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal();");
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package tidemark.node.bootstrap.setup;
+
+import java.sql.SQLException;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.node.Json;
+import tidemark.node.base.postgres.Session;
+
+/**
+ * The record of {@code tidemark resync --all} on a copy. It is kept there, and not in ZooKeeper, so
+ * that it can be made while the nodes are stopped, and outlasts the loss of their folders.
+ *
+ * @param floor the new copy must not lie below this LSN, which readers may have seen
+ * @param previous the set-up that is being replaced, once that is known
+ */
+public record FullResyncRequest(Lsn floor, Optional<Setup> previous) {
+  private static final String TABLE = "tidemark_data.full_resync";
+
+  /** Empty unless one has been made and is not yet fulfilled. */
+  public static Optional<FullResyncRequest> on(Session copy) throws SQLException {
+    return !copy.has(TABLE)
+        ? Optional.empty()
+        : copy.first(
+            "SELECT floor, previous FROM " + TABLE + " WHERE requested",
+            row ->
+                new FullResyncRequest(
+                    new Lsn(row.getLong(1)),
+                    Optional.ofNullable(row.getString(2))
+                        .map(json -> Json.read(json, Setup.class))));
+  }
+
+  /** Making it twice is the same as making it once. */
+  public static void make(Session copy) throws SQLException {
+    copy.execute("UPDATE " + TABLE + " SET requested = true");
+  }
+
+  /** Adds what this one knows to the copy's request, if that has one. */
+  void save(Session copy) throws SQLException {
+    if (!copy.has(TABLE)) {
+      return;
+    }
+    copy.call("UPDATE " + TABLE + " SET floor = greatest(floor, ?) WHERE requested", floor.bits());
+    if (previous.isPresent()) {
+      copy.call(
+          "UPDATE " + TABLE + " SET previous = ?, previous_queues = ? WHERE requested",
+          Json.write(previous.get()),
+          previous.get().queues());
+    }
+  }
+
+  static void fulfil(Session copy) throws SQLException {
+    copy.execute("UPDATE " + TABLE + " SET requested = false, previous = NULL");
+  }
+}

@@ -1,0 +1,189 @@
+package tidemark.node.bootstrap.setup;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.SiteLocaleCheck;
+import tidemark.node.io.source.Source;
+
+/** Checks both databases, changes nothing, and reports every problem at once. */
+public final class Preflight {
+  /**
+   * What does not stop a start.
+   *
+   * @param outages of servers, to be waited out
+   * @param unfitTables are closed from the start, while the others are replicated
+   */
+  public record Warnings(List<Problem> outages, List<Problem> unfitTables) {}
+
+  private final Config config;
+  private final Source source;
+  private final Database replica;
+  private final List<Problem> problems = new ArrayList<>();
+  private final List<Problem> outages = new ArrayList<>();
+  private final List<Problem> unfitTables = new ArrayList<>();
+  private Optional<String> sourceEncoding = Optional.empty();
+
+  private Preflight(Config config) {
+    this.config = config;
+    source = Source.of(config);
+    replica = new Database(label(config.copies().get(0)), config.replica());
+  }
+
+  /**
+   * Throws a {@link ConfigException} if anything stands in the way of a start. It then lists the
+   * unfit tables too.
+   *
+   * @param patient a server that is away is not wrong, but is returned as an outage to wait out
+   */
+  public static Warnings check(Config config, boolean patient) {
+    Preflight preflight = new Preflight(config);
+    try (Scope scope = new Scope()) {
+      preflight.checkAll(scope);
+    }
+    if (!preflight.problems.isEmpty() || (!patient && !preflight.outages.isEmpty())) {
+      preflight.outages.addAll(preflight.problems);
+      preflight.outages.addAll(preflight.unfitTables);
+      throw new ConfigException(preflight.outages);
+    }
+    return new Warnings(preflight.outages, preflight.unfitTables);
+  }
+
+  /**
+   * A replica may get a new address, but not be exchanged for an empty one: {@code destroy} would
+   * then no longer find the old one's slot, which would keep the source's log for ever.
+   */
+  public static void checkMove(DatabaseUri earlier, DatabaseUri now) {
+    if (earlier.isSameDatabase(now)) {
+      return;
+    }
+    Database replica = Database.replica(now);
+    try (Scope scope = new Scope()) {
+      if (new Installation(replica.open(scope, "check")).stored().isEmpty()) {
+        throw new ConfigException(
+            "the data directory belongs to another replica",
+            "It was feeding " + earlier + ".",
+            "Check the replica's URI. To start over, run \"tidemark destroy\" first.");
+      }
+    } catch (SQLException e) {
+      throw new ConfigException(List.of(replica.cannotUse(e)));
+    }
+  }
+
+  private void checkAll(Scope scope) {
+    if (config.source() instanceof DatabaseUri uri && uri.isSameDatabase(config.replica())) {
+      problems.add(
+          new Problem(
+              "the source and the replica are the same database",
+              "",
+              "Give --replica a new database; it may be in the same server."));
+      return;
+    }
+    try {
+      Session session = replica.open(scope, "check");
+      Optional<Problem> promoted = PromotedCheck.problem(session, replica.uri());
+      if (promoted.isPresent()) {
+        problems.add(promoted.get());
+        return;
+      }
+      Installation installation = new Installation(session);
+      Optional<Installation.Stored> stored = installation.stored();
+      Optional<Setup> setup = stored.flatMap(Setup::in);
+      setup.ifPresent(found -> problems.addAll(found.conflictsWith(config)));
+      if (FullResyncRequest.on(session).isPresent()) {
+        return; // FullResync checks the source, and waits where this would end the process.
+      } else if (setup.isPresent()) {
+        checkSlot(scope, setup.get());
+        return;
+      }
+      // A table that the replica cannot create does not stop a start: only "check" refuses that.
+      checkSource(scope, stored.isPresent());
+      List<Problem> onReplica = problemsOf(installation);
+      onReplica.forEach(found -> problems.add(about(config.copies().get(0), found)));
+      ClusterBootstrap.firstCopies(config).stream()
+          .skip(1)
+          .forEach(copy -> checkShard(scope, copy));
+      config.sites().forEach(site -> problems.addAll(new SiteLocaleCheck(site).problems()));
+    } catch (SQLException e) {
+      checkSource(scope, true);
+      failed(e, replica.cannotUse(e));
+    }
+  }
+
+  private List<Problem> problemsOf(Installation installation) throws SQLException {
+    List<Problem> found =
+        new ArrayList<>(installation.fitness().copyProblems(config.apply().connections()));
+    if (sourceEncoding.isPresent()) {
+      found.addAll(installation.fitness().encodingProblems(sourceEncoding.get()));
+    }
+    return found;
+  }
+
+  /** What messages call a copy. */
+  static String label(Copy copy) {
+    return copy.name().equals(Site.DEFAULT) ? "replica" : "copy " + copy.name();
+  }
+
+  static Problem about(Copy copy, Problem found) {
+    return copy.name().equals(Site.DEFAULT) ? found : found.about(label(copy));
+  }
+
+  private void checkShard(Scope scope, Copy copy) {
+    Database database = new Database(label(copy), copy.uri());
+    try {
+      for (Problem found : problemsOf(new Installation(database.open(scope, "check")))) {
+        problems.add(about(copy, found));
+      }
+    } catch (SQLException e) {
+      failed(e, database.cannotUse(e));
+    }
+  }
+
+  /**
+   * {@code mayHaveSlot}: we may have been here before, and be using the last free slot ourselves.
+   */
+  private void checkSource(Scope scope, boolean mayHaveSlot) {
+    try {
+      Source.Inspection found = source.inspect(scope, mayHaveSlot);
+      sourceEncoding = Optional.of(found.encoding());
+      problems.addAll(found.problems());
+      problems.addAll(found.unknownTables());
+      unfitTables.addAll(found.unfitTables());
+      problems.addAll(ClusterBootstrap.planner(config).problems(found.catalog().tables()));
+    } catch (IOException | SQLException e) {
+      failed(e, source.cannotUse(e));
+    }
+  }
+
+  private void checkSlot(Scope scope, Setup setup) {
+    try {
+      source.released(scope, setup.slot());
+    } catch (ConfigException e) {
+      problems.addAll(e.problems());
+    } catch (ProblemException e) {
+      // The slot is lost. What the queues hold can still be applied, and the replica served.
+      outages.addAll(e.problems());
+    } catch (IOException | SQLException e) {
+      failed(e, source.cannotUse(e));
+    }
+  }
+
+  private void failed(Exception failure, Problem explained) {
+    boolean away = !(failure instanceof SQLException sql) || Database.isAway(sql);
+    (away ? outages : problems).add(explained);
+  }
+}

@@ -1,0 +1,44 @@
+package tidemark.node.bootstrap.setup;
+
+import java.sql.SQLException;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.task.Scope;
+
+/**
+ * An advisory lock on the replica, by which a second {@code run} learns of the first. Safety does
+ * not rest on it: without it the two would fence each other, and neither finish its copy.
+ */
+public final class ReplicaAdvisoryLock {
+  /** "tidemark" in ASCII. */
+  private static final long LOCK = 0x746964656d61726bL;
+
+  private ReplicaAdvisoryLock() {}
+
+  /**
+   * Holds the lock until the scope ends.
+   *
+   * @param resuming the holder may be our own last run, whose end the server has not noticed yet
+   */
+  public static void take(Scope scope, DatabaseUri replica, boolean resuming) {
+    try {
+      boolean taken =
+          Database.replica(replica)
+              .open(scope, "run")
+              .holds("SELECT pg_try_advisory_lock(?)", LOCK);
+      if (!taken && !resuming) {
+        throw refusal(replica);
+      }
+    } catch (SQLException e) {
+      // A replica that is away is reported, and waited for, by those who need it.
+    }
+  }
+
+  static ConfigException refusal(DatabaseUri replica) {
+    return new ConfigException(
+        "another Tidemark is feeding the replica",
+        "It is connected to " + replica + ", with queues of its own.",
+        "Stop that one first, or use its data directory.");
+  }
+}

@@ -1,0 +1,151 @@
+package tidemark.node.bootstrap.setup;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.node.SourceMessageCodec;
+import tidemark.node.io.cluster.ZooKeeperSession;
+
+/**
+ * The catalogs since the queues began, kept in ZooKeeper by their commit LSN, for whoever starts in
+ * the middle of the log. Each is written before any frame of its commit. They follow from the log
+ * alone, so a deposed capture can write nothing that its successor would not.
+ *
+ * <p>Among thousands of tables, writing a whole catalog would be most of what a schema change costs
+ * capture. So most entries hold only their commit's revisions, and name the entry before.
+ */
+public final class SchemaHistory {
+  /** A new attempt can resume a little below the gate that its predecessor knew. */
+  private static final int KEPT = 16;
+
+  /** A catalog is written whole after so many commits, or so much text of revisions. */
+  private static final int LONGEST_CHAIN = 64;
+
+  private static final int MOST_CHAIN_CHARACTERS = 1 << 20;
+
+  /** Ends a delta's name. A deposed capture can thus never put one in place of a whole catalog. */
+  private static final String DELTA = "+";
+
+  /** The revisions of one commit, and the commit whose catalog they apply to. */
+  record Delta(long previous, List<String> revisions) {}
+
+  /** The entries that this instance has added since its last whole one. */
+  private record Chain(long last, int length, long characters) {}
+
+  private final ZooKeeperSession zooKeeper;
+  private final Setup setup;
+  private final String folder;
+  private Optional<Chain> chain = Optional.empty();
+
+  public SchemaHistory(ZooKeeperSession zooKeeper, Setup setup) {
+    this.zooKeeper = zooKeeper;
+    this.setup = setup;
+    folder = "/catalogs/" + Long.toHexString(setup.queues());
+  }
+
+  public Setup setup() {
+    return setup;
+  }
+
+  /**
+   * The catalog at an LSN that capture has read, and that the source has not been told to release.
+   */
+  public Catalog at(Lsn lsn) throws Exception {
+    NavigableMap<Long, Boolean> whole = entries();
+    Long since = whole.floorKey(lsn.bits());
+    if (since == null) {
+      return setup.catalog();
+    }
+    Deque<Delta> deltas = new ArrayDeque<>();
+    while (!whole.getOrDefault(since, false)) {
+      deltas.push(zooKeeper.read(folder + "/" + since + DELTA, Delta.class).orElseThrow());
+      since = deltas.element().previous();
+    }
+    Catalog catalog = zooKeeper.read(folder + "/" + since, Catalog.class).orElseThrow();
+    for (Delta delta : deltas) {
+      for (String revision : delta.revisions()) {
+        catalog =
+            ((SchemaChange) SourceMessageCodec.CODEC.read(revision)).applyTo(catalog).catalog();
+      }
+    }
+    return catalog;
+  }
+
+  /**
+   * From time to time it also forgets the entries that were replaced at or below {@code passed}.
+   *
+   * @param revisions what leads to the catalog from the one that this instance was last given
+   */
+  public synchronized void add(
+      Lsn commit, Catalog catalog, List<SchemaChange> revisions, Lsn passed) throws Exception {
+    Optional<Chain> before =
+        chain.filter(it -> it.length() < LONGEST_CHAIN && it.last() < commit.bits());
+    chain = Optional.empty(); // Until this entry is known to be there.
+    if (before.isPresent()) {
+      List<String> texts = new ArrayList<>();
+      long characters = before.get().characters();
+      for (int i = 0; i < revisions.size() && characters <= MOST_CHAIN_CHARACTERS; i++) {
+        texts.add(SourceMessageCodec.CODEC.write(revisions.get(i)));
+        characters += texts.get(i).length();
+      }
+      if (characters <= MOST_CHAIN_CHARACTERS) {
+        zooKeeper.write(
+            folder + "/" + commit.bits() + DELTA, new Delta(before.get().last(), texts));
+        chain = Optional.of(new Chain(commit.bits(), before.get().length() + 1, characters));
+        return;
+      }
+    }
+    zooKeeper.write(folder + "/" + commit.bits(), catalog);
+    chain = Optional.of(new Chain(commit.bits(), 0, 0));
+    forget(passed);
+  }
+
+  /** The last few stay, with those before them back to a whole catalog. */
+  private void forget(Lsn passed) throws Exception {
+    long oldestKept =
+        entries().headMap(passed.bits(), true).descendingMap().entrySet().stream()
+            .skip(KEPT - 1)
+            .filter(Map.Entry::getValue)
+            .mapToLong(Map.Entry::getKey)
+            .findFirst()
+            .orElse(0);
+    for (String name : zooKeeper.children(folder)) {
+      if (commitOf(name) < oldestKept) {
+        zooKeeper.delete(folder + "/" + name);
+      }
+    }
+  }
+
+  /** Fails if {@code resync --all} has given these queues up. */
+  public void confirmCurrent() throws Exception {
+    setup.confirmCurrent(zooKeeper);
+  }
+
+  void erase() throws Exception {
+    for (String entry : zooKeeper.children(folder)) {
+      zooKeeper.delete(folder + "/" + entry);
+    }
+    zooKeeper.delete(folder);
+  }
+
+  /** For each commit that has an entry, whether its catalog is there whole. */
+  private NavigableMap<Long, Boolean> entries() throws Exception {
+    NavigableMap<Long, Boolean> whole = new TreeMap<>();
+    for (String name : zooKeeper.children(folder)) {
+      whole.merge(commitOf(name), !name.endsWith(DELTA), Boolean::logicalOr);
+    }
+    return whole;
+  }
+
+  private static long commitOf(String name) {
+    return Long.parseLong(name.replace(DELTA, ""));
+  }
+}

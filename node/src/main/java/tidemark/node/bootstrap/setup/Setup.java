@@ -1,0 +1,179 @@
+package tidemark.node.bootstrap.setup;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.zookeeper.KeeperException;
+import tidemark.core.Problem;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.VersionedFormat;
+import tidemark.core.routing.CapturePartition;
+import tidemark.core.routing.RoutingPlan;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.Json;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.source.Source;
+
+/**
+ * What every node must agree on. ZooKeeper holds it, and so does the replica, so that queues that
+ * were lost can be rebuilt from the source.
+ *
+ * @param id what every copy knows this replicator by
+ * @param catalog as it was at {@code start}. Later ones are in the {@link SchemaHistory}, and on
+ *     each copy.
+ * @param plans each applies from its LSN on; so far there is only ever one
+ * @param queues tells these queues from any earlier ones, whose frames were cut differently
+ * @param start the LSN from which these queues follow the log
+ */
+public record Setup(
+    int format,
+    String id,
+    Source.Slot slot,
+    Catalog catalog,
+    int shards,
+    int captures,
+    List<RoutingPlan> plans,
+    long queues,
+    Lsn start) {
+  private static final String PATH = "/setup";
+  private static final long WATCH_MILLIS = 500;
+
+  public Setup {
+    captures = Math.max(1, captures); // Not stored before there could be several.
+    ConfigException.requireReadable(VersionedFormat.STATE, "the replicator's state", format);
+  }
+
+  public static Setup await(ZooKeeperSession zooKeeper) throws Exception {
+    return zooKeeper.await(PATH, Setup.class);
+  }
+
+  /** After a first copy. The queues begin where the plan does, at the snapshot that was copied. */
+  static Setup first(
+      String id, Source.Slot slot, Catalog catalog, RoutingPlan plan, Config config) {
+    return new Setup(
+        VersionedFormat.STATE.written(),
+        id,
+        slot,
+        catalog,
+        config.shards(),
+        config.captures(),
+        List.of(plan),
+        new SecureRandom().nextLong(),
+        plan.since());
+  }
+
+  /** Empty until the first copy is whole. */
+  static Optional<Setup> read(ZooKeeperSession zooKeeper) throws Exception {
+    return zooKeeper.read(PATH, Setup.class);
+  }
+
+  void store(Leadership capture) throws Exception {
+    capture.create(PATH, this);
+  }
+
+  static void discard(Leadership capture) throws Exception {
+    capture.delete(PATH);
+  }
+
+  /**
+   * Fails the scope once {@code resync --all} has discarded this set-up, so that it starts again.
+   */
+  public Setup inForceFor(Scope scope, ZooKeeperSession zooKeeper) {
+    scope.spawn(
+        "watching the set-up",
+        () -> {
+          for (long confirmed = -1; ; Thread.sleep(WATCH_MILLIS)) {
+            try {
+              long creation = zooKeeper.creation(PATH);
+              if (creation != confirmed) {
+                confirmCurrent(zooKeeper);
+                confirmed = creation;
+              }
+            } catch (KeeperException e) {
+              // No role stops because ZooKeeper is away.
+            }
+          }
+        });
+    return this;
+  }
+
+  void confirmCurrent(ZooKeeperSession zooKeeper) throws Exception {
+    if (read(zooKeeper).filter(stored -> stored.queues == queues).isEmpty()) {
+      throw new IOException("\"tidemark resync --all\" is replacing the slot and the queues");
+    }
+  }
+
+  /** The one that a copy holds, from when its first copy is whole. */
+  public static Optional<Setup> on(Installation copy) throws SQLException {
+    return copy.stored().flatMap(Setup::in);
+  }
+
+  static Optional<Setup> in(Installation.Stored stored) {
+    return stored.setup().map(json -> Json.read(json, Setup.class));
+  }
+
+  /** Fails if the configuration has been changed in what the queues depend on. */
+  public Setup checkFits(Config config) {
+    List<Problem> conflicts = conflictsWith(config);
+    if (!conflicts.isEmpty()) {
+      throw new ConfigException(conflicts);
+    }
+    return this;
+  }
+
+  public RoutingPlan plan() {
+    return plans.get(plans.size() - 1);
+  }
+
+  public int channels() {
+    return plan().channels();
+  }
+
+  public CapturePartition share(int number) {
+    return new CapturePartition(number, captures, channels());
+  }
+
+  Setup withNewQueues(Lsn from, Catalog there) {
+    return new Setup(
+        format, id, slot, there, shards, captures, plans, new SecureRandom().nextLong(), from);
+  }
+
+  /** The plan decides what each queue holds, so the configuration cannot change it afterwards. */
+  List<Problem> conflictsWith(Config config) {
+    List<Problem> problems = new ArrayList<>();
+    if (config.channels().orElse(channels()) != channels()) {
+      problems.add(conflict("the number of channels", "The replica was set up with " + channels()));
+    }
+    if (config.shards() != shards && config.shards() != 1) {
+      problems.add(conflict("the number of shards", "The replica was set up with " + shards));
+    }
+    if (config.captures() != captures) {
+      problems.add(conflict("the number of captures", "The replica was set up with " + captures));
+    }
+    for (Table table : catalog.tables()) {
+      List<Integer> stored = plan().slicesOf(table);
+      if (!config.plan().getOrDefault(table.qualifiedName(), stored).equals(stored)) {
+        problems.add(
+            conflict(
+                "the plan for " + table.qualifiedName(), "It was set up on channels " + stored));
+      }
+    }
+    return problems;
+  }
+
+  private static Problem conflict(String what, String asItWas) {
+    return new Problem(
+        what + " cannot change",
+        asItWas + ".",
+        "Change it back, or run a second Tidemark into an empty replica and move the readers to that.");
+  }
+}

@@ -1,0 +1,60 @@
+package tidemark.node.bootstrap.setup;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.core.schema.UserType;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.ddl.ReversibleScript;
+import tidemark.node.io.replica.head.HeadLayout;
+import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.view.ReaderViews;
+import tidemark.node.io.replica.view.ShardView;
+
+/**
+ * The statements by which a first start shapes an empty database, as one script for an operator to
+ * read. The rows, and Tidemark's record of its own progress, are left out.
+ */
+final class SetupScript {
+  private SetupScript() {}
+
+  static String ofCopy(Catalog catalog, boolean behindHead) {
+    List<String> script = new ArrayList<>(List.of(Installation.script()));
+    catalog.types().stream().map(UserType::statement).forEach(script::add);
+    for (Table table : catalog.tables()) {
+      TableLayout layout = new TableLayout(table);
+      script.add(
+          layout.create() + (behindHead ? new ShardView(table).create(catalog, Lsn.ZERO) : ""));
+    }
+    if (!behindHead) {
+      script.addAll(new ReaderViews(from(catalog)).create(Lsn.ZERO, ""));
+    }
+    script.add(Installation.OPEN_DOOR);
+    for (Table table : catalog.tables()) {
+      TableLayout layout = new TableLayout(table);
+      script.add(layout.indexes().key());
+      table.indexes().forEach(definition -> script.add(layout.indexes().onBoth(definition)));
+    }
+    return join(script);
+  }
+
+  static String ofHead(HeadLayout head, Catalog catalog) {
+    ReversibleScript tables = head.steps(from(catalog), new ReaderViews(from(catalog)), Lsn.ZERO);
+    return join(List.of(head.install(), tables.forward()));
+  }
+
+  private static CatalogDiff from(Catalog catalog) {
+    return new CatalogDiff(Catalog.EMPTY, catalog, Set.of());
+  }
+
+  private static String join(List<String> statements) {
+    return statements.stream()
+        .map(each -> each.strip().replaceFirst(";$", "") + ";\n")
+        .collect(Collectors.joining("\n"));
+  }
+}

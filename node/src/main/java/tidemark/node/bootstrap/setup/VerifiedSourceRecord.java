@@ -1,0 +1,37 @@
+package tidemark.node.bootstrap.setup;
+
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.WalFingerprint;
+
+/**
+ * Capture's word, kept in ZooKeeper, that this incarnation of the source has the log that the
+ * queues hold. Rows may be taken from no other.
+ *
+ * @param landmark a recent commit, which the next connection has to show
+ * @param copied how far the copies had come when they were last asked
+ * @param amidLargeTransaction a hint for the next capture, on how best to read
+ */
+public record VerifiedSourceRecord(
+    Source.Incarnation incarnation,
+    WalFingerprint.Landmark landmark,
+    Lsn copied,
+    boolean amidLargeTransaction) {
+  private static final String PATH = "/admission";
+
+  public static Optional<VerifiedSourceRecord> read(ZooKeeperSession zooKeeper) throws Exception {
+    return zooKeeper.read(PATH, VerifiedSourceRecord.class);
+  }
+
+  /** New queues hold no WAL yet. */
+  static void forget(Leadership capture) throws Exception {
+    capture.delete(PATH);
+  }
+
+  public void write(Leadership capture) throws Exception {
+    capture.write(PATH, this);
+  }
+}

@@ -1,0 +1,60 @@
+package tidemark.node.command.cli;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tidemark.node.Json;
+import tidemark.node.bootstrap.setup.CheckFindings;
+
+@Command(
+    name = "check",
+    description = {
+      "Check the settings and every database, and list each problem with its fix.",
+      "It changes nothing, and may be run at any time."
+    },
+    footer = {
+      "%nExamples:",
+      "  tidemark check --source 'host=db1 dbname=ledger' --replica service=replica",
+      "  tidemark check --config cluster.toml",
+      "%nThe exit code is 2 if there is an error, and 0 if there are only warnings."
+    })
+final class CheckCommand implements Callable<Integer> {
+  @Mixin private DatabaseOptions databases;
+  @Mixin private LocationOptions location;
+
+  @Option(names = "--json", description = "Print JSON.")
+  private boolean json;
+
+  @Override
+  public Integer call() {
+    CheckFindings findings = CheckFindings.of(databases.readOrRecall(location));
+    System.out.print(json ? Json.write(findings) + "\n" : text(findings));
+    return findings.ok() ? 0 : 2;
+  }
+
+  private static String text(CheckFindings findings) {
+    StringBuilder text = new StringBuilder();
+    int width = findings.servers().stream().mapToInt(each -> each.role().length()).max().orElse(1);
+    for (CheckFindings.Server server : findings.servers()) {
+      String found =
+          server.version() == null
+              ? "no connection"
+              : "PostgreSQL " + server.version() + (server.tls() ? ", TLS" : "");
+      text.append(("%-" + width + "s  %s  (%s)%n").formatted(server.role(), server.uri(), found));
+    }
+    findings.warnings().forEach(warning -> text.append("\nWARNING: " + warning + "\n"));
+    findings.errors().forEach(error -> text.append("\nERROR: " + error + "\n"));
+    return text + "\n" + verdict(findings) + "\n";
+  }
+
+  private static String verdict(CheckFindings findings) {
+    if (!findings.ok()) {
+      int count = findings.errors().size();
+      return count == 1 ? "1 problem has to be mended." : count + " problems have to be mended.";
+    }
+    return findings.setUp()
+        ? "All is in order. The replica is set up, and Tidemark can go on from where it is."
+        : "Ready. \"tidemark plan\" shows what the first start would do.";
+  }
+}

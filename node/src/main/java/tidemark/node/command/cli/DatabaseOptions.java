@@ -1,0 +1,37 @@
+package tidemark.node.command.cli;
+
+import java.util.Optional;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigFile;
+import tidemark.node.role.DataDir;
+
+/** The options that say what is replicated, and where to. They beat the configuration file. */
+final class DatabaseOptions {
+  @Option(
+      names = "--source",
+      paramLabel = "URI",
+      description = "The database to copy, named as for psql.")
+  private Optional<String> source = Optional.empty();
+
+  @Option(names = "--replica", paramLabel = "URI", description = "An empty database to copy into.")
+  private Optional<String> replica = Optional.empty();
+
+  @Option(names = "--channels", paramLabel = "N", description = "From 1 to 1000 (default: 40).")
+  private Optional<Integer> channels = Optional.empty();
+
+  @Mixin private TablePatterns tables;
+
+  Config read(LocationOptions location) {
+    return ConfigFile.read(location.file(), tables.with(source, replica, channels));
+  }
+
+  /** With nothing to go by, those of the {@code run} in the data directory. */
+  Config readOrRecall(LocationOptions location) {
+    boolean unnamed = location.file().isEmpty() && source.isEmpty() && replica.isEmpty();
+    return unnamed && DataDir.wasUsed(location.dataDir())
+        ? DataDir.recall(location.dataDir())
+        : read(location);
+  }
+}

@@ -1,0 +1,189 @@
+package tidemark.node.command.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.node.Json;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigFile;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.ExternalServices;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.queue.LedgerClient;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.objects.SourceCleanup;
+import tidemark.node.io.source.objects.SourceObjects;
+import tidemark.node.role.DataDir;
+import tidemark.node.status.StatusClient;
+
+@Command(
+    name = "destroy",
+    description = {
+      "Remove Tidemark from the source, and its queues.",
+      "It lists them and asks first. The replica is left as it is."
+    },
+    footer = {
+      "%nExamples:",
+      "  tidemark destroy",
+      "  tidemark destroy --source postgresql://db1/ledger   # if all else is lost"
+    })
+final class DestroyCommand implements Callable<Integer> {
+  /** {@code others} are the slots of other replicators, which stay. */
+  private record Removed(
+      List<String> fromSource,
+      List<String> folders,
+      List<String> fromExisting,
+      List<String> others) {}
+
+  @Mixin private ReplicatorOptions replicator;
+  @Mixin private ConfirmationPrompt confirmation;
+
+  @Option(
+      names = "--source",
+      paramLabel = "URI",
+      description = "If neither the data directory nor the configuration is left.")
+  private Optional<String> source = Optional.empty();
+
+  @Option(names = "--slot", paramLabel = "NAME", description = "Picks among several replicators.")
+  private Optional<String> slot = Optional.empty();
+
+  @Option(
+      names = "--keep-grants",
+      description = "Keep what \"tidemark grants\" made, to start again.")
+  private boolean keepGrants;
+
+  @Override
+  public Integer call() throws Exception {
+    Config config = source.isPresent() ? sourceAlone() : replicator.databases();
+    if (!config.members().isEmpty() && StatusClient.ask(config).isPresent()) {
+      throw new ProblemException("Tidemark is running", "", "Stop it first.");
+    }
+    try (Scope scope = new Scope()) {
+      destroy(scope, config);
+      return 0;
+    } catch (SQLException e) {
+      Problem cause = Source.of(config).cannotUse(e);
+      String gone = " If the source is gone for good, just delete the data directories.";
+      throw new ProblemException(
+          cause.message(), cause.detail(), cause.hint() + (Database.isAway(e) ? gone : ""));
+    }
+  }
+
+  private void destroy(Scope scope, Config config)
+      throws IOException, SQLException, InterruptedException {
+    List<Path> paths =
+        config.members().stream().map(NodeConfig::dataDir).filter(Files::isDirectory).toList();
+    List<DataDir> folders = paths.stream().map(path -> scope.own(new DataDir(path))).toList();
+    Optional<SourceCleanup> removal = plan(scope, config);
+    Removed removed =
+        new Removed(
+            removal.map(SourceCleanup::objects).orElse(List.of()),
+            paths.stream().map(Path::toString).toList(),
+            config.existing().map(DestroyCommand::describe).orElse(List.of()),
+            removal.map(SourceCleanup::others).orElse(List.of()));
+    boolean any = show(removed);
+    if (any) {
+      confirmation.ask(
+          "Remove these? The replica cannot be resumed afterwards.", "nothing was removed");
+    }
+    if (removal.isPresent()) {
+      removal.get().carryOut();
+    }
+    if (config.existing().isPresent()) {
+      eraseExisting(scope, config);
+    }
+    // Last, so that this command can be repeated if the source fails it.
+    for (DataDir folder : folders) {
+      folder.clear();
+    }
+    System.out.println(
+        replicator.json ? Json.write(removed) : any ? "Removed." : "Nothing to remove.");
+  }
+
+  private static List<String> describe(ExternalServices existing) {
+    return List.of(
+        "its ledgers in " + existing.bookKeeper(),
+        "its state in " + existing.servers() + Path.of("/", existing.folder(), "tidemark"));
+  }
+
+  private static void eraseExisting(Scope scope, Config config) throws InterruptedException {
+    ZooKeeperSession zooKeeper = scope.own(new ZooKeeperSession(config));
+    try {
+      scope.own(new LedgerClient(config, zooKeeper)).erase();
+      zooKeeper.erase();
+    } catch (InterruptedException e) {
+      throw e;
+    } catch (Exception e) {
+      throw new ProblemException(
+          "cannot remove the queues from the existing servers",
+          Retry.reason(e),
+          "The source is done. Repeat this command when they answer.");
+    }
+  }
+
+  private Config sourceAlone() {
+
+    return ConfigFile.read(
+        Optional.empty(),
+        new ConfigFile.Flags(source, ConfigFile.Flags.ANY_REPLICA, Optional.empty()));
+  }
+
+  private Optional<SourceCleanup> plan(Scope scope, Config config)
+      throws SQLException, InterruptedException {
+    if (!(config.source() instanceof DatabaseUri uri)) {
+      return Optional.empty();
+    }
+    Session session = Database.source(uri).open(scope, "destroy");
+    return Optional.of(SourceCleanup.plan(session, ours(scope, config), keepGrants));
+  }
+
+  private Predicate<SourceObjects.Found> ours(Scope scope, Config config) {
+    if (slot.isPresent()) {
+      return found -> found.name().equals(slot.get());
+    } else if (source.isPresent()) {
+      return found -> true;
+    }
+    Optional<String> id =
+        config.copies().stream().flatMap(copy -> replicatorOf(scope, copy).stream()).findFirst();
+    return found -> id.equals(Optional.of(found.replicator())) || found.isFor(config.replica());
+  }
+
+  private static Optional<String> replicatorOf(Scope scope, Copy copy) {
+    try {
+      Session replica = Database.replica(copy.uri()).open(scope, "destroy");
+      return new Installation(replica).stored().map(Installation.Stored::id);
+    } catch (SQLException e) {
+      return Optional.empty(); // A replica that is gone is a common reason to be here.
+    }
+  }
+
+  /** Returns whether there is anything to remove. */
+  private static boolean show(Removed plan) {
+    plan.fromSource().forEach(object -> System.err.println("On the source: " + object));
+    plan.folders()
+        .forEach(path -> System.err.println("On this machine: the queues and state in " + path));
+    plan.fromExisting().forEach(what -> System.err.println("On the existing servers: " + what));
+    plan.others()
+        .forEach(other -> System.err.println("Stays, unless it is named with --slot: " + other));
+    return !plan.fromSource().isEmpty()
+        || !plan.folders().isEmpty()
+        || !plan.fromExisting().isEmpty();
+  }
+}

@@ -1,0 +1,136 @@
+package tidemark.node.command.cli;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.terminal.ProgressBar;
+import tidemark.node.bootstrap.setup.FullResync;
+import tidemark.node.bootstrap.setup.FullResyncRequest;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.role.LocalNodes;
+import tidemark.node.status.LsnWaiter;
+import tidemark.node.status.Status;
+import tidemark.node.status.StatusClient;
+
+/** The command's side of {@link FullResync}: it makes the request, and waits for the new copy. */
+final class FullResyncRun {
+  private static final long POLL_MILLIS = 250;
+
+  private final Config config;
+
+  /** A {@code run} that is restarted meanwhile has a new port. */
+  private final Supplier<Optional<Config>> replicator;
+
+  /** Present once stopped nodes run in this process. */
+  private volatile Optional<Config> runsHere = Optional.empty();
+
+  FullResyncRun(Config config, Supplier<Optional<Config>> replicator) {
+    this.config = config;
+    this.replicator = () -> runsHere.or(replicator);
+  }
+
+  void request(ConfirmationPrompt confirmation) throws IOException, InterruptedException {
+    if (!(config.source() instanceof DatabaseUri)) {
+      throw new ConfigException("only a PostgreSQL source can be copied again", "", "");
+    }
+    if (status().filter(now -> now.state() == Status.State.PAUSED).isPresent()) {
+      throw new ProblemException("the replica is paused", "", "Run \"tidemark resume\" first.");
+    }
+    Database replica = Database.replica(config.replica());
+    try (Scope scope = new Scope()) {
+      Session first = replica.open(scope, "resync");
+      if (new Installation(first).stored().isEmpty()) {
+        throw new ProblemException(
+            "nothing has been copied to " + config.replica() + " yet",
+            "",
+            "Start Tidemark. If that database is new, list a whole copy as the first of its shard.");
+      }
+      new FullResync(config).check(first);
+      confirmation.ask(
+          "Replace all the replica's rows with the source's? Readers are refused until that is done.",
+          "nothing was changed");
+      FullResyncRequest.make(first);
+    } catch (SQLException e) {
+      throw new ProblemException(List.of(replica.cannotUse(e)));
+    }
+  }
+
+  /**
+   * Returns the LSN of the new copy once readers see it. Nodes that are stopped run here meanwhile,
+   * if they are all on this machine. If they are not, nothing is returned: it is left to their
+   * start.
+   */
+  Optional<Lsn> await() throws Exception {
+    try (Scope scope = new Scope()) {
+      if (status().isEmpty()) {
+        if (!LocalNodes.areAllHere(config)) {
+          return Optional.empty();
+        }
+        LocalNodes.Started local = LocalNodes.start(scope, config);
+        runsHere = local.names().isEmpty() ? Optional.empty() : Optional.of(local.config());
+        local
+            .names()
+            .forEach(name -> System.err.println("running the stopped node " + name + " meanwhile"));
+      }
+      scope.runAside("resync", this::awaitCopies);
+      Lsn start =
+          fulfilled().orElseThrow(() -> new IOException("the replica has just gone away")).start();
+      scope.runAside(
+          "resync",
+          () -> LsnWaiter.at(config.sites().get(0), replicator).await(start, Optional.empty()));
+      return Optional.of(start);
+    }
+  }
+
+  private void awaitCopies() throws InterruptedException {
+    try (ProgressBar bar = new ProgressBar()) {
+      while (fulfilled()
+          .filter(setup -> config.copies().stream().noneMatch(copy -> lacks(copy, setup)))
+          .isEmpty()) {
+        Optional<Status> now = status();
+        bar.update(
+            now.map(Status::copying).map(copying -> copying.percent() / 100.0).orElse(0.0),
+            now.map(Status::summary).orElse("Tidemark is not running. It goes on when it starts."));
+        Thread.sleep(POLL_MILLIS);
+      }
+    }
+  }
+
+  private Optional<Status> status() throws InterruptedException {
+    Optional<Config> now = replicator.get().filter(found -> !found.members().isEmpty());
+    return now.isPresent() ? StatusClient.ask(now.get()) : Optional.empty();
+  }
+
+  /** The new set-up, once the first copy has it. */
+  private Optional<Setup> fulfilled() {
+    try (Scope scope = new Scope()) {
+      Installation first = Installation.open(scope, config.replica(), "resync");
+      return FullResyncRequest.on(first.session()).isPresent() ? Optional.empty() : Setup.on(first);
+    } catch (SQLException e) {
+      return Optional.empty(); // The status says so.
+    }
+  }
+
+  /** A copy that is away is not waited for. */
+  private static boolean lacks(Copy copy, Setup setup) {
+    try (Scope scope = new Scope()) {
+      Installation each = Installation.open(scope, copy.uri(), "resync");
+      return each.stored().isPresent()
+          && Setup.on(each).filter(found -> found.queues() == setup.queues()).isEmpty();
+    } catch (SQLException e) {
+      return false;
+    }
+  }
+}

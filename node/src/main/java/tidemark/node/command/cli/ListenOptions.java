@@ -1,0 +1,66 @@
+package tidemark.node.command.cli;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.ConfigFile;
+import tidemark.node.base.config.LocalSettings;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.security.CertificateFolder;
+import tidemark.node.base.security.TlsIdentity;
+
+/** The options that say where a node may listen. */
+final class ListenOptions {
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Serve the status page, /metrics, /healthz and /readyz there.")
+  private Optional<String> listen = Optional.empty();
+
+  @Option(names = "--insecure", description = "Allow listening beyond loopback without TLS.")
+  private boolean insecure;
+
+  private Optional<InetSocketAddress> inFile = Optional.empty();
+
+  /** Takes on the node's certificate or, without TLS, makes sure that it may do without. */
+  void secure(Config config, NodeConfig self) {
+    if (config.tls().isPresent()) {
+      CertificateFolder folder = new CertificateFolder(config.tls().get());
+      TlsIdentity.assume(folder, folder.node(self.name()));
+    } else if (!insecure) {
+      requireLoopback(self.linkAddress());
+      address().ifPresent(ListenOptions::requireLoopback);
+    }
+  }
+
+  /** For a command, which serves without TLS whatever the nodes do. */
+  Optional<InetSocketAddress> plainAddress() {
+    address().filter(unused -> !insecure).ifPresent(ListenOptions::requireLoopback);
+    return address();
+  }
+
+  private static void requireLoopback(InetSocketAddress address) {
+    if (address.isUnresolved() || !address.getAddress().isLoopbackAddress()) {
+      throw new ConfigException(
+          "will not listen on %s without TLS".formatted(address.getHostString()),
+          "It is not a loopback address, and whoever can reach it would be let in.",
+          "Give --insecure or, for a node, add a [tls] section and run \"tidemark certs\".");
+    }
+  }
+
+  /** Without the option, goes by the configuration file. */
+  void orAsIn(Optional<Path> file) {
+    inFile = ConfigFile.local(file).listen();
+  }
+
+  Optional<InetSocketAddress> address() {
+    try {
+      return listen.map(LocalSettings::address).or(() -> inFile);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("--listen is not valid", "", e.getMessage());
+    }
+  }
+}

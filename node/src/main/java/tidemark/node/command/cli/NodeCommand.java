@@ -1,0 +1,57 @@
+package tidemark.node.command.cli;
+
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigFile;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.config.ReloadedSelection;
+import tidemark.node.role.DataDir;
+import tidemark.node.role.Node;
+
+@Command(
+    name = "node",
+    description = "Run one member of a cluster.",
+    footer = {
+      "%nExample:",
+      "  tidemark node --config cluster.toml --name n1",
+      "%nGive every node the same file. They may start in any order."
+    })
+final class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = {"-c", "--config"},
+      defaultValue = LocationOptions.USUAL_FILE,
+      paramLabel = "FILE",
+      required = true,
+      description = "The cluster file.")
+  private Path file;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      required = true,
+      description = "Which of its nodes this is.")
+  private String name;
+
+  @Mixin private ListenOptions listen;
+
+  @Override
+  public Integer call() throws Exception {
+    Config config = read();
+    NodeConfig self = config.member(name);
+    listen.orAsIn(Optional.of(file));
+    listen.secure(config, self);
+    try (DataDir folder = new DataDir(self.dataDir())) {
+      Node.run(config, self, listen.address(), new ReloadedSelection(config, this::read));
+    }
+    return 0;
+  }
+
+  private Config read() {
+    return ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
+  }
+}

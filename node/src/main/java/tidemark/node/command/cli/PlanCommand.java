@@ -1,0 +1,119 @@
+package tidemark.node.command.cli;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tidemark.core.routing.PartitionHash;
+import tidemark.core.routing.RoutingPlan;
+import tidemark.core.schema.Table;
+import tidemark.node.Json;
+import tidemark.node.bootstrap.setup.PlanPreview;
+
+@Command(
+    name = "plan",
+    description = {
+      "Show how tables would be split over channels, and the SQL that would run.",
+      "It changes nothing. After the first start, it shows the split that is in force."
+    },
+    footer = {
+      "%nExamples:",
+      "  tidemark plan --config cluster.toml --channels 100",
+      "  tidemark plan --config cluster.toml --sql | less",
+      "%nThe split is printed as the [plan] section of the configuration file."
+    })
+final class PlanCommand implements Callable<Integer> {
+  private record Split(String table, List<Integer> channels, long writes) {}
+
+  private record Result(
+      boolean inForce,
+      int channels,
+      int shards,
+      List<Split> tables,
+      List<PlanPreview.Script> sql) {}
+
+  @Mixin private DatabaseOptions databases;
+  @Mixin private LocationOptions location;
+
+  @Option(names = "--sql", description = "Print the SQL for each database instead of the split.")
+  private boolean sql;
+
+  @Option(names = "--json", description = "Print both, as JSON.")
+  private boolean json;
+
+  @Override
+  public Integer call() {
+    PlanPreview preview = PlanPreview.of(databases.readOrRecall(location));
+    RoutingPlan plan = preview.plan();
+    List<Table> tables =
+        preview.catalog().tables().stream()
+            .sorted(Comparator.comparing(Table::qualifiedName))
+            .toList();
+    if (json) {
+      List<Split> splits =
+          tables.stream()
+              .map(table -> new Split(table.qualifiedName(), plan.slicesOf(table), table.writes()))
+              .toList();
+      Result result =
+          new Result(preview.inForce(), plan.channels(), plan.shards(), splits, preview.scripts());
+      System.out.println(Json.write(result));
+    } else if (sql) {
+      printSql(preview);
+    } else {
+      printSplit(preview, tables);
+    }
+    return 0;
+  }
+
+  private static void printSql(PlanPreview preview) {
+    if (preview.inForce()) {
+      System.out.println("-- The replica is set up, so nothing more would run.");
+    }
+    for (PlanPreview.Script script : preview.scripts()) {
+      System.out.printf("-- ======== On %s ========%n%n%s%n", script.on(), script.sql());
+    }
+  }
+
+  private static void printSplit(PlanPreview preview, List<Table> tables) {
+    RoutingPlan plan = preview.plan();
+    System.out.printf(
+        "# %s%nchannels = %d%s%n%n[plan]%n",
+        preview.inForce()
+            ? "The split that is in force."
+            : "What a first start would choose now, by the source's count of past writes.",
+        plan.channels(),
+        plan.shards() > 1 ? "  # channel c is on shard c mod " + plan.shards() : "");
+    double writes = Math.max(1, tables.stream().mapToDouble(Table::writes).sum());
+    List<String> lines = new ArrayList<>();
+    tables.forEach(t -> lines.add(Json.write(t.qualifiedName()) + " = " + toml(plan.slicesOf(t))));
+    int width = lines.stream().mapToInt(String::length).max().orElse(1);
+    for (int i = 0; i < tables.size(); i++) {
+      System.out.printf(
+          "%-" + width + "s  # %3d%% of writes%s%n",
+          lines.get(i),
+          Math.round(100 * (double) tables.get(i).writes() / writes),
+          PartitionHash.supports(tables.get(i)) ? "" : "; it has no key that can be sliced");
+    }
+    if (!preview.inForce()) {
+      System.out.println("\n# To see the SQL that would run, add --sql:");
+      for (PlanPreview.Script script : preview.scripts()) {
+        System.out.printf("#   %,d lines on %s%n", script.sql().lines().count(), script.on());
+      }
+    }
+  }
+
+  private static String toml(List<Integer> channels) {
+    int first = channels.get(0);
+    int last = first + channels.size() - 1;
+    if (first == last) {
+      return Integer.toString(first);
+    }
+    return channels.equals(IntStream.rangeClosed(first, last).boxed().toList())
+        ? "\"%d-%d\"".formatted(first, last)
+        : channels.toString();
+  }
+}

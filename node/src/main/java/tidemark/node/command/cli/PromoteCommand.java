@@ -1,0 +1,141 @@
+package tidemark.node.command.cli;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tidemark.core.ProblemException;
+import tidemark.node.Json;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
+import tidemark.node.command.promote.Promotion;
+import tidemark.node.command.promote.PromotionInputs;
+import tidemark.node.command.promote.PromotionReport;
+import tidemark.node.command.promote.ReplicationDrain;
+import tidemark.node.role.LocalNodes;
+
+@Command(
+    name = "promote",
+    description = {
+      "Turn the replica into an ordinary writable database.",
+      "Run again, it resumes."
+    },
+    footer = {
+      "%nExamples:",
+      "  tidemark promote                 # stops the source's writers; loses nothing",
+      "  tidemark promote --source-lost   # after a disaster"
+    })
+final class PromoteCommand implements Callable<Integer> {
+  @Mixin private ReplicatorOptions replicator;
+
+  @Option(
+      names = "--source-lost",
+      description = "Do without the source: promote what the queues and the replica hold.")
+  private boolean sourceLost;
+
+  @Option(
+      names = "--replica",
+      paramLabel = "URI",
+      description = "The replica or its head, if nothing else is left. No queues are read.")
+  private Optional<String> replica = Optional.empty();
+
+  @Option(names = "--site", paramLabel = "NAME", description = "Which, if there are several.")
+  private Optional<String> site = Optional.empty();
+
+  @Mixin private ConfirmationPrompt confirmation;
+
+  @Override
+  public Integer call() throws Exception {
+    Optional<Config> config =
+        replica.isPresent() ? Optional.empty() : Optional.of(replicator.databases());
+    List<DatabaseUri> servers =
+        config
+            .map(this::servers)
+            .orElseGet(() -> Promotion.serversBehind(OptionConverters.replica(replica.get())));
+    try (Scope scope = new Scope()) {
+      scope.runAside("promote", () -> promote(scope, config, servers));
+      return 0;
+    } catch (SQLException e) {
+      throw new ProblemException(
+          "the promotion has been cut short",
+          e.getMessage(),
+          "Run \"tidemark promote\" again: it goes on from there.");
+    }
+  }
+
+  private void promote(Scope scope, Optional<Config> config, List<DatabaseUri> servers)
+      throws Exception {
+    Promotion promotion = new Promotion(scope, servers, System.err::println);
+    Optional<PromotionInputs> begun = promotion.begun();
+    PromotionReport report =
+        promotion.run(begun.isPresent() ? begun.get() : drain(promotion, config));
+    System.out.println(replicator.json ? Json.write(report) : report.text());
+  }
+
+  private PromotionInputs drain(Promotion promotion, Optional<Config> given) throws Exception {
+    if (!sourceLost && given.filter(PromoteCommand::canBePlanned).isEmpty()) {
+      throw new ConfigException(
+          "a planned promotion needs the replicator, and a source that it can stop",
+          "",
+          "Give --data-dir or --config. If the source is gone, add --source-lost.");
+    }
+    boolean withQueues = !sourceLost || given.filter(LocalNodes::mayHaveQueues).isPresent();
+    promotion.outlook(withQueues).forEach(System.err::println);
+    if (!withQueues) {
+      confirm("No queues are left: what has not reached the replica will be lost.");
+      return PromotionInputs.withoutQueues();
+    }
+    confirm(
+        sourceLost
+            ? "What has not reached the queues will be lost."
+            : "The source will be made read-only, and its clients disconnected.");
+    try (Scope scope = new Scope()) {
+      LocalNodes.Started local = LocalNodes.start(scope, given.orElseThrow());
+      Config config = local.config();
+      local
+          .names()
+          .forEach(name -> System.err.println("running the stopped node " + name + " meanwhile"));
+      ReplicationDrain drain = promotion.drain(config);
+      AtomicReference<PromotionInputs> basis = new AtomicReference<>();
+      Task task =
+          () ->
+              basis.set(
+                  sourceLost
+                      ? drain.toGate()
+                      : drain.everything(scope, (DatabaseUri) config.source()));
+      scope.runAside("drain", task);
+      return basis.get();
+    }
+  }
+
+  private static boolean canBePlanned(Config config) {
+    return config.source() instanceof DatabaseUri && !config.members().isEmpty();
+  }
+
+  private void confirm(String consequence) throws IOException {
+    System.err.println(consequence);
+    confirmation.ask("Promote it? It cannot be made a replica again.", "nothing was changed");
+  }
+
+  private List<DatabaseUri> servers(Config config) {
+    if (site.isEmpty() && config.sites().size() > 1) {
+      throw new ConfigException(
+          "there are several sites",
+          "They are: " + config.sites().stream().map(Site::name).toList() + ".",
+          "Give --site one of those.");
+    }
+    Site chosen = site.map(config::site).orElse(config.sites().get(0));
+    return Stream.concat(chosen.heads().stream(), chosen.copies().stream().map(Copy::uri)).toList();
+  }
+}

@@ -1,0 +1,231 @@
+package tidemark.node.command.cli;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
+import tidemark.node.Json;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.terminal.ProgressBar;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.TableResyncSource;
+import tidemark.node.status.StatusClient;
+
+@Command(
+    name = "resync",
+    description = {
+      "Copy tables from the source again.",
+      "Meanwhile they raise SQLSTATE 40001 on the replica, and all other tables go on."
+    },
+    footer = {
+      "%nExamples:",
+      "  tidemark resync public.accounts public.holds",
+      "  tidemark resync --all"
+    })
+final class ResyncCommand implements Callable<Integer> {
+  private static final long LOOK_MILLIS = 500;
+  private static final Set<ClosureReason.Cause> LASTING =
+      Set.of(
+          ClosureReason.Cause.COPY_FAILED,
+          ClosureReason.Cause.UNSUPPORTED,
+          ClosureReason.Cause.REPLICA_FAILED);
+
+  @Mixin private ReplicatorOptions replicator;
+
+  @Parameters(
+      arity = "0..*",
+      paramLabel = "TABLE",
+      description = "As schema.table. A partitioned table stands for all its partitions.")
+  private List<String> names = List.of();
+
+  @Option(
+      names = "--all",
+      description =
+          "Copy all tables, with a new slot: after the slot was lost, or Tidemark's objects on the source were damaged. It asks first.")
+  private boolean all;
+
+  @Mixin private ConfirmationPrompt confirmation;
+
+  @Option(names = "--no-wait", description = "Return as soon as it has been asked for.")
+  private boolean noWait;
+
+  record Result(List<String> tables, String requestedAt, boolean done) {}
+
+  /** {@code lsn} is that of the new copy, and null until it is done. */
+  record ResultOfAll(boolean all, boolean done, String lsn) {}
+
+  @Override
+  public Integer call() throws Exception {
+    if (all != names.isEmpty()) {
+      throw new ConfigException(
+          "name some tables, or give --all, but not both", "", "See \"tidemark resync --help\".");
+    }
+    return all ? copyAll() : copyNamed();
+  }
+
+  private int copyAll() throws Exception {
+    Config config = replicator.databases();
+    FullResyncRun run = new FullResyncRun(config, () -> replicator.anew(config));
+    run.request(confirmation);
+    System.err.println("Asked for a new copy of all tables.");
+    Optional<Lsn> copied = noWait ? Optional.empty() : run.await();
+    if (replicator.json) {
+      System.out.println(
+          Json.write(
+              new ResultOfAll(true, copied.isPresent(), copied.map(Lsn::toString).orElse(null))));
+    } else {
+      System.out.println(
+          copied
+              .map(lsn -> "Done, as of " + lsn + ".")
+              .orElse(
+                  "Tidemark makes it as soon as it runs. \"tidemark status\" shows how far it is."));
+    }
+    return 0;
+  }
+
+  private int copyNamed() throws InterruptedException {
+    Config config = replicator.config();
+    List<Integer> tables = new ArrayList<>();
+    try (Scope scope = new Scope()) {
+      Lsn asked =
+          ask(scope, config, onAnyCopy(config, copy -> Setup.on(new Installation(copy))), tables);
+      if (!replicator.json) {
+        System.out.println("Asked for a new copy of " + String.join(", ", names) + ".");
+      }
+      if (!noWait) {
+        await(config, asked, tables);
+      }
+      if (replicator.json) {
+        System.out.println(Json.write(new Result(names, asked.toString(), !noWait)));
+      } else {
+        System.out.println(noWait ? "\"tidemark status\" shows how far it is." : "Done.");
+      }
+      return 0;
+    }
+  }
+
+  private interface Question<T> {
+    Optional<T> ask(Session copy) throws SQLException;
+  }
+
+  /** The answer of the first copy that is up and whole. */
+  private static <T> T onAnyCopy(Config config, Question<T> question) {
+    Problem problem =
+        new Problem(
+            "the replica has no whole copy yet",
+            "",
+            "Wait for the first copy; see \"tidemark status\".");
+    for (Copy copy : config.copies()) {
+      Database database = Database.replica(copy.uri());
+      try (Scope scope = new Scope()) {
+        Optional<T> answer = question.ask(database.open(scope, "resync"));
+        if (answer.isPresent()) {
+          return answer.get();
+        }
+      } catch (SQLException e) {
+        problem = database.cannotUse(e);
+      }
+    }
+    throw new ProblemException(List.of(problem));
+  }
+
+  private Lsn ask(Scope scope, Config config, Setup setup, List<Integer> tables) {
+    Source source = Source.of(config);
+    try {
+      TableResyncSource resyncSource =
+          source
+              .recopying(scope, setup.slot())
+              .orElseThrow(
+                  () ->
+                      new ConfigException("only a PostgreSQL source can be copied again", "", ""));
+      for (String name : names) {
+        List<Integer> found = resyncSource.tablesUnder(name);
+        if (found.isEmpty()) {
+          throw new ConfigException(
+              "no replicated table is named " + name,
+              "",
+              "Write it as schema.table, with the name that it has on the source now.");
+        }
+        tables.addAll(found);
+      }
+      return resyncSource.announce(
+          new SchemaChange.Close(tables, ClosureReason.Cause.REQUESTED, ""));
+    } catch (SQLException e) {
+      throw new ProblemException(List.of(source.cannotUse(e)));
+    }
+  }
+
+  private static void await(Config config, Lsn asked, List<Integer> tables)
+      throws InterruptedException {
+    try (ProgressBar bar = new ProgressBar()) {
+      for (long done;
+          (done = onAnyCopy(config, copy -> done(copy, asked, tables))) < tables.size(); ) {
+        String news =
+            StatusClient.ask(config)
+                .map(
+                    status ->
+                        status.waitingFor() == null
+                            ? String.join(" ", status.warnings())
+                            : status.summary())
+                .orElse("Tidemark is not running.");
+        bar.update(
+            (done + shareIn(news)) / tables.size(),
+            "%d of %d tables. %s".formatted(done, tables.size(), news));
+        Thread.sleep(LOOK_MILLIS);
+      }
+    }
+  }
+
+  /** Capture's note ends with how far it is with the present table. */
+  private static double shareIn(String news) {
+    Matcher percent = Pattern.compile("(\\d+)%$").matcher(news);
+    return percent.find() ? Integer.parseInt(percent.group(1)) / 100.0 : 0;
+  }
+
+  /** How many of the tables have been copied. Fails if waiting will not get one of them copied. */
+  private static Optional<Long> done(Session copy, Lsn asked, List<Integer> tables)
+      throws SQLException {
+    Optional<Lsn> consistent = new Installation(copy).consistent();
+    if (consistent.isEmpty() || !consistent.get().covers(asked)) {
+      return consistent.map(early -> 0L);
+    }
+    Catalog catalog = new CatalogVersions(copy).readableAt(consistent.get());
+    List<Problem> failures = new ArrayList<>();
+    for (int table : tables) {
+      ClosureReason closure = catalog.closed().get(table);
+      if (catalog.isStale(table) && LASTING.contains(closure.cause())) {
+        failures.add(
+            new Problem(
+                "cannot copy %s again".formatted(catalog.nameOf(table)),
+                closure.reason(),
+                closure.cause().fix()));
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw new ProblemException(failures);
+    }
+    return Optional.of(tables.stream().filter(table -> !catalog.isClosed(table)).count());
+  }
+}

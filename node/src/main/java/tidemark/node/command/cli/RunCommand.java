@@ -1,0 +1,77 @@
+package tidemark.node.command.cli;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.config.ReloadedSelection;
+import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.Preflight;
+import tidemark.node.bootstrap.setup.ReplicaAdvisoryLock;
+import tidemark.node.role.DataDir;
+import tidemark.node.role.Node;
+
+@Command(
+    name = "run",
+    description = "Copy a database and follow it, on this machine. Run again, it resumes.",
+    footer = {
+      "%nExamples:",
+      "  tidemark run --source postgresql://postgres@db1/ledger \\",
+      "               --replica postgresql://postgres@db2/ledger",
+      "  tidemark run --source 'host=db1 dbname=ledger' --replica service=replica \\",
+      "               --exclude 'public.tmp_*' --listen 127.0.0.1:8080",
+      "  tidemark run --config tidemark.toml",
+      "%nWhile it is stopped the source keeps its log, so end with \"tidemark destroy\"."
+    })
+final class RunCommand implements Callable<Integer> {
+  @Mixin private DatabaseOptions databases;
+  @Mixin private LocationOptions location;
+  @Mixin private ListenOptions listen;
+
+  @Override
+  public Integer call() throws Exception {
+    Config given = databases.read(location);
+    Path dataDir = location.dataDir();
+    listen.orAsIn(location.file());
+    if (!given.members().isEmpty()) {
+      throw new ConfigException(
+          "the configuration describes a cluster",
+          "It has [nodes].",
+          "Start each with \"tidemark node\".");
+    }
+    Optional<InetSocketAddress> address = listen.address();
+    listen.secure(given, DataDir.member(dataDir, 0));
+    boolean resuming = DataDir.wasUsed(dataDir);
+    if (!resuming) {
+      Preflight.check(given, false);
+    }
+    try (Scope scope = new Scope()) {
+      ReplicaAdvisoryLock.take(scope, given.replica(), resuming);
+      run(scope, given, resuming, address);
+    }
+    return 0;
+  }
+
+  private void run(Scope scope, Config given, boolean resuming, Optional<InetSocketAddress> address)
+      throws Exception {
+    Path dataDir = location.dataDir();
+    try (DataDir folder = new DataDir(dataDir)) {
+      if (resuming) {
+        Preflight.checkMove(DataDir.recall(dataDir).replica(), given.replica());
+        // A database that is down is waited for: there may be a replica to serve meanwhile.
+        Preflight.check(given, true)
+            .outages()
+            .forEach(outage -> LoggerFactory.getLogger(getClass()).warn("{}", outage));
+      }
+      Config config = folder.assignPorts(scope, given);
+      NodeConfig self = config.members().get(0);
+      Node.run(config, self, address, new ReloadedSelection(given, () -> databases.read(location)));
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package tidemark.node.command.cli;
+
+import java.util.stream.Stream;
+import picocli.CommandLine.IVersionProvider;
+import tidemark.core.log.VersionedFormat;
+
+/** What {@code --version} prints: the release, and the formats by which it meets others. */
+final class VersionProvider implements IVersionProvider {
+  private static final String NUMBER = "0.1.0";
+
+  @Override
+  public String[] getVersion() {
+    return Stream.concat(
+            Stream.of("tidemark " + NUMBER),
+            Stream.of(VersionedFormat.values())
+                .map(
+                    format ->
+                        "%s format: writes %d, reads %s"
+                            .formatted(format, format.written(), format.range())))
+        .toArray(String[]::new);
+  }
+}

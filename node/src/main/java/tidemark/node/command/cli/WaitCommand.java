@@ -1,0 +1,124 @@
+package tidemark.node.command.cli;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.node.Json;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.task.Scope;
+import tidemark.node.status.ClosedTables;
+import tidemark.node.status.LsnWaiter;
+import tidemark.node.status.StatusText;
+
+@Command(
+    name = "wait",
+    description = {
+      "Wait until readers of the replica see an LSN.",
+      "Without --lsn, that is all that the source has committed by now.",
+      "Tables that are closed there are named, with the reason and the fix."
+    },
+    footer = {
+      "%nExamples:",
+      "  tidemark wait",
+      "  lsn=$(psql -At ledger -c 'SELECT pg_current_wal_insert_lsn()')",
+      "  tidemark wait --lsn $lsn --timeout 10s",
+      "%nIn SQL, on the replica: CALL tidemark.wait_for_lsn('16/B374D848', '10s');"
+    })
+final class WaitCommand implements Callable<Integer> {
+  private static final long CLOSED_POLL_MILLIS = 200;
+
+  private record Result(String lsn, String consistentLsn, ClosedTables closed) {}
+
+  @Mixin private ReplicatorOptions replicator;
+
+  @Option(names = "--lsn", paramLabel = "LSN", description = "Such as 16/B374D848.")
+  private Optional<Lsn> lsn = Optional.empty();
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      description = "Fail after so long, such as 10s or 5min (default: never).")
+  private Optional<Duration> timeout = Optional.empty();
+
+  @Option(names = "--site", paramLabel = "NAME", description = "Which (default: the first).")
+  private Optional<String> site = Optional.empty();
+
+  @Option(
+      names = "--replica",
+      paramLabel = "URI",
+      description = "With --lsn, on a machine that has no configuration.")
+  private Optional<String> replica = Optional.empty();
+
+  @Option(names = "--whole", description = "Also wait until no table is closed.")
+  private boolean whole;
+
+  @Override
+  public Integer call() throws Exception {
+    if (replica.isPresent() && lsn.isEmpty()) {
+      throw new ConfigException("--replica needs --lsn", "", "");
+    }
+    Optional<Config> config =
+        replica.isPresent() ? Optional.empty() : Optional.of(replicator.databases());
+    Site chosen =
+        config
+            .map(known -> site.map(known::site).orElse(known.sites().get(0)))
+            .orElseGet(
+                () -> Site.ofOneServer(Site.DEFAULT, OptionConverters.replica(replica.get())));
+    Lsn target = lsn.orElseGet(() -> endOfLog(config.orElseThrow()));
+    LsnWaiter waiter = LsnWaiter.at(chosen, () -> config.flatMap(replicator::anew));
+    long began = System.nanoTime();
+    Lsn reached =
+        waiter
+            .await(target, timeout)
+            .orElseThrow(
+                () ->
+                    new ProblemException(
+                        "the replica has not reached %s in time".formatted(target),
+                        waiter.explain(target),
+                        "See \"tidemark status\"."));
+    Optional<ClosedTables> closed = waiter.closedSince(reached);
+    while (whole && closed.isPresent()) {
+      if (timeout.filter(time -> System.nanoTime() - began > time.toNanos()).isPresent()) {
+        throw new ProblemException(
+            "the replica has reached %s, but tables are still closed".formatted(target),
+            String.join("\n", closed.get().details(StatusText.USUAL_ROWS)),
+            "See \"tidemark status\".");
+      }
+      Thread.sleep(CLOSED_POLL_MILLIS);
+      closed = waiter.closedSince(reached);
+    }
+    if (replicator.json) {
+      System.out.println(
+          Json.write(new Result(target.toString(), reached.toString(), closed.orElse(null))));
+    } else {
+      System.out.println(
+          "Consistent at " + reached + (closed.isEmpty() ? "." : ", except for closed tables:"));
+      closed.ifPresent(
+          tables -> tables.details(StatusText.USUAL_ROWS).forEach(System.out::println));
+    }
+    return 0;
+  }
+
+  private static Lsn endOfLog(Config config) {
+    if (!(config.source() instanceof DatabaseUri uri)) {
+      throw new ConfigException("a generator's log has no present end", "", "Give --lsn.");
+    }
+    Database source = Database.source(uri);
+    try (Scope scope = new Scope()) {
+      return source.open(scope, "wait").lsn("SELECT pg_current_wal_insert_lsn()::text");
+    } catch (SQLException e) {
+      throw new ProblemException(List.of(source.cannotUse(e)));
+    }
+  }
+}

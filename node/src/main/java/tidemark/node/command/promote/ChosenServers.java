@@ -1,0 +1,134 @@
+package tidemark.node.command.promote;
+
+import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.node.command.promote.convert.ConversionPhase;
+
+/**
+ * A decision, with the servers that it names.
+ *
+ * @param copies one of each shard, in order
+ */
+record ChosenServers(
+    PromotionDecision decision,
+    List<SiteServer> copies,
+    Optional<SiteServer> head,
+    List<SiteServer> retired) {
+  static ChosenServers among(ReachableServers reachable, PromotionDecision decision)
+      throws SQLException {
+    List<SiteServer> copies = new ArrayList<>();
+    List<SiteServer> retired = new ArrayList<>();
+    Optional<SiteServer> head = Optional.empty();
+    for (SiteServer server : reachable.servers()) {
+      if (!decision.roles().containsKey(server.token())) {
+        retired.add(server);
+      } else if (server.isHead()) {
+        head = Optional.of(server);
+      } else {
+        copies.add(server);
+      }
+    }
+    copies.sort(Comparator.comparing(copy -> copy.shard().number()));
+    ChosenServers chosen = new ChosenServers(decision, copies, head, retired);
+    if (chosen.all().size() < decision.roles().size()) {
+      List<Problem> problems = new ArrayList<>(reachable.absent());
+      problems.add(
+          new Problem(
+              "a promotion at %s has begun, and needs a server that is not there now"
+                  .formatted(decision.finalLsn()),
+              "",
+              "Run it again as it was first run, when all those servers are back."));
+      throw new ProblemException(problems);
+    }
+    return chosen;
+  }
+
+  /** Where clients connect. */
+  SiteServer front() {
+    return head.orElse(copies.get(0));
+  }
+
+  /** The head comes last, since it rests on the others. */
+  List<SiteServer> all() {
+    return Stream.concat(copies.stream(), head.stream()).toList();
+  }
+
+  PromotionReport report(PromotionInputs inputs, double conversionSeconds) throws SQLException {
+    Map<String, RewindToLsn.Undone> undone = new TreeMap<>();
+    Set<PromotionReport.LeftOut> leftOut = new LinkedHashSet<>();
+    Set<String> notes = new LinkedHashSet<>(inputs.notes());
+    notes.addAll(decision.notes());
+    for (SiteServer server : all()) {
+      for (RewindToLsn.Undone table :
+          server.stored("undone", RewindToLsn.Undone[].class).orElse(new RewindToLsn.Undone[0])) {
+        undone.merge(table.table(), table, RewindToLsn.Undone::plus);
+      }
+      notes.addAll(List.of(server.stored("notes", String[].class).orElseThrow()));
+      leftOut.addAll(
+          server
+              .session()
+              .list(
+                  "SELECT subject, failure FROM tidemark.promotion_step WHERE NOT done ORDER BY number",
+                  row -> new PromotionReport.LeftOut(row.getString(1), row.getString(2))));
+    }
+    return new PromotionReport(
+        decision.finalLsn().toString(),
+        decision.micros() == 0
+            ? null
+            : Instant.EPOCH.plus(decision.micros(), ChronoUnit.MICROS).toString(),
+        inputs.gate().equals(Lsn.ZERO) ? null : inputs.gate().toString(),
+        !inputs.planned(),
+        front().session().holds("SELECT definitions_proven FROM tidemark.promotion"),
+        front().uri().toString(),
+        head.isEmpty() ? List.of() : uris(copies),
+        uris(retired),
+        List.copyOf(undone.values()),
+        List.copyOf(leftOut),
+        List.copyOf(notes),
+        seconds(inputs, conversionSeconds));
+  }
+
+  private Map<String, Double> seconds(PromotionInputs inputs, double conversion)
+      throws SQLException {
+    Map<String, Double> seconds = new LinkedHashMap<>();
+    seconds.put("drain", inputs.seconds());
+    seconds.put("conversion", conversion);
+    for (ConversionPhase phase :
+        List.of(
+            ConversionPhase.UNIQUE_INDEXES,
+            ConversionPhase.OTHER_INDEXES,
+            ConversionPhase.FOREIGN_KEYS,
+            ConversionPhase.REFRESH)) {
+      for (SiteServer server : all()) {
+        String sum =
+            server
+                .session()
+                .text(
+                    "SELECT coalesce(sum(seconds), 0) FROM tidemark.promotion_step WHERE phase = ?",
+                    phase.name());
+        seconds.merge(phase.name().toLowerCase(Locale.ROOT), Double.valueOf(sum), Math::max);
+      }
+    }
+    seconds.replaceAll((part, time) -> Math.round(time * 1000) / 1000.0);
+    return seconds;
+  }
+
+  private static List<String> uris(List<SiteServer> servers) {
+    return servers.stream().map(server -> server.uri().toString()).toList();
+  }
+}

@@ -1,0 +1,173 @@
+package tidemark.node.command.promote;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
+import tidemark.node.command.promote.convert.ConversionPhase;
+import tidemark.node.command.promote.convert.ShardLogins;
+import tidemark.node.io.replica.head.ForeignServer;
+
+/** One attempt at promoting a site. It goes on from wherever an earlier one stopped. */
+public final class Promotion {
+  private final Scope scope;
+  private final ProgressListener listener;
+  private final ReachableServers reachable;
+
+  /** {@code servers} are the site's heads and copies. Not all have to answer. */
+  public Promotion(Scope scope, List<DatabaseUri> servers, ProgressListener listener)
+      throws Exception {
+    this.scope = scope;
+    this.listener = listener;
+    reachable = new ReachableServers(scope, servers, listener);
+  }
+
+  /** A lone server, or a head and the copies that it reads. */
+  public static List<DatabaseUri> serversBehind(DatabaseUri front) {
+    Database database = Database.replica(front);
+    try (Scope scope = new Scope()) {
+      List<DatabaseUri> servers = new ArrayList<>(List.of(front));
+      servers.addAll(ForeignServer.copiesRead(database.open(scope, "check")));
+      return servers;
+    } catch (SQLException e) {
+      throw new ProblemException(List.of(database.cannotUse(e)));
+    }
+  }
+
+  /** What an earlier attempt went by, if one has got as far as the fence. */
+  public Optional<PromotionInputs> begun() throws SQLException {
+    return storedAnywhere("basis", PromotionInputs.class).stream().findFirst();
+  }
+
+  /** What the operator should know before agreeing. Fails if the site cannot be promoted. */
+  public List<String> outlook(boolean withQueues) throws SQLException {
+    ReachableServers.Best best = reachable.best();
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "To be promoted: %s, now at %s."
+            .formatted(best.head().orElse(best.shards().get(0)).uri(), best.reach().lsn()));
+    reachable.absent().forEach(problem -> lines.add("Left as it is: " + problem.message() + "."));
+    OwnerCheck.warning(best.shards().get(0).session()).ifPresent(lines::add);
+    if (best.shards().size() > 1) {
+      lines.add(
+          "The head will reach ordinary users' tables as new roles, with passwords. Each shard's pg_hba.conf has to admit +%s from the head."
+              .formatted(ShardLogins.GROUP));
+    }
+    if (!withQueues) {
+      reachable.check(best, Lsn.ZERO);
+      lines.addAll(best.doubts());
+    }
+    return lines;
+  }
+
+  public ReplicationDrain drain(Config config) {
+    return new ReplicationDrain(config, reachable, listener);
+  }
+
+  public PromotionReport run(PromotionInputs inputs) throws Exception {
+    long started = System.nanoTime();
+    if (begun().isEmpty()) {
+      reachable.check(reachable.best(), inputs.gate());
+    }
+    for (SiteServer server : reachable.servers()) {
+      server.fence(inputs);
+    }
+    ChosenServers chosen = ChosenServers.among(reachable, decide(inputs));
+    for (SiteServer server : chosen.retired()) {
+      if (server.isHead()) {
+        HeadSteps.retire(server);
+      }
+    }
+    for (SiteServer server : chosen.all()) {
+      server.session().withNetworkTimeout(Duration.ZERO);
+    }
+    new PromotionPlanner(chosen, inputs).run();
+    Map<SiteServer, StepRunner> runners = new LinkedHashMap<>();
+    for (SiteServer server : chosen.all()) {
+      runners.put(server, new StepRunner(server));
+    }
+    run(ConversionPhase.CONVERT, chosen, runners);
+    run(ConversionPhase.OPEN, chosen, runners);
+    double conversion = (System.nanoTime() - started) / 1e9;
+    listener.say("%s takes writes, from LSN %s on".formatted(chosen.front().uri(), lsn(chosen)));
+    // The conversion comes again for what had to wait for an index, such as its comment.
+    for (ConversionPhase phase :
+        List.of(
+            ConversionPhase.UNIQUE_INDEXES,
+            ConversionPhase.OTHER_INDEXES,
+            ConversionPhase.CONVERT,
+            ConversionPhase.VALIDATION,
+            ConversionPhase.FOREIGN_KEYS,
+            ConversionPhase.REFRESH,
+            ConversionPhase.TIDY)) {
+      run(phase, chosen, runners);
+    }
+    return chosen.report(inputs, conversion);
+  }
+
+  private static Lsn lsn(ChosenServers chosen) {
+    return chosen.decision().finalLsn();
+  }
+
+  private PromotionDecision decide(PromotionInputs inputs) throws SQLException {
+    List<PromotionDecision> earlier = storedAnywhere("decision", PromotionDecision.class);
+    if (earlier.size() > 1) {
+      throw new ProblemException(
+          "parts of this site have been promoted apart from each other",
+          "",
+          "Name the one that you mean with --replica.");
+    }
+    PromotionDecision decision = earlier.isEmpty() ? reachable.decide(inputs) : earlier.get(0);
+    for (SiteServer server : reachable.servers()) {
+      if (server.stored("decision", PromotionDecision.class).isEmpty()) {
+        server.record(decision);
+      }
+    }
+    return decision;
+  }
+
+  /** On the copies side by side, and then on the head. */
+  private void run(ConversionPhase phase, ChosenServers chosen, Map<SiteServer, StepRunner> runners)
+      throws Exception {
+    boolean announced = false;
+    for (List<SiteServer> servers : List.of(chosen.copies(), chosen.head().stream().toList())) {
+      List<Task> tasks = new ArrayList<>();
+      for (SiteServer server : servers) {
+        StepRunner runner = runners.get(server);
+        boolean untried = runner.hasUntried(phase);
+        if (untried && !announced) {
+          announced = true;
+          listener.say(phase.activity());
+        }
+        tasks.add(
+            () -> {
+              if (untried && phase == ConversionPhase.CONVERT) {
+                server.outlastReaders();
+              }
+              runner.run(phase, untried && phase.isUrgent());
+            });
+      }
+      if (!tasks.isEmpty()) {
+        scope.runAll("promote", tasks.size(), tasks);
+      }
+    }
+  }
+
+  private <T> List<T> storedAnywhere(String column, Class<T> type) throws SQLException {
+    List<T> found = new ArrayList<>();
+    for (SiteServer server : reachable.servers()) {
+      server.stored(column, type).filter(value -> !found.contains(value)).ifPresent(found::add);
+    }
+    return found;
+  }
+}

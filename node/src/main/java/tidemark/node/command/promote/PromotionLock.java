@@ -1,0 +1,47 @@
+package tidemark.node.command.promote;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import tidemark.core.ProblemException;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Session;
+
+/**
+ * Lets only one session at a time promote a database, for as long as that session lives.
+ *
+ * <p>Any reader could hold an advisory lock. So the session claims the database by its {@code
+ * application_name}, and then looks for other claims: of two that race, at least one sees the other
+ * and steps back. Only sessions of roles that could promote the database count.
+ */
+final class PromotionLock {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private static final String RIVALS =
+      """
+      SELECT pid::text FROM pg_stat_activity, pg_namespace
+      WHERE datname = current_database() AND pid <> pg_backend_pid() AND application_name = current_setting('application_name')
+        AND nspname = 'tidemark' AND pg_has_role(usesysid, nspowner, 'USAGE')
+      """;
+
+  private PromotionLock() {}
+
+  static void acquire(Session session, DatabaseUri uri) throws SQLException, InterruptedException {
+    for (long since = System.nanoTime(); ; ) {
+      session.execute("SET application_name = 'tidemark promote steps'");
+      List<String> rivals = session.texts(RIVALS);
+      if (rivals.isEmpty()) {
+        return;
+      }
+      session.execute("SET application_name = 'tidemark promote'");
+      if (System.nanoTime() - since > TIMEOUT.toNanos()) {
+        throw new ProblemException(
+            "another promotion is at work on " + uri,
+            "Its session there is process " + rivals.get(0) + ".",
+            "Wait for it. If it hangs, end it and that session.");
+      }
+      Thread.sleep(ThreadLocalRandom.current().nextLong(10, 100));
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package tidemark.node.command.promote;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import tidemark.core.log.Lsn;
+import tidemark.core.routing.RoutingPlan;
+import tidemark.core.schema.Catalog;
+import tidemark.node.Json;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.command.promote.convert.ConversionPhase;
+import tidemark.node.command.promote.convert.ConversionPlanner;
+import tidemark.node.command.promote.convert.ConversionSteps;
+import tidemark.node.command.promote.convert.DefinitionChoice;
+import tidemark.node.command.promote.convert.PromotedRole;
+import tidemark.node.command.promote.convert.PromotedTables;
+import tidemark.node.command.promote.convert.ShardLogins;
+import tidemark.node.command.promote.convert.TableShards;
+import tidemark.node.command.promote.sequence.SequencePlanner;
+import tidemark.node.io.definitions.StoredDefinitions;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.head.HeadLayout;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
+
+/**
+ * Takes the chosen copies back to the final LSN, and writes each server's steps into it. No step is
+ * run before all servers have theirs, so until then the copies' storage is there to be looked at.
+ */
+final class PromotionPlanner {
+  private final ChosenServers chosen;
+  private final PromotionInputs inputs;
+  private final Lsn lsn;
+
+  PromotionPlanner(ChosenServers chosen, PromotionInputs inputs) {
+    this.chosen = chosen;
+    this.inputs = inputs;
+    lsn = chosen.decision().finalLsn();
+  }
+
+  void run() throws SQLException {
+    if (chosen.front().stored("notes", String[].class).isPresent()) {
+      return;
+    }
+    for (SiteServer copy : chosen.copies()) {
+      if (copy.stored("undone", RewindToLsn.Undone[].class).isEmpty()) {
+        rewind(copy);
+      }
+    }
+    Session first = chosen.copies().get(0).session();
+    Setup setup = Setup.on(new Installation(first)).orElseThrow();
+    CatalogVersions.Entry revision = new CatalogVersions(first).latest();
+    Catalog catalog = revision.source();
+    for (SiteServer copy : chosen.copies()) {
+      catalog = new QuarantineTable(copy.session()).closeIn(catalog, lsn);
+    }
+    DefinitionChoice definitions =
+        inputs.planned()
+            ? DefinitionChoice.exact(catalog, inputs.definitions())
+            : DefinitionChoice.among(
+                new StoredDefinitions(first).around(lsn), lsn, catalog, revision.since());
+    List<String> tokens = new ArrayList<>();
+    for (SiteServer copy : chosen.copies()) {
+      tokens.add(copy.token());
+    }
+    ShardLogins logins = new ShardLogins(first, definitions.outline(), setup.plan(), tokens);
+    for (SiteServer server : chosen.all()) {
+      if (server.stored("notes", String[].class).isEmpty()) {
+        server.begin("planning the steps", true);
+        ConversionSteps steps = plan(server, definitions, setup.plan(), logins);
+        server.session().execute("BEGIN; " + Sql.load(getClass(), "tools.sql"));
+        server.session().execute(OwnerCheck.runAsFunctions());
+        if (server.isHead()) {
+          headLayout(setup).revertTo(server.session(), catalog, lsn);
+        }
+        steps.store(server.session());
+        server.session().execute("COMMIT");
+        server.rest();
+      }
+    }
+  }
+
+  private void rewind(SiteServer copy) throws SQLException {
+    Session session = copy.session();
+    copy.begin("taking back what lies above " + lsn, true);
+    session.execute("BEGIN");
+    List<RewindToLsn.Undone> undone = new RewindToLsn(session, lsn).run(copy.isBehindHead());
+    session.call("UPDATE tidemark.promotion SET undone = ?", Json.write(undone));
+    session.execute("COMMIT");
+    copy.rest();
+  }
+
+  private HeadLayout headLayout(Setup setup) {
+    List<Copy> copies =
+        chosen.copies().stream()
+            .map(each -> new Copy("", each.shard(), 0, each.uri(), true))
+            .toList();
+    Site site = new Site("", List.of(chosen.front().uri()), copies, false);
+    return new HeadLayout(site, setup.plan(), setup.id(), setup.queues(), Duration.ZERO);
+  }
+
+  private ConversionSteps plan(
+      SiteServer server, DefinitionChoice definitions, RoutingPlan plan, ShardLogins logins)
+      throws SQLException {
+    PromotedTables promotedTables = definitions.outline();
+    PromotedRole role = chosen.decision().roles().get(server.token());
+    ConversionSteps steps = new ConversionSteps(definitions.certainty());
+    definitions.caveat().ifPresent(steps::note);
+    if (role == PromotedRole.HEAD) {
+      HeadSteps.connect(steps, server.uri(), chosen.copies(), logins);
+    }
+    steps.require(
+        ConversionPhase.CONVERT,
+        "tidemark.consistent_lsn()",
+        "CREATE OR REPLACE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE sql STABLE PARALLEL SAFE RETURN '%s'::pg_lsn"
+            .formatted(lsn));
+    TableShards tableShards =
+        new TableShards(plan, (server.isHead() ? chosen.copies().get(0) : server).shard());
+    new ConversionPlanner(server.session(), role, promotedTables, tableShards, logins, steps)
+        .plan();
+    if (role == PromotedRole.SHARD) {
+      logins.createOn(server.shard(), steps);
+    } else {
+      List<Session> shards = chosen.copies().stream().map(SiteServer::session).toList();
+      new SequencePlanner(promotedTables, shards, inputs.sequences(), lsn).addTo(steps);
+    }
+    return steps;
+  }
+}

@@ -1,0 +1,83 @@
+package tidemark.node.command.promote;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The outcome of a promotion. It is written as JSON, so what is absent is null.
+ *
+ * @param finalTime the source's time at the final LSN, or shortly before
+ * @param definitionsProven whether constraints, grants, policies and the like are proven to be
+ *     those of the final LSN. If not, a note says how old they are.
+ * @param undone the changes above the final LSN that had been applied, and were taken back
+ * @param leftOut the source's definitions that the promoted database does not have
+ * @param seconds how long each part took; the conversion, from the fence until tables were
+ *     writable, only counts this attempt
+ */
+public record PromotionReport(
+    String finalLsn,
+    String finalTime,
+    String gateLsn,
+    boolean sourceLost,
+    boolean definitionsProven,
+    String writeTo,
+    List<String> shards,
+    List<String> retired,
+    List<RewindToLsn.Undone> undone,
+    List<LeftOut> leftOut,
+    List<String> notes,
+    Map<String, Double> seconds) {
+  private static final int NAMES_SHOWN = 8;
+
+  /** A definition, and why it is missing. */
+  public record LeftOut(String what, String why) {}
+
+  public String text() {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "Promoted at LSN %s%s.".formatted(finalLsn, finalTime == null ? "" : ", " + finalTime));
+    lines.add(
+        sourceLost
+            ? "Whatever the source committed above that LSN is left out."
+            : "It has all that the source committed.");
+    if (!definitionsProven) {
+      lines.add(
+          "WARNING: its constraints, grants and policies may not be those of that LSN; see below.");
+    }
+    lines.add("Write to " + writeTo + ".");
+    shards.forEach(shard -> lines.add("Shard: " + shard));
+    retired.forEach(server -> lines.add("No longer in use: " + server));
+    for (RewindToLsn.Undone table : undone) {
+      lines.add(
+          "Taken back in %s: %,d rows removed, %,d put back."
+              .formatted(table.table(), table.removed(), table.restored()));
+    }
+    leftOut.stream()
+        .collect(
+            Collectors.groupingBy(
+                LeftOut::why,
+                LinkedHashMap::new,
+                Collectors.mapping(LeftOut::what, Collectors.toList())))
+        .forEach((why, what) -> lines.add("Left out (%s): %s.".formatted(why, some(what))));
+    lines.addAll(notes);
+    lines.add(
+        seconds.entrySet().stream()
+            .map(
+                part ->
+                    String.format(
+                        Locale.ROOT, "%s %.1f", part.getKey().replace('_', ' '), part.getValue()))
+            .collect(Collectors.joining(", ", "Seconds: ", ".")));
+    return String.join("\n", lines);
+  }
+
+  private static String some(List<String> names) {
+    return String.join("; ", names.subList(0, Math.min(names.size(), NAMES_SHOWN)))
+        + (names.size() > NAMES_SHOWN
+            ? "; and %d more, which --json lists".formatted(names.size() - NAMES_SHOWN)
+            : "");
+  }
+}

@@ -1,0 +1,250 @@
+package tidemark.node.command.promote;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
+import tidemark.node.command.promote.SiteServer.Standing;
+import tidemark.node.command.promote.convert.PromotedRole;
+import tidemark.node.io.replica.Installation;
+
+/** The servers of a site that answer, and the best state that they can give together. */
+final class ReachableServers {
+  private static final long CLOCK_SKEW_MICROS = 5_000_000;
+
+  /**
+   * That state.
+   *
+   * @param shards the copy to take for each
+   * @param work changes while apply gets further
+   * @param doubts why something may have been published above it
+   */
+  record Best(
+      TimedLsn reach,
+      List<SiteServer> shards,
+      Optional<SiteServer> head,
+      long work,
+      List<String> doubts) {}
+
+  private final List<SiteServer> servers = new ArrayList<>();
+  private final List<Problem> absent = new ArrayList<>();
+
+  ReachableServers(Scope scope, List<DatabaseUri> uris, ProgressListener listener)
+      throws Exception {
+    Map<DatabaseUri, SiteServer> found = new ConcurrentHashMap<>();
+    Map<DatabaseUri, Problem> failed = new ConcurrentHashMap<>();
+    List<Task> tasks = new ArrayList<>();
+    for (DatabaseUri uri : uris) {
+      tasks.add(
+          () -> {
+            try {
+              SiteServer.open(scope, uri, listener).ifPresent(server -> found.put(uri, server));
+            } catch (SQLException e) {
+              failed.put(uri, Database.replica(uri).cannotUse(e));
+            }
+          });
+    }
+    scope.runAll("connect", tasks.size(), tasks);
+    for (DatabaseUri uri : uris) {
+      if (found.containsKey(uri)) {
+        servers.add(found.get(uri));
+      } else {
+        absent.add(failed.getOrDefault(uri, new Problem(uri + " is not a replica", "", "")));
+      }
+    }
+    if (servers.isEmpty()) {
+      throw failed.isEmpty() ? new ConfigException(absent) : new ProblemException(absent);
+    }
+    // Heads are fenced first, so that their readers are refused and not cut off.
+    servers.sort(Comparator.comparing(server -> !server.isHead()));
+  }
+
+  List<SiteServer> servers() {
+    return servers;
+  }
+
+  List<Problem> absent() {
+    return absent;
+  }
+
+  /** Fails if some shard has no whole copy left, or several shards no head. */
+  Best best() throws SQLException {
+    Map<SiteServer, Standing> copies = standings();
+    int count = copies.keySet().stream().mapToInt(c -> c.shard().count()).max().orElse(1);
+    List<SiteServer> shards =
+        IntStream.range(0, count).mapToObj(shard -> furthest(copies, shard, count)).toList();
+    TimedLsn reach =
+        shards.stream()
+            .map(copy -> copies.get(copy).reach())
+            .min(Comparator.comparing(TimedLsn::lsn))
+            .orElseThrow();
+    Map<SiteServer, SiteServer.Published> heads = published();
+    Optional<SiteServer> head =
+        heads.keySet().stream().max(Comparator.comparing(each -> heads.get(each).epoch()));
+    if (count > 1 && head.isEmpty()) {
+      throw lacking(
+          "no head of the site answers",
+          "Name one of its heads. If none is left, let Tidemark make one of an empty database.");
+    }
+    long fence = copies.values().stream().mapToLong(Standing::fence).max().orElseThrow();
+    List<String> doubts = new ArrayList<>();
+    if (!shards.get(0).isBehindHead()) {
+      if (!copies.get(shards.get(0)).proved()) {
+        doubts.add(
+            "The replica has been restarted since Tidemark last checked it. If it was restored"
+                + " from an older disk, readers have seen more than it holds.");
+      }
+    } else if (head.filter(each -> heads.get(each).epoch() >= fence).isEmpty()) {
+      doubts.add("The last active head did not answer, so what it had published is not known.");
+    }
+    long work = copies.values().stream().mapToLong(Standing::work).sum();
+    return new Best(reach, shards, count > 1 ? head : Optional.empty(), work, doubts);
+  }
+
+  /** Fails if that state lies below what readers have seen, or below {@code floor}. */
+  void check(Best best, Lsn floor) throws SQLException {
+    Lsn needed = floor.max(lowestState(best));
+    // Until the fence the site goes on, and may have published more since "best" was found.
+    if (!best.reach().lsn().covers(needed) && !best().reach().lsn().covers(needed)) {
+      throw lacking(
+          "the copies that answer reach only %s, and the site has been at %s"
+              .formatted(best.reach().lsn(), needed),
+          "Bring back a copy that is up to date, or the queues, from which these can catch up.");
+    }
+  }
+
+  /** The site cannot go back below this: readers have seen it, or older versions are gone. */
+  private Lsn lowestState(Best best) throws SQLException {
+    Lsn lowest = Lsn.ZERO;
+    for (SiteServer.Published head : published().values()) {
+      lowest = lowest.max(head.lsn());
+    }
+    for (SiteServer copy : best.shards()) {
+      lowest = lowest.max(copy.standing().orElseThrow().collected());
+      if (!copy.isBehindHead()) {
+        lowest = lowest.max(new Installation(copy.session()).consistent().orElse(Lsn.ZERO));
+      }
+    }
+    return lowest;
+  }
+
+  /** A site that waits for closed tables ends where they were last whole, if it has that state. */
+  private TimedLsn finalMoment(Best best, List<String> notes) throws SQLException {
+    TimedLsn whole = best.reach();
+    for (SiteServer copy : best.shards()) {
+      if (copy.standing().orElseThrow().waits()) {
+        whole = whole.min(copy.lastWhole(best.reach()));
+      }
+    }
+    if (whole.covers(best.reach())) {
+      return best.reach();
+    } else if (!whole.lsn().covers(lowestState(best))) {
+      notes.add("The site waits for closed tables, but holds no state in which all were whole.");
+      return best.reach();
+    }
+    notes.add(
+        "The site waits for closed tables, so it ends where every table was whole. What it had applied up to %s is left out."
+            .formatted(best.reach().lsn()));
+    return whole;
+  }
+
+  /** For servers that are fenced. */
+  PromotionDecision decide(PromotionInputs inputs) throws SQLException {
+    Best best = best();
+    check(best, inputs.gate());
+    Map<String, PromotedRole> roles = new HashMap<>();
+    for (SiteServer copy : best.shards()) {
+      roles.put(copy.token(), best.head().isEmpty() ? PromotedRole.WHOLE : PromotedRole.SHARD);
+    }
+    if (best.head().isPresent()) {
+      roles.put(best.head().get().token(), PromotedRole.HEAD);
+    }
+    // Reaching the gate proves that nothing published is missing.
+    List<String> notes =
+        new ArrayList<>(inputs.gate().equals(Lsn.ZERO) ? best.doubts() : List.of());
+    absent.forEach(problem -> notes.add("Not fenced: " + problem.message() + "."));
+    TimedLsn end = finalMoment(best, notes);
+    return new PromotionDecision(end.lsn(), finalMicros(end, best, inputs, notes), roles, notes);
+  }
+
+  /**
+   * Capture never lets the source's time go back. So after that clock has jumped ahead, later
+   * commits carry its time until it is reached, and the true one is not known. A source that has
+   * stopped writing is still as it was at the final LSN, so the present will do for it.
+   */
+  private static long finalMicros(
+      TimedLsn end, Best best, PromotionInputs inputs, List<String> notes) throws SQLException {
+    long now =
+        best.shards()
+            .get(0)
+            .session()
+            .number("SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::int8");
+    if (!inputs.planned() && end.micros() > now + CLOCK_SKEW_MICROS) {
+      notes.add(
+          "The time of the final LSN is not known: the source's clock has been ahead of the replica's.");
+      return 0;
+    }
+    return Math.min(end.micros(), now);
+  }
+
+  private Map<SiteServer, Standing> standings() throws SQLException {
+    Map<SiteServer, Standing> copies = new LinkedHashMap<>();
+    for (SiteServer server : servers) {
+      if (!server.isHead()) {
+        server.standing().ifPresent(standing -> copies.put(server, standing));
+      }
+    }
+    if (copies.values().stream().map(Standing::replicator).distinct().count() > 1) {
+      throw new ConfigException(
+          "the site's copies belong to different replicators", "", "Check their URIs.");
+    }
+    return copies;
+  }
+
+  private Map<SiteServer, SiteServer.Published> published() throws SQLException {
+    Map<SiteServer, SiteServer.Published> heads = new LinkedHashMap<>();
+    for (SiteServer server : servers) {
+      if (server.isHead()) {
+        heads.put(server, server.published());
+      }
+    }
+    return heads;
+  }
+
+  private SiteServer furthest(Map<SiteServer, Standing> copies, int shard, int count) {
+    return copies.keySet().stream()
+        .filter(copy -> copy.shard().number() == shard)
+        .max(Comparator.comparing(copy -> copies.get(copy).reach().lsn()))
+        .orElseThrow(
+            () ->
+                count == 1
+                    ? lacking(
+                        "the replica has no consistent state",
+                        "It can be promoted once its first copy is whole.")
+                    : lacking(
+                        "no whole copy of shard %d of %d answers".formatted(shard, count),
+                        "Every shard is needed. Name the site's head with --replica, or give the"
+                            + " cluster file with --config."));
+  }
+
+  private ProblemException lacking(String message, String hint) {
+    List<Problem> problems = new ArrayList<>(absent);
+    problems.add(new Problem(message, "", hint));
+    return new ProblemException(problems);
+  }
+}

@@ -1,0 +1,223 @@
+package tidemark.node.command.promote;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.task.Scope;
+import tidemark.node.status.PauseClient;
+import tidemark.node.status.Status;
+import tidemark.node.status.StatusClient;
+
+/** Waits for a replicator that is running to bring the site as far as it can go. */
+public final class ReplicationDrain {
+  private static final long POLL_MILLIS = 50;
+  private static final long SETTLE_MILLIS = 500;
+  private static final int MOST_ROUNDS = 5;
+  private static final long TELL_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final Duration STANDSTILL = Duration.ofSeconds(40);
+  private static final String WITHOUT_QUEUES =
+      "Mend that and try again. To give up what the queues hold, and promote what the replica has,"
+          + " run: tidemark promote --source-lost --replica URI";
+
+  private final Config config;
+  private final ReachableServers reachable;
+  private final ProgressListener listener;
+  private final long startedNanos = System.nanoTime();
+
+  ReplicationDrain(Config config, ReachableServers reachable, ProgressListener listener) {
+    this.config = config;
+    this.reachable = reachable;
+    this.listener = listener;
+  }
+
+  /** Stops the source's writers, and applies all that they committed. */
+  public PromotionInputs everything(Scope scope, DatabaseUri uri)
+      throws SQLException, InterruptedException {
+    OldSource source = new OldSource(scope, uri);
+    source.checkCanStop();
+    listener.say("catching up with the source, which is still taking writes");
+    wholly(source.endOfLog());
+    listener.say("making the source read-only, and ending its sessions");
+    try {
+      source.stopWrites();
+      Lsn end;
+      do {
+        end = source.endOfLog();
+        wholly(end);
+      } while (source.endEarlierSessions());
+      List<String> notes =
+          List.of(
+              "The source is read-only by default now. \"tidemark destroy\" removes its slot, which"
+                  + " keeps log until then.");
+      return new PromotionInputs(end, source.definitions(), source.sequences(), notes, seconds());
+    } catch (ProblemException | SQLException e) {
+      source.allowWrites();
+      throw e;
+    }
+  }
+
+  /** Applies all that the queues hold whole. */
+  public PromotionInputs toGate() throws SQLException, InterruptedException {
+    Status status = awaitGate();
+    Lsn gate = Lsn.ZERO;
+    // Frames that were on their way may still move it.
+    for (int round = 0; round < MOST_ROUNDS && !gate.covers(siteGate(status)); round++) {
+      gate = siteGate(status);
+      listener.say("applying up to the gate, " + gate);
+      to(gate);
+      Thread.sleep(SETTLE_MILLIS);
+      status = awaitGate();
+    }
+    List<String> notes = new ArrayList<>();
+    Lsn highest = status.channels().stream().map(c -> Lsn.parse(c.mark())).reduce(gate, Lsn::max);
+    if (!siteGate(status).covers(gate(status))) {
+      notes.add(
+          "The site waits for closed tables, so it ends where every table was whole. What the queues hold up to %s is left out."
+              .formatted(gate(status)));
+    } else if (!gate.covers(gate(status))) {
+      notes.add(
+          "The gate was still moving, so the source is not lost. Stop its writers: what they commit"
+              + " beyond the final LSN is left out.");
+    } else if (!gate.covers(highest)) {
+      notes.add(
+          "Some queues reach %s, but not all. The transactions between the gate and there are left out."
+              .formatted(highest));
+    }
+    return PromotionInputs.ofLostSource(gate, notes, seconds());
+  }
+
+  private static Lsn gate(Status status) {
+    return Lsn.parse(status.gateLsn());
+  }
+
+  /** How far this site may apply. That is short of the gate while it waits for closed tables. */
+  private Lsn siteGate(Status status) {
+    List<DatabaseUri> ours = reachable.servers().stream().map(SiteServer::uri).toList();
+    return config.copies().stream()
+        .filter(copy -> ours.contains(copy.uri()))
+        .findAny()
+        .flatMap(copy -> status.site(copy.site()))
+        .map(site -> Lsn.parse(site.gateLsn()))
+        .orElse(gate(status));
+  }
+
+  /** A status is not taken at one instant: it may name a capture and still lack its marks. */
+  static boolean knowsTheGate(Status status) {
+    return status.capture() != null
+        && !status.capture().isEmpty()
+        && !gate(status).equals(Lsn.ZERO);
+  }
+
+  /** A gate knows nothing until capture has told it where the queues end. */
+  private Status awaitGate() throws InterruptedException {
+    for (long since = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
+      Optional<Status> status = StatusClient.ask(config);
+      if (!endPause(status) && status.filter(ReplicationDrain::knowsTheGate).isPresent()) {
+        return status.get();
+      } else if (System.nanoTime() - since > STANDSTILL.toNanos()) {
+        throw new ProblemException("cannot learn where the queues end", reason(), WITHOUT_QUEUES);
+      }
+    }
+  }
+
+  /**
+   * Also waits for the tables that are being copied again, for as long as the operator does. Fails
+   * if one will not open by itself, once Tidemark has had the time to try it again.
+   */
+  private void wholly(Lsn target) throws SQLException, InterruptedException {
+    to(target);
+    long sinceNanos = System.nanoTime();
+    for (long toldNanos = sinceNanos - TELL_NANOS; ; Thread.sleep(POLL_MILLIS)) {
+      ReachableServers.Best best = reachable.best();
+      Map<String, ClosureReason> closed = new TreeMap<>();
+      for (SiteServer shard : best.shards()) {
+        closed.putAll(shard.closed(best.reach().lsn()));
+      }
+      long now = System.nanoTime();
+      if (closed.isEmpty()) {
+        return;
+      } else if (now - toldNanos >= TELL_NANOS) {
+        toldNanos = now;
+        if (now - sinceNanos >= TELL_NANOS) {
+          refuseIfStuck(closed);
+        }
+        listener.say(
+            "  waiting for %s to be copied again; see \"tidemark status\""
+                .formatted(closed.keySet()));
+      }
+    }
+  }
+
+  private static void refuseIfStuck(Map<String, ClosureReason> closed) {
+    List<Problem> problems = new ArrayList<>();
+    closed.forEach(
+        (table, closure) -> {
+          if (closure.cause().needsOperator() && closure.token() == Catalog.STALE) {
+            problems.add(
+                new Problem(
+                    "table %s is closed, and a promotion would lose it".formatted(table),
+                    closure.reason(),
+                    closure.cause().fix() + " Then promote again."));
+          }
+        });
+    if (!problems.isEmpty()) {
+      throw new ProblemException(problems);
+    }
+  }
+
+  private void to(Lsn target) throws SQLException, InterruptedException {
+    List<?> last = List.of();
+    long movedNanos = System.nanoTime();
+    for (long toldNanos = movedNanos; ; Thread.sleep(POLL_MILLIS)) {
+      ReachableServers.Best best = reachable.best();
+      Lsn reach = best.reach().lsn();
+      long now = System.nanoTime();
+      if (reach.covers(target)) {
+        return;
+      } else if (!last.equals(List.of(reach, best.work()))) {
+        last = List.of(reach, best.work());
+        movedNanos = now;
+      } else if (now - movedNanos > STANDSTILL.toNanos()) {
+        throw new ProblemException(
+            "the replica stands still at %s, short of %s".formatted(reach, target),
+            reason(),
+            WITHOUT_QUEUES);
+      }
+      if (now - toldNanos > TELL_NANOS) {
+        toldNanos = now;
+        endPause(StatusClient.ask(config));
+        listener.say("  at %s of %s. %s".formatted(reach, target, reason()));
+      }
+    }
+  }
+
+  /** As in PostgreSQL, a promotion ends a pause. Returns whether there was one. */
+  private boolean endPause(Optional<Status> status) throws InterruptedException {
+    if (status.filter(known -> known.state() == Status.State.PAUSED).isEmpty()) {
+      return false;
+    }
+    PauseClient.resume(config).ifPresent(lsn -> listener.say("ending the pause at " + lsn));
+    return true;
+  }
+
+  private String reason() throws InterruptedException {
+    return StatusClient.ask(config)
+        .map(s -> s.waitingFor() == null ? "" : "Waiting for: " + s.waitingFor().reason())
+        .orElse("No gate answers.");
+  }
+
+  private double seconds() {
+    return (System.nanoTime() - startedNanos) / 1e9;
+  }
+}

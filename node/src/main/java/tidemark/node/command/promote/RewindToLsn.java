@@ -1,0 +1,226 @@
+package tidemark.node.command.promote;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import tidemark.core.apply.TableWrites;
+import tidemark.core.log.ByteReader;
+import tidemark.core.log.LargeValue;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.Tuple;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.RowKey;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.layout.FragmentTable;
+import tidemark.node.io.replica.layout.RowArray;
+import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
+
+/**
+ * Makes a copy's tables of current rows hold the state at an LSN, in the caller's transaction. It
+ * does not scan them: each row above the LSN is named by an undo table or by the inserted keys. The
+ * exception is a table whose key was redefined above the LSN, so that those keys no longer fit.
+ */
+public final class RewindToLsn {
+  private static final int BATCHES_PER_FETCH = 16;
+  private static final long BUFFER_BYTES = 1 << 20;
+
+  /** A row that was changed counts as removed and as restored. */
+  public record Undone(String table, long removed, long restored) {
+    public Undone plus(Undone other) {
+      return new Undone(table, removed + other.removed, restored + other.restored);
+    }
+  }
+
+  private final Session session;
+  private final Lsn lsn;
+
+  /** Those whose rows can be found by their keys. */
+  private final Map<Integer, Table> tables = new HashMap<>();
+
+  private final Map<Integer, Map<RowKey, TableWrites.Version>> inserted = new HashMap<>();
+  private final Map<String, Undone> undone = new TreeMap<>();
+
+  public RewindToLsn(Session session, Lsn lsn) {
+    this.session = session;
+    this.lsn = lsn;
+  }
+
+  /** Takes back schema changes too. The views show the state at the LSN from the commit on. */
+  public List<Undone> run(boolean behindHead) throws SQLException {
+    CatalogVersions catalogVersions = new CatalogVersions(session);
+    List<CatalogVersions.Entry> later = catalogVersions.above(lsn);
+    Catalog catalog = catalogVersions.revertTo(lsn, behindHead);
+    // The storage of a table in quarantine may be damaged in any way, and is not promoted.
+    Set<Integer> quarantined =
+        new QuarantineTable(session).closeIn(Catalog.EMPTY, lsn).closed().keySet();
+    List<Table> whole =
+        catalog.tables().stream().filter(table -> !quarantined.contains(table.id())).toList();
+    for (Table table : whole) {
+      if (later.stream().allMatch(entry -> keepsKey(table, catalog, entry.catalog()))) {
+        tables.put(table.id(), table);
+      } else {
+        removeByScan(table);
+      }
+    }
+    session.execute("SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off");
+    removeInserted();
+    for (Table table : whole) {
+      // Rolled back, so that only the tables that change stay locked.
+      session.execute("SAVEPOINT looking");
+      boolean changed =
+          session.holds(
+              "SELECT EXISTS (SELECT FROM %s WHERE _tm_to > ?)"
+                  .formatted(new TableLayout(table).undo()),
+              lsn.bits());
+      session.execute("ROLLBACK TO looking; RELEASE looking");
+      if (changed) {
+        restore(table);
+      }
+    }
+    session.call("UPDATE tidemark.consistent SET lsn = ?", lsn.bits());
+    return List.copyOf(undone.values());
+  }
+
+  private static boolean keepsKey(Table table, Catalog then, Catalog later) {
+    return later.table(table.id()).map(RewindToLsn::key).orElse(key(table)).equals(key(table))
+        && !table.uses(then.typesBrokenIn(later));
+  }
+
+  private static List<String> key(Table table) {
+    return table.identity().stream()
+        .map(table.columns()::get)
+        .map(column -> column.number() + " " + column.type())
+        .toList();
+  }
+
+  private void removeByScan(Table table) throws SQLException {
+    long removed =
+        session.number(
+            "WITH gone AS (DELETE FROM %s WHERE _tm_from > ? RETURNING 1) SELECT count(*) FROM gone"
+                .formatted(new TableLayout(table).current()),
+            lsn.bits());
+    count(table, removed, 0);
+  }
+
+  private void removeInserted() throws SQLException {
+    session.execute(
+        "DECLARE inserted CURSOR FOR SELECT keys FROM tidemark_data.inserted WHERE _tm_to > "
+            + lsn.bits());
+    long buffered = 0;
+    for (List<byte[]> batches = fetch(); !batches.isEmpty(); batches = fetch()) {
+      for (byte[] keys : batches) {
+        read(new ByteReader("a list of inserted keys", keys));
+        buffered += keys.length;
+        if (buffered > BUFFER_BYTES) {
+          flush();
+          buffered = 0;
+        }
+      }
+    }
+    flush();
+    session.execute("CLOSE inserted");
+  }
+
+  private List<byte[]> fetch() throws SQLException {
+    return session.list("FETCH " + BATCHES_PER_FETCH + " FROM inserted", row -> row.getBytes(1));
+  }
+
+  private void read(ByteReader in) throws SQLException {
+    while (in.remaining() > 0) {
+      Optional<Table> table = Optional.ofNullable(tables.get(in.int32()));
+      for (long count = in.varint(); count > 0; count--) {
+        Tuple key = Tuple.read(in);
+        if (table.isPresent() && table.get().identityWidth() == key.columns()) {
+          add(table.get(), key);
+        }
+      }
+    }
+  }
+
+  private void add(Table table, Tuple key) throws SQLException {
+    List<Optional<String>> values =
+        new ArrayList<>(Collections.nCopies(table.columns().size(), Optional.empty()));
+    Map<Integer, LargeValue> large = new HashMap<>();
+    for (int nth = 0; nth < key.columns(); nth++) {
+      if (key.isLarge(nth)) {
+        large.put(table.identity(nth), key.large(nth));
+      } else if (key.hasValue(nth)) {
+        values.set(table.identity(nth), Optional.of(key.text(nth)));
+      }
+    }
+    for (LargeValue value : large.values()) {
+      if (!FragmentTable.isWhole(value, session)) {
+        return; // It has been collected, so its row is from before the LSN.
+      }
+    }
+    Tuple row = Tuple.of(values).referringTo(large);
+    inserted
+        .computeIfAbsent(table.id(), id -> new HashMap<>())
+        .put(new RowKey(table, row), new TableWrites.Version(row, Lsn.ZERO, Lsn.MAX));
+  }
+
+  private void flush() throws SQLException {
+    for (Map.Entry<Integer, Map<RowKey, TableWrites.Version>> keys : inserted.entrySet()) {
+      Table table = tables.get(keys.getKey());
+      RowArray rows = RowArray.of(List.copyOf(keys.getValue().values()));
+      String type = new TableLayout(table).routines().writeType();
+      remove(table, "unnest(%s::text[]::%s[])".formatted(rows.placeholder(), type), rows);
+    }
+    inserted.clear();
+  }
+
+  private void restore(Table table) throws SQLException {
+    TableLayout layout = new TableLayout(table);
+    // A keyless row is never changed, only inserted or deleted.
+    if (!table.isKeyless()) {
+      remove(table, "(SELECT * FROM %s WHERE _tm_to > ?)".formatted(layout.undo()), lsn.bits());
+    }
+    long restored =
+        session.number(
+            """
+            WITH back AS (DELETE FROM %1$s WHERE _tm_from <= ? AND _tm_to > ? RETURNING *),
+                 put AS (INSERT INTO %2$s (%3$s) SELECT %3$s FROM back RETURNING 1)
+            SELECT count(*) FROM put
+            """
+                .formatted(
+                    layout.undo(), layout.current(), Sql.list(Sql.columns(table), "_tm_from")),
+            lsn.bits(),
+            lsn.bits());
+    count(table, 0, restored);
+  }
+
+  /** Deletes the rows above the LSN that have one of these keys. */
+  private void remove(Table table, String keys, Object parameter) throws SQLException {
+    TableLayout layout = new TableLayout(table);
+    long removed =
+        session.number(
+            """
+            WITH gone AS (
+              DELETE FROM %1$s WHERE ctid = ANY (ARRAY(
+                SELECT _tm_tid FROM %2$s n, LATERAL (SELECT s.ctid AS _tm_tid FROM %1$s s WHERE %3$s AND s._tm_from > ? OFFSET 0) b))
+              RETURNING 1)
+            SELECT count(*) FROM gone
+            """
+                .formatted(layout.current(), keys, layout.keyMatch().same()),
+            parameter,
+            lsn.bits());
+    count(table, removed, 0);
+  }
+
+  private void count(Table table, long removed, long restored) {
+    if (removed + restored > 0) {
+      String name = table.qualifiedName();
+      undone.merge(name, new Undone(name, removed, restored), Undone::plus);
+    }
+  }
+}

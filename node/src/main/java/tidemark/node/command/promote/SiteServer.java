@@ -1,0 +1,297 @@
+package tidemark.node.command.promote;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.routing.Shard;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
+import tidemark.node.Json;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+
+/** One database of the site, copy or head, as it describes itself. */
+final class SiteServer {
+  /** Every plan that a session keeps makes each of its DDL commands slower. */
+  private static final Map<String, String> UNPREPARED = Map.of("prepareThreshold", "0");
+
+  private static final String HEAD = "head";
+  private static final Pattern SHARD = Pattern.compile("shard (\\d+) of (\\d+)");
+
+  /** Until it is chosen, a server must not be able to hold the promotion up for ever. */
+  private static final Duration SILENCE = Duration.ofSeconds(30);
+
+  private static final long READERS_GRACE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long READERS_PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /**
+   * What a copy holds: it can give the state at any LSN from {@code collected} to {@code reach}.
+   *
+   * @param fence the turn of the last head that was active
+   * @param proved whether it has shown, since it last started, that it has all that was published
+   * @param work changes while its slowest channels get further
+   * @param waits whether its site waits for closed tables
+   */
+  record Standing(
+      String replicator,
+      Lsn collected,
+      TimedLsn reach,
+      long fence,
+      boolean proved,
+      long work,
+      boolean waits) {}
+
+  /** What a head has published, and in which turn. */
+  record Published(Lsn lsn, long epoch) {}
+
+  private final DatabaseUri uri;
+  private final Session session;
+  private final Session second;
+  private final SessionMonitor monitor;
+  private final ProgressListener listener;
+  private final String place;
+
+  private SiteServer(
+      Scope scope, DatabaseUri uri, Session session, String place, ProgressListener listener)
+      throws SQLException {
+    this.uri = uri;
+    this.session = session;
+    this.place = place;
+    this.listener = listener;
+    second = Database.replica(uri).open(scope, "promote");
+    monitor = new SessionMonitor(second, session.backendPid(), listener);
+    scope.spawn("overseer", monitor::run);
+  }
+
+  /** Empty if Tidemark has made nothing of the database. */
+  static Optional<SiteServer> open(Scope scope, DatabaseUri uri, ProgressListener listener)
+      throws SQLException, InterruptedException {
+    Session session =
+        Database.replica(uri).open(scope, "promote", UNPREPARED).withNetworkTimeout(SILENCE);
+    // So that a long statement does not outlive us, and keep the next promotion waiting.
+    session.execute(
+        "SET client_min_messages = error; DO $$ BEGIN SET client_connection_check_interval = '1s';"
+            + " EXCEPTION WHEN invalid_parameter_value THEN NULL; END $$");
+    Optional<String> place = place(session);
+    if (place.isEmpty()) {
+      return Optional.empty();
+    }
+    PromotionLock.acquire(session, uri);
+    return Optional.of(new SiteServer(scope, uri, session, place.get(), listener));
+  }
+
+  private static Optional<String> place(Session session) throws SQLException {
+    if (PromotedCheck.isSo(session)) {
+      return Optional.of(session.text("SELECT place FROM tidemark.promotion"));
+    } else if (session.has("tidemark_data.head")) {
+      return Optional.of(HEAD);
+    }
+    return session.has("tidemark_data.setup")
+        ? session.first("SELECT place FROM tidemark_data.setup", row -> row.getString(1))
+        : Optional.empty();
+  }
+
+  DatabaseUri uri() {
+    return uri;
+  }
+
+  Session session() {
+    return session;
+  }
+
+  boolean isHead() {
+    return place.equals(HEAD);
+  }
+
+  boolean isBehindHead() {
+    return SHARD.matcher(place).matches();
+  }
+
+  Shard shard() {
+    Matcher shard = SHARD.matcher(place);
+    return shard.matches()
+        ? new Shard(Integer.parseInt(shard.group(1)), Integer.parseInt(shard.group(2)))
+        : Shard.WHOLE;
+  }
+
+  /** Empty for a copy that is still being built. */
+  Optional<Standing> standing() throws SQLException {
+    return session
+        .first(
+            Sql.load(SiteServer.class, "standing.sql"),
+            row ->
+                new Standing(
+                    row.getString(1),
+                    new Lsn(row.getLong(2)),
+                    new TimedLsn(new Lsn(row.getLong(3)), row.getLong(7)),
+                    row.getLong(4),
+                    row.getBoolean(5),
+                    row.getLong(6),
+                    row.getBoolean(8)))
+        .filter(standing -> standing.reach().lsn().covers(standing.collected()));
+  }
+
+  /** The tables that refuse readers at that LSN, by name. */
+  Map<String, ClosureReason> closed(Lsn lsn) throws SQLException {
+    Catalog catalog = new CatalogVersions(session).readableAt(lsn);
+    Map<String, ClosureReason> closed = new HashMap<>();
+    catalog.closed().forEach((table, closure) -> closed.put(catalog.nameOf(table), closure));
+    return closed;
+  }
+
+  /** The last moment up to this one at which no table was closed; zero if there was none. */
+  TimedLsn lastWhole(TimedLsn reach) throws SQLException {
+    return new CatalogVersions(session).lastWhole(reach);
+  }
+
+  Published published() throws SQLException {
+    return session
+        .first(
+            "SELECT lsn, epoch FROM tidemark.consistent",
+            row -> new Published(new Lsn(row.getLong(1)), row.getLong(2)))
+        .orElseThrow();
+  }
+
+  /** A column of its row in {@code tidemark.promotion}, if the promotion has got that far. */
+  <T> Optional<T> stored(String column, Class<T> type) throws SQLException {
+    return !PromotedCheck.isSo(session)
+        ? Optional.empty()
+        : session
+            .first("SELECT " + column + " FROM tidemark.promotion", row -> row.getString(1))
+            .map(json -> Json.read(json, type));
+  }
+
+  /** Tells it from the others, whatever address it is reached by. It gets one with the fence. */
+  String token() throws SQLException {
+    return session.text("SELECT token FROM tidemark.promotion");
+  }
+
+  /**
+   * Shuts Tidemark out for good. New sessions are refused from the commit on, and then the old ones
+   * are ended, so afterwards what the server holds is final and durable.
+   */
+  void fence(PromotionInputs inputs) throws SQLException {
+    if (!PromotedCheck.isSo(session)) {
+      begin("the fence", true);
+      Map<String, String> values =
+          Map.of(
+              "place",
+              Sql.literal(place),
+              "basis",
+              Sql.literal(Json.write(inputs)),
+              "identity",
+              isHead() ? "tidemark_data.head" : "tidemark_data.setup",
+              "attempt",
+              isHead() ? "" : ", attempt = attempt + 1");
+      session.execute("BEGIN; " + Sql.template(SiteServer.class, "fence.sql", values) + "COMMIT");
+    }
+    if (stored("decision", PromotionDecision.class).isEmpty()) {
+      begin("ending Tidemark's sessions", true);
+      endTidemarksSessions();
+      if (isHead()) {
+        session.execute("DELETE FROM tidemark.serving");
+      }
+      flush();
+    }
+    rest();
+  }
+
+  /**
+   * Stores the decision, and has a copy refuse all heads from now on. Its views are about to lose
+   * their tables, and would look empty to a head that the promotion did not reach, or to a reader's
+   * old snapshot.
+   */
+  void record(PromotionDecision decision) throws SQLException {
+    begin("the decision", true);
+    session.call(
+        "UPDATE tidemark.promotion SET final_lsn = ?::pg_lsn, decision = ?"
+            + (isHead() ? "" : "; UPDATE tidemark_data.shard SET fence = " + Long.MAX_VALUE),
+        decision.finalLsn().toString(),
+        Json.write(decision));
+    rest();
+  }
+
+  private void endTidemarksSessions() throws SQLException {
+    String theirs =
+        """
+        SELECT pid::text FROM pg_stat_activity WHERE datname = current_database() AND pid NOT IN (pg_backend_pid(), ?)
+          AND application_name ~ '^tidemark ' AND pg_has_role(usesysid, 'USAGE') AND backend_start < ?::timestamptz
+        """;
+    String now = session.text("SELECT clock_timestamp()::text");
+    for (List<String> pids = session.texts(theirs, second.backendPid(), now);
+        !pids.isEmpty();
+        pids = session.texts(theirs, second.backendPid(), now)) {
+      end(session, pids);
+      session.execute("SELECT pg_sleep(0.02)");
+    }
+  }
+
+  /**
+   * Waits for the snapshots that are open now to end, and soon ends them. They would see the tables
+   * as they were before the rewind, with no view to hide that.
+   */
+  void outlastReaders() throws SQLException, InterruptedException {
+    String open =
+        """
+        SELECT pid || ' ' || virtualxid FROM pg_stat_activity JOIN pg_locks USING (pid)
+        WHERE datname = current_database() AND backend_xmin IS NOT NULL AND virtualxid = virtualtransaction
+          AND usesysid IS NOT NULL AND backend_type IS DISTINCT FROM 'walsender' AND pid NOT IN (pg_backend_pid(), ?)
+        """;
+    List<String> old = new ArrayList<>(session.texts(open, second.backendPid()));
+    for (long started = System.nanoTime(); !old.isEmpty(); ) {
+      List<String> pids = old.stream().map(each -> each.split(" ", -1)[0]).toList();
+      if (System.nanoTime() - started > READERS_PATIENCE_NANOS) {
+        throw new ProblemException(
+            "readers with old snapshots hold up the promotion of " + uri,
+            "They are the processes " + pids + ", and this user may not end them.",
+            "End them, and run \"tidemark promote\" again.");
+      } else if (System.nanoTime() - started > READERS_GRACE_NANOS) {
+        end(session, pids);
+      }
+      Thread.sleep(20);
+      old.retainAll(session.texts(open, second.backendPid()));
+    }
+  }
+
+  /** Passes over those that this user may not end. */
+  static void end(Session session, List<String> pids) throws SQLException {
+    for (String pid : pids) {
+      try {
+        session.call("SELECT pg_terminate_backend(?::int)", pid);
+      } catch (SQLException e) {
+        if (!"42501".equals(e.getSQLState())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Makes all earlier commits durable, by one that writes and waits. */
+  void flush() throws SQLException {
+    session.execute("SET synchronous_commit = on");
+    session.execute("UPDATE tidemark.promotion SET place = place");
+  }
+
+  void begin(String subject, boolean urgent) {
+    listener.begin(subject + " on " + uri);
+    monitor.watch(subject, urgent);
+  }
+
+  void rest() {
+    monitor.rest();
+  }
+}

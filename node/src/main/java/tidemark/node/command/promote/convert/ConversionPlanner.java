@@ -1,0 +1,285 @@
+package tidemark.node.command.promote.convert;
+
+import com.google.common.collect.Sets;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.promote.convert.Definitions.Constraint;
+import tidemark.node.command.promote.convert.Definitions.Index;
+import tidemark.node.command.promote.convert.Definitions.Relation;
+import tidemark.node.command.promote.convert.Definitions.Sequence;
+import tidemark.node.command.promote.convert.Definitions.Stage;
+import tidemark.node.command.promote.convert.Definitions.Statement;
+import tidemark.node.io.replica.layout.SafeDrop;
+
+/**
+ * Plans the steps that give one server the source's definitions. A lone server gets them all. With
+ * shards, those get what is about their own rows, and the head gets what clients see.
+ */
+public final class ConversionPlanner {
+  private static final int VIRTUAL_COLUMNS_SINCE = 18;
+
+  private final PromotedRole role;
+  private final PromotedTables promotedTables;
+  private final TableShards tableShards;
+  private final ConversionSteps steps;
+  private final OwnerRights rights;
+  private final TableSteps tables;
+  private final IndexSteps indexes;
+
+  public ConversionPlanner(
+      Session session,
+      PromotedRole role,
+      PromotedTables promotedTables,
+      TableShards tableShards,
+      ShardLogins logins,
+      ConversionSteps steps)
+      throws SQLException {
+    this.role = role;
+    this.promotedTables = promotedTables;
+    this.tableShards = tableShards;
+    this.steps = steps;
+    rights = new OwnerRights(promotedTables, OwnerRights.trustedRoles(session));
+    TableConversion tableConversion =
+        role == PromotedRole.HEAD
+            ? new ForeignTables(session, tableShards, rights, logins)
+            : new LocalTables(session, tableShards);
+    tables = new TableSteps(promotedTables, tableConversion, rights, steps);
+    List<Index> wanted =
+        promotedTables.all(Index.class).stream().filter(i -> holds(i.owner())).toList();
+    indexes = new IndexSteps(session, promotedTables, wanted, rights, steps);
+  }
+
+  static boolean hasVirtualColumns(Session session) throws SQLException {
+    return session.connection().getMetaData().getDatabaseMajorVersion() >= VIRTUAL_COLUMNS_SINCE;
+  }
+
+  public void plan() throws SQLException {
+    steps.require(
+        ConversionPhase.OPEN,
+        "the end of vouching",
+        "UPDATE tidemark.promotion SET trusted = false");
+    steps.require(ConversionPhase.CONVERT, "the list of owners", rights.register());
+    add(Stage.FOUNDATION);
+    add(Stage.FUNCTION);
+    tables.setAsideIncomplete();
+    List<List<Relation>> families = promotedTables.families();
+    for (List<Relation> family : families) {
+      tables.convert(family);
+    }
+    add(Stage.OWNER);
+    families.forEach(tables::forbidNulls);
+    List<List<Relation>> openLast = addIndexes(families);
+    List.of(Stage.CODE, Stage.DEFAULT, Stage.IDENTITY).forEach(this::add);
+    indexes.addForMaterializedViews();
+    promotedTables.all(Constraint.class).forEach(this::add);
+    // Privileges come last: a step that runs as an owner may need one that the source has revoked.
+    List.of(Stage.TRIGGER, Stage.RULE, Stage.TUNING, Stage.COMMENT, Stage.ACCESS)
+        .forEach(this::add);
+    openLast.forEach(family -> tables.open(family, ConversionPhase.UNIQUE_INDEXES));
+    for (Relation relation : families.stream().map(family -> family.get(0)).toList()) {
+      if (relation.isPartitioned() && role != PromotedRole.HEAD) {
+        steps.add(
+            ConversionPhase.REFRESH,
+            "the statistics of " + relation.name(),
+            rights.alter(relation.owner(), "ANALYZE " + relation.name()));
+      }
+    }
+    add(Stage.REFRESH);
+    steps.add(
+        ConversionPhase.TIDY,
+        "removing schema tidemark_data",
+        SafeDrop.of("SCHEMA", "tidemark_data"));
+    steps.add(
+        ConversionPhase.TIDY,
+        "removing Tidemark's other objects",
+        Sql.load(getClass(), "tidy.sql"));
+    if (role != PromotedRole.SHARD) {
+      reportWhatCannotBe();
+    }
+  }
+
+  /**
+   * Opens each family as soon as its indexes are there. Returns those that have to wait longer: at
+   * either end of a foreign key that cannot be added before such an index.
+   */
+  private List<List<Relation>> addIndexes(List<List<Relation>> families) {
+    Set<Integer> awaitingKeys = indexes.endsOfLateKeys(foreignKeys());
+    List<List<Relation>> openLast = new ArrayList<>();
+    for (List<Relation> family : families) {
+      boolean late = holds(family.get(0).owner()) && indexes.addFor(family);
+      if (family.stream().anyMatch(relation -> awaitingKeys.contains(relation.owner()))) {
+        openLast.add(family);
+      } else {
+        tables.open(family, late ? ConversionPhase.UNIQUE_INDEXES : ConversionPhase.OPEN);
+      }
+    }
+    return openLast;
+  }
+
+  private List<Constraint> foreignKeys() {
+    return promotedTables.all(Constraint.class).stream()
+        .filter(
+            constraint ->
+                role == PromotedRole.WHOLE && constraint.kind() == Constraint.Kind.FOREIGN_KEY)
+        .toList();
+  }
+
+  /** Whether the rows of this table or materialized view are on this server. */
+  private boolean holds(int owner) {
+    return role == PromotedRole.WHOLE
+        || (role == PromotedRole.HEAD) == promotedTables.rowsOf(owner).isEmpty();
+  }
+
+  private void add(Stage stage) {
+    Set<Integer> sequences =
+        promotedTables.all(Sequence.class).stream()
+            .map(Sequence::owner)
+            .collect(Collectors.toSet());
+    Set<Integer> onShard = Sets.difference(foundationsAndRows(), sequences);
+    for (Statement statement : promotedTables.all(Statement.class)) {
+      boolean here =
+          switch (stage) {
+            case FOUNDATION, FUNCTION ->
+                role != PromotedRole.SHARD || !sequences.contains(statement.owner());
+            case OWNER, ACCESS -> role != PromotedRole.SHARD || onShard.contains(statement.owner());
+            case TUNING -> holds(statement.owner());
+            default -> role != PromotedRole.SHARD;
+          };
+      if (statement.stage() != stage || !here) {
+        continue;
+      }
+      if (stage == Stage.REFRESH && rights.usesOthersCode(statement.owner())) {
+        steps.leaveOut(
+            statement.subject(),
+            "refreshing it would run another role's code with Tidemark's rights; refresh it yourself if you trust that role");
+      } else {
+        ConversionPhase phase =
+            stage == Stage.REFRESH ? ConversionPhase.REFRESH : ConversionPhase.CONVERT;
+        steps.add(phase, statement.subject(), withTheRightRole(statement));
+      }
+    }
+  }
+
+  private String withTheRightRole(Statement statement) {
+    int object = statement.owner();
+    String sql = statement.sql();
+    return switch (statement.stage()) {
+      case FUNCTION, CODE -> rights.defineNew(object, sql);
+      case RULE -> rights.define(object, sql);
+      case DEFAULT, TRIGGER, TUNING -> rights.alter(object, sql);
+      case IDENTITY -> tables.alterColumns(object, sql);
+      case OWNER -> rights.handOver(object, sql);
+      // PostgreSQL refreshes a materialized view as its owner.
+      case REFRESH -> "SET LOCAL search_path TO DEFAULT; " + sql;
+      case FOUNDATION, ACCESS, COMMENT, UNSUPPORTED -> sql;
+    };
+  }
+
+  /** What a shard has gets its owner there too, as whom its indexes are built. */
+  private Set<Integer> foundationsAndRows() {
+    return promotedTables.all(Statement.class).stream()
+        .filter(
+            each ->
+                each.stage() == Stage.FOUNDATION
+                    || each.stage() == Stage.FUNCTION
+                    || !promotedTables.rowsOf(each.owner()).isEmpty())
+        .map(Statement::owner)
+        .collect(Collectors.toSet());
+  }
+
+  private void add(Constraint constraint) {
+    if (constraint.kind() != Constraint.Kind.FOREIGN_KEY) {
+      if (constraint.kind() == Constraint.Kind.DOMAIN || holds(constraint.owner())) {
+        addCheck(constraint);
+      }
+    } else if (role == PromotedRole.HEAD) {
+      steps.leaveOut(constraint.subject(), "foreign keys cannot be enforced across shards");
+    } else if (role == PromotedRole.WHOLE) {
+      addForeignKey(constraint);
+    }
+  }
+
+  private void addCheck(Constraint check) {
+    UnaryOperator<String> asOwner =
+        sql ->
+            check.callsVolatile()
+                ? rights.define(check.owner(), sql)
+                : rights.alter(check.owner(), sql);
+    String add = asOwner.apply(check.addUnchecked());
+    String validate = asOwner.apply(check.validate());
+    if (check.valid() && steps.constraintsAreProven()) {
+      add +=
+          "; SELECT tidemark.run(%s) WHERE NOT (%s)"
+              .formatted(
+                  Sql.literal(validate),
+                  TableSteps.call("vouch", check.targetKind(), check.target(), check.name()));
+    } else if (check.valid()) {
+      steps.add(ConversionPhase.VALIDATION, "validating " + check.subject(), validate);
+    }
+    steps.add(ConversionPhase.CONVERT, check.subject(), add);
+  }
+
+  /** Validating a key plans a query of the table that it refers to, and so runs that one's code. */
+  private void addForeignKey(Constraint key) {
+    boolean unsafe =
+        rights.usesOthersCode(key.referenced())
+            || (!rights.hasOtherOwner(key.owner()) && rights.hasOtherOwner(key.referenced()));
+    boolean partitioned =
+        promotedTables.relation(key.owner()).filter(Relation::isPartitioned).isPresent();
+    String why = "it would run another role's code in the referenced table with Tidemark's rights";
+    if (unsafe
+        && (partitioned
+            || promotedTables.withDescendants(key.referenced()).stream()
+                .anyMatch(Relation::isPartitionedByExpression))) {
+      steps.leaveOut(key.subject(), why);
+    } else if (partitioned) {
+      // It takes over the keys of the partitions, once they are valid.
+      steps.add(
+          ConversionPhase.REFRESH,
+          key.subject(),
+          rights.refer(key.owner(), key.referenced(), key.add()));
+    } else {
+      steps.add(
+          indexes.isLate(key.index()) ? ConversionPhase.UNIQUE_INDEXES : ConversionPhase.CONVERT,
+          key.subject(),
+          rights.refer(key.owner(), key.referenced(), key.addUnchecked()));
+      if (key.valid() && unsafe) {
+        steps.leaveOut("validating " + key.subject(), why);
+      } else if (key.valid()) {
+        steps.add(
+            ConversionPhase.FOREIGN_KEYS,
+            "validating " + key.subject(),
+            rights.alter(key.owner(), key.validate()));
+      }
+    }
+  }
+
+  private void reportWhatCannotBe() {
+    promotedTables
+        .notReplicated()
+        .forEach(table -> steps.leaveOut("table " + table.name(), "it was not replicated"));
+    promotedTables.all(Statement.class).stream()
+        .filter(statement -> statement.stage() == Stage.UNSUPPORTED)
+        .forEach(
+            statement ->
+                steps.leaveOut(statement.subject(), "promotion does not make such objects"));
+    for (Index index : promotedTables.all(Index.class)) {
+      promotedTables
+          .table(index.owner())
+          .filter(table -> tableShards.onlyShard(table).isEmpty())
+          .filter(
+              table -> index.exclusion() || (index.unique() && !TableShards.isByKey(table, index)))
+          .ifPresent(
+              table ->
+                  steps.note(
+                      "Each shard enforces %s among its own rows only."
+                          .formatted(index.qualifiedName())));
+    }
+  }
+}

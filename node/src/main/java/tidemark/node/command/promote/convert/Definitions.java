@@ -1,0 +1,242 @@
+package tidemark.node.command.promote.convert;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import tidemark.node.Json;
+import tidemark.node.base.postgres.Sql;
+
+/**
+ * What the source has beside its rows, as {@code definitions.sql} reports it. Names are quoted and
+ * qualified unless they say otherwise, and what is absent is an empty text.
+ */
+public record Definitions(List<Item> items) {
+  /** One definition. */
+  sealed interface Item {
+    /**
+     * The source's OID of the relation, function or type that it belongs to; 0 if there is none.
+     */
+    int owner();
+  }
+
+  /**
+   * A role that has less rights on the source than Tidemark, and whose code an object may run.
+   *
+   * @param role not quoted
+   * @param name the object's, without a function's arguments
+   * @param owns false if the object is another role's, and only uses this one's code
+   * @param target in that case, what follows {@code ALTER} to name the object
+   * @param owningRole the object's owner
+   */
+  record Author(int owner, String role, String name, boolean owns, String target, String owningRole)
+      implements Item {}
+
+  /** A plain or partitioned table. */
+  record Relation(
+      int owner,
+      String name,
+      boolean unlogged,
+      List<Column> columns,
+      String partitionKey,
+      List<Integer> parents,
+      String bound)
+      implements Item {
+    boolean isPartitioned() {
+      return !partitionKey.isEmpty();
+    }
+
+    boolean isPartitionedByExpression() {
+      return partitionKey.indexOf('(') != partitionKey.lastIndexOf('(');
+    }
+  }
+
+  /** A column; {@code generated} is its expression. */
+  record Column(
+      int number, String name, String type, boolean notNull, String generated, boolean virtual) {
+    String unquoted() {
+      return name.startsWith("\"")
+          ? name.substring(1, name.length() - 1).replace("\"\"", "\"")
+          : name;
+    }
+
+    String plain() {
+      return name + " " + type;
+    }
+
+    String declaration() {
+      return generated.isEmpty()
+          ? plain()
+          : "%s GENERATED ALWAYS AS (%s) %s"
+              .formatted(plain(), generated, virtual ? "VIRTUAL" : "STORED");
+    }
+  }
+
+  /**
+   * An index, and the key or exclusion constraint that it is for.
+   *
+   * @param method what follows {@code USING}
+   * @param parent the index of a partitioned table that it is a part of
+   * @param parsesOwnType whether it has a literal of a user's type, which may be read by user code
+   */
+  record Index(
+      int owner,
+      String table,
+      String name,
+      String qualifiedName,
+      boolean unique,
+      boolean exclusion,
+      String method,
+      String constraint,
+      String parent,
+      boolean parsesOwnType)
+      implements Item {
+    Index renamed(UnaryOperator<String> tables) {
+      return new Index(
+          owner,
+          tables.apply(table),
+          name,
+          qualifiedName,
+          unique,
+          exclusion,
+          method,
+          constraint,
+          parent,
+          parsesOwnType);
+    }
+  }
+
+  /**
+   * A constraint without an index of its own.
+   *
+   * @param name not quoted
+   * @param index the one that a foreign key refers to
+   * @param referenced the OID of that index's table
+   * @param callsVolatile whether checking it can have side effects
+   */
+  record Constraint(
+      int owner,
+      Kind kind,
+      String target,
+      String name,
+      String definition,
+      boolean valid,
+      String index,
+      int referenced,
+      boolean callsVolatile)
+      implements Item {
+    enum Kind {
+      CHECK,
+      DOMAIN,
+      FOREIGN_KEY
+    }
+
+    String subject() {
+      return "constraint %s on %s".formatted(name, target);
+    }
+
+    String targetKind() {
+      return kind == Kind.DOMAIN ? "DOMAIN" : "TABLE";
+    }
+
+    String add() {
+      return "ALTER %s %s ADD CONSTRAINT %s %s"
+          .formatted(targetKind(), target, Sql.name(name), definition);
+    }
+
+    /** One that the source has not validated says so itself. */
+    String addUnchecked() {
+      return valid ? add() + " NOT VALID" : add();
+    }
+
+    String validate() {
+      return "ALTER %s %s VALIDATE CONSTRAINT %s".formatted(targetKind(), target, Sql.name(name));
+    }
+
+    Constraint renamed(UnaryOperator<String> tables) {
+      return new Constraint(
+          owner,
+          kind,
+          tables.apply(target),
+          name,
+          tables.apply(definition),
+          valid,
+          index,
+          referenced,
+          callsVolatile);
+    }
+  }
+
+  /** A sequence, and the columns that own it or name it in their default. */
+  public record Sequence(
+      int owner,
+      String name,
+      long start,
+      long increment,
+      long min,
+      long max,
+      long cache,
+      boolean cycle,
+      List<Use> uses)
+      implements Item {
+    public record Use(int table, String column, String type) {}
+  }
+
+  /** Anything that is simply run. */
+  record Statement(Stage stage, int owner, String subject, String sql) implements Item {
+    Statement renamed(UnaryOperator<String> tables) {
+      return new Statement(stage, owner, tables.apply(subject), tables.apply(sql));
+    }
+  }
+
+  /** When a statement is run. */
+  enum Stage {
+    /** What tables are made from: schemas, roles, extensions, collations, types and sequences. */
+    FOUNDATION,
+    /** The functions that depend on no table. */
+    FUNCTION,
+    /** The owners of tables, sequences and types. */
+    OWNER,
+    /** Views, and the functions that depend on a table. */
+    CODE,
+    DEFAULT,
+    /** Which column a sequence belongs to. */
+    IDENTITY,
+    /** Triggers and row security. */
+    TRIGGER,
+    RULE,
+    /** The other owners, and all privileges. */
+    ACCESS,
+    /** What belongs where the rows are: storage options, statistics, comments on indexes. */
+    TUNING,
+    COMMENT,
+    REFRESH,
+    /** Never: it is only reported. */
+    UNSUPPORTED
+  }
+
+  private record Body(
+      List<Author> authors,
+      List<Relation> relations,
+      List<Index> indexes,
+      List<Constraint> constraints,
+      List<Sequence> sequences,
+      List<Statement> statements) {}
+
+  static Definitions parse(String json) {
+    Body body = Json.read(json, Body.class);
+    return new Definitions(
+        Stream.<List<? extends Item>>of(
+                body.authors(),
+                body.relations(),
+                body.indexes(),
+                body.constraints(),
+                body.sequences(),
+                body.statements())
+            .<Item>flatMap(List::stream)
+            .toList());
+  }
+
+  <T extends Item> List<T> all(Class<T> kind) {
+    return items.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+}

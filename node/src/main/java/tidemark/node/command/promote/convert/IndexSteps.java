@@ -1,0 +1,222 @@
+package tidemark.node.command.promote.convert;
+
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.promote.convert.Definitions.Index;
+import tidemark.node.command.promote.convert.Definitions.Relation;
+import tidemark.node.io.replica.layout.TableLayout;
+
+/**
+ * The steps that give tables their indexes. Most are there and only need their names. But the
+ * replica has kept nothing unique except the key, so the other unique ones have to be built.
+ */
+final class IndexSteps {
+  /** An index of the table of current rows, under the name that it has once the table has moved. */
+  private record Existing(String name, boolean unique, String method) {}
+
+  private final PromotedTables promotedTables;
+  private final OwnerRights rights;
+  private final ConversionSteps steps;
+  private final Map<String, Index> byName = new HashMap<>();
+  private final Map<Integer, List<Index>> byOwner;
+  private final Map<Index, Existing> found = new HashMap<>();
+
+  /** For each table, the indexes that it has and that the source has not. */
+  private final Map<Integer, List<Existing>> spare = new HashMap<>();
+
+  /**
+   * The indexes that are not whole before {@link ConversionPhase#UNIQUE_INDEXES} has built
+   * something.
+   */
+  private final Set<String> late = new HashSet<>();
+
+  IndexSteps(
+      Session session,
+      PromotedTables promotedTables,
+      List<Index> indexes,
+      OwnerRights rights,
+      ConversionSteps steps)
+      throws SQLException {
+    this.promotedTables = promotedTables;
+    this.rights = rights;
+    this.steps = steps;
+    indexes.forEach(index -> byName.put(index.qualifiedName(), index));
+    byOwner = indexes.stream().collect(Collectors.groupingBy(Index::owner));
+    for (Index index : indexes) {
+      Optional<Table> table = promotedTables.table(index.owner());
+      if (table.isPresent()) {
+        if (!spare.containsKey(index.owner())) {
+          spare.put(index.owner(), existing(session, table.get()));
+        }
+        match(index, spare.get(index.owner()));
+      }
+    }
+  }
+
+  private void match(Index index, List<Existing> candidates) {
+    Optional<Existing> same = candidates.stream().filter(each -> matches(each, index)).findFirst();
+    if (same.isPresent()) {
+      candidates.remove(same.get());
+      found.put(index, same.get());
+    } else if (index.unique() || index.exclusion()) {
+      for (Index part = index; part != null; part = byName.get(part.parent())) {
+        late.add(part.qualifiedName());
+      }
+    }
+  }
+
+  /** Returns whether the family has to stay closed for some of them. */
+  boolean addFor(List<Relation> family) {
+    boolean closed = false;
+    for (Relation relation : family) {
+      List<Index> indexes = byOwner.getOrDefault(relation.owner(), List.of());
+      if (promotedTables.table(relation.owner()).isEmpty()) {
+        indexes.forEach(index -> build(index, ConversionPhase.CONVERT));
+        continue;
+      }
+      indexes.forEach(this::provide);
+      boolean builds = indexes.stream().anyMatch(index -> isLate(index.qualifiedName()));
+      for (Existing index : spare.getOrDefault(relation.owner(), List.of())) {
+        // Readers use it until its successor is there.
+        steps.add(
+            builds ? ConversionPhase.UNIQUE_INDEXES : ConversionPhase.OTHER_INDEXES,
+            "dropping " + index.name(),
+            "DROP INDEX IF EXISTS " + index.name());
+      }
+      closed |= builds;
+    }
+    return closed;
+  }
+
+  /** These are empty until they are refreshed. */
+  void addForMaterializedViews() {
+    byOwner.forEach(
+        (owner, indexes) -> {
+          if (promotedTables.relation(owner).isEmpty()) {
+            indexes.forEach(index -> build(index, ConversionPhase.CONVERT));
+          }
+        });
+  }
+
+  boolean isLate(String index) {
+    return late.contains(index);
+  }
+
+  /** The tables at both ends of those foreign keys that refer to a late index. */
+  Set<Integer> endsOfLateKeys(List<Definitions.Constraint> keys) {
+    return keys.stream()
+        .filter(key -> isLate(key.index()))
+        .flatMap(key -> Stream.of(key.owner(), byName.get(key.index()).owner()))
+        .collect(Collectors.toSet());
+  }
+
+  private void provide(Index index) {
+    String subject = "index " + index.qualifiedName();
+    if (found.containsKey(index)) {
+      steps.add(
+          ConversionPhase.CONVERT,
+          subject,
+          "ALTER INDEX %s RENAME TO %s".formatted(found.get(index).name(), index.name()));
+      complete(index, ConversionPhase.CONVERT);
+    } else if (isLate(index.qualifiedName())) {
+      build(index, ConversionPhase.UNIQUE_INDEXES);
+    } else if (rights.inheritsCode(index.owner())
+        || (index.parsesOwnType() && rights.hasOtherOwner(index.owner()))) {
+      build(index, ConversionPhase.OTHER_INDEXES);
+    } else {
+      // This cannot be run as another role, but PostgreSQL does all but the parsing as the owner.
+      steps.addConcurrent(
+          ConversionPhase.OTHER_INDEXES,
+          subject,
+          "CREATE INDEX CONCURRENTLY %s ON %s USING %s"
+              .formatted(index.name(), index.table(), index.method()),
+          "DROP INDEX CONCURRENTLY IF EXISTS " + index.qualifiedName());
+      complete(index, ConversionPhase.OTHER_INDEXES);
+    }
+  }
+
+  private static boolean matches(Existing existing, Index index) {
+    return !index.exclusion()
+        && existing.unique() == index.unique()
+        && withoutOptions(existing.method()).equals(withoutOptions(index.method()));
+  }
+
+  private static String withoutOptions(String method) {
+    return method.replaceFirst(" WITH \\([^()]*\\)$", "");
+  }
+
+  private void build(Index index, ConversionPhase phase) {
+    boolean partitioned =
+        promotedTables.relation(index.owner()).filter(Relation::isPartitioned).isPresent();
+    String subject = "index " + index.qualifiedName();
+    if (index.exclusion() || (partitioned && !index.constraint().isEmpty())) {
+      steps.add(phase, subject, addConstraint(index, index.constraint()));
+      attach(index, phase);
+    } else {
+      String create =
+          "CREATE %sINDEX %s ON ONLY %s USING %s"
+              .formatted(
+                  index.unique() ? "UNIQUE " : "", index.name(), index.table(), index.method());
+      steps.add(phase, subject, rights.alter(index.owner(), create));
+      complete(index, phase);
+    }
+  }
+
+  /** A step of its own, since it needs a lock that the build did not, and may have to try again. */
+  private void complete(Index index, ConversionPhase phase) {
+    String constraint = index.constraint();
+    if (!constraint.isEmpty()) {
+      String timing = constraint.replaceFirst("(?s).*?( DEFERRABLE( INITIALLY DEFERRED)?)?$", "$1");
+      String kind = constraint.startsWith("PRIMARY KEY") ? "PRIMARY KEY" : "UNIQUE";
+      steps.add(
+          phase,
+          "constraint " + index.qualifiedName(),
+          addConstraint(index, kind + " USING INDEX " + index.name() + timing));
+    }
+    attach(index, phase);
+  }
+
+  private void attach(Index index, ConversionPhase phase) {
+    if (byName.containsKey(index.parent())) {
+      steps.add(
+          phase,
+          "attaching " + index.qualifiedName(),
+          rights.link(
+              byName.get(index.parent()).owner(),
+              index.owner(),
+              "ALTER INDEX %s ATTACH PARTITION %s"
+                  .formatted(index.parent(), index.qualifiedName())));
+    }
+  }
+
+  private String addConstraint(Index index, String definition) {
+    return rights.alter(
+        index.owner(),
+        "ALTER TABLE ONLY %s ADD CONSTRAINT %s %s"
+            .formatted(index.table(), index.name(), definition));
+  }
+
+  private static List<Existing> existing(Session session, Table table) throws SQLException {
+    return session.list(
+        """
+        SELECT quote_ident(relname), indisunique, substring(pg_get_indexdef(indexrelid) FROM ' USING (.*)')
+        FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = ?::regclass AND indisvalid ORDER BY indexrelid
+        """,
+        row ->
+            new Existing(
+                Sql.name(table.schema()) + "." + row.getString(1),
+                row.getBoolean(2),
+                row.getString(3)),
+        new TableLayout(table).current());
+  }
+}

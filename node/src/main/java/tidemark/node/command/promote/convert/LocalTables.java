@@ -1,0 +1,122 @@
+package tidemark.node.command.promote.convert;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.promote.convert.Definitions.Column;
+import tidemark.node.command.promote.convert.Definitions.Relation;
+import tidemark.node.io.replica.layout.TableLayout;
+
+/** On a copy, the table of current rows becomes the table. */
+record LocalTables(Session session, TableShards spread) implements TableConversion {
+  private record Stored(String type, boolean generated) {}
+
+  @Override
+  public String make(Relation relation, Table table, ConversionSteps steps) throws SQLException {
+    List<String> sql = new ArrayList<>();
+    sql.add(
+        "CREATE SCHEMA IF NOT EXISTS %s; SELECT tidemark.unveil(%s, %s, %s)"
+            .formatted(
+                Sql.name(table.schema()),
+                Sql.literal(new TableLayout(table).current()),
+                Sql.literal(table.schema()),
+                Sql.literal(table.name())));
+    List<Column> imitated = new ArrayList<>();
+    Map<String, Stored> columns = stored(table);
+    for (Column column : relation.columns()) {
+      Optional<Stored> stored = Optional.ofNullable(columns.get(column.unquoted()));
+      noteWidening(relation, column, stored, steps);
+      if (column.generated().isEmpty()) {
+        continue;
+      }
+      Optional<Boolean> generated = stored.map(Stored::generated);
+      if (generated.isEmpty() && ConversionPlanner.hasVirtualColumns(session)) {
+        sql.add("ALTER TABLE %s ADD %s".formatted(relation.name(), column.declaration()));
+      } else if (generated.isEmpty()) {
+        steps.leaveOut(
+            "column " + relation.name() + "." + column.name(),
+            "virtual columns need PostgreSQL 18");
+      } else if (!generated.get()) {
+        imitated.add(column);
+        steps.note(
+            "Column %s.%s is kept up by a trigger: it cannot be made a generated one without a rewrite."
+                .formatted(relation.name(), column.name()));
+      }
+    }
+    if (!imitated.isEmpty()) {
+      sql.add(imitate(relation, table, imitated));
+    }
+    spread.keepRowsOnShard(table).ifPresent(sql::add);
+    return String.join(";\n", sql);
+  }
+
+  /** A widening above the final LSN is not taken back, since that would take a scan. */
+  private void noteWidening(
+      Relation relation, Column column, Optional<Stored> stored, ConversionSteps steps)
+      throws SQLException {
+    if (stored.isPresent() && !isOfType(column, stored.get())) {
+      steps.note(
+          "Column %s.%s keeps the type %s, which it was given above the final LSN."
+              .formatted(relation.name(), column.name(), stored.get().type()));
+    }
+  }
+
+  @Override
+  public List<String> declare(Column column, Table member) throws SQLException {
+    Optional<Stored> stored = Optional.ofNullable(stored(member).get(column.unquoted()));
+    if (stored.isEmpty()) {
+      return ConversionPlanner.hasVirtualColumns(session)
+          ? List.of(column.declaration())
+          : List.of();
+    }
+    String type =
+        column.type().startsWith(stored.get().type()) ? column.type() : stored.get().type();
+    String generated = stored.get().generated() ? column.generated() : "";
+    return List.of(
+        new Column(column.number(), column.name(), type, false, generated, false).declaration());
+  }
+
+  @Override
+  public String clear(Table table) {
+    return new TableLayout(table).drop();
+  }
+
+  /** A source may spell a type in another way than this server does. */
+  private boolean isOfType(Column column, Stored stored) throws SQLException {
+    return column.type().startsWith(stored.type())
+        || session.holds(
+            "SELECT format_type(to_regtype(?), NULL) = ?",
+            column.type().replaceFirst(" COLLATE .*", ""),
+            stored.type());
+  }
+
+  /** By name. A virtual column is not among them. */
+  private Map<String, Stored> stored(Table table) throws SQLException {
+    Map<String, Stored> columns = new HashMap<>();
+    session.list(
+        "SELECT attname, format_type(atttypid, atttypmod), attgenerated <> '' FROM pg_attribute WHERE attrelid = ?::regclass",
+        row -> columns.put(row.getString(1), new Stored(row.getString(2), row.getBoolean(3))),
+        new TableLayout(table).current());
+    return columns;
+  }
+
+  /** Triggers fire in the order of their names, and generated columns are computed last. */
+  private static String imitate(Relation relation, Table table, List<Column> columns) {
+    String body =
+        "#variable_conflict use_column\nBEGIN SELECT %s INTO %s FROM (SELECT new.*) r; RETURN new; END"
+            .formatted(
+                columns.stream().map(Column::generated).collect(Collectors.joining(", ")),
+                columns.stream().map(c -> "new." + c.name()).collect(Collectors.joining(", ")));
+    return """
+    CREATE FUNCTION tidemark.%1$s() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog AS %2$s;
+    CREATE TRIGGER "~generated" BEFORE INSERT OR UPDATE ON %3$s FOR EACH ROW EXECUTE FUNCTION tidemark.%1$s()"""
+        .formatted(new TableLayout(table).name("generate"), Sql.literal(body), relation.name());
+  }
+}

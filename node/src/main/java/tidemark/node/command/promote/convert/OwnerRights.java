@@ -1,0 +1,205 @@
+package tidemark.node.command.promote.convert;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.promote.convert.Definitions.Author;
+import tidemark.node.command.promote.convert.Definitions.Relation;
+
+/**
+ * Wraps a statement so that it runs with the rights of its object's owner, and not Tidemark's.
+ *
+ * <p>PostgreSQL evaluates users' expressions in more places than can be listed: when it opens a
+ * partitioned table, parses a literal of a domain's array, or merely looks at a check. So every
+ * statement that has an expression, or alters a table that may have one, goes through here. See
+ * {@code run-as.sql}.
+ *
+ * <p>An object whose owner has Tidemark's rights may still use a function or a domain of a role
+ * that does not. It is then <em>lent</em> to that role for each step.
+ */
+final class OwnerRights {
+  private final PromotedTables promotedTables;
+  private final Map<Integer, List<Author>> authors;
+
+  /** {@code trusted} are the roles that have Tidemark's rights on this server anyway. */
+  OwnerRights(PromotedTables promotedTables, Set<String> trusted) {
+    this.promotedTables = promotedTables;
+    authors =
+        promotedTables.all(Author.class).stream()
+            .filter(author -> !trusted.contains(author.role()))
+            .collect(Collectors.groupingBy(Author::owner));
+  }
+
+  static Set<String> trustedRoles(Session session) throws SQLException {
+    return Set.copyOf(
+        session.texts(
+            "SELECT rolname FROM pg_roles WHERE pg_has_role(oid, current_user, 'USAGE')"));
+  }
+
+  /** The object's owner if she is not trusted, or else a role whose code it uses. */
+  private Optional<Author> author(int object) {
+    return authors.getOrDefault(object, List.of()).stream().findFirst();
+  }
+
+  /** Whether what PostgreSQL does as the object's owner may run a less privileged role's code. */
+  boolean usesOthersCode(int object) {
+    return author(object).filter(author -> !author.owns()).isPresent();
+  }
+
+  /** All the less privileged roles whose code a query or a write of the table may run, sorted. */
+  List<String> rolesWithCodeIn(int table) {
+    return Stream.concat(Stream.of(table), partitionedAbove(table))
+        .flatMap(id -> authors.getOrDefault(id, List.of()).stream())
+        .map(Author::role)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** The statement that records the roles which the steps will have to act as. */
+  String register() {
+    return "UPDATE tidemark.promotion SET authors = "
+        + array(
+            authors.values().stream().flatMap(List::stream).map(Author::role).distinct().sorted());
+  }
+
+  /** Whether the table is trusted itself, but may run another role's code. */
+  boolean inheritsCode(int table) {
+    return author(table).filter(Author::owns).isEmpty() && hasOtherOwner(table);
+  }
+
+  /**
+   * Whether a role without Tidemark's rights has code in the object, or in a table above or below
+   * it.
+   */
+  boolean hasOtherOwner(int object) {
+    return authorOf(object, promotedTables.withDescendants(object)).isPresent();
+  }
+
+  /** For a statement that can do no harm as long as no other role's code exists. */
+  String alter(int object, String sql) {
+    return wrap(object, promotedTables.withDescendants(object), sql, "")
+        .map(wrapped -> lend(object) + wrapped + takeBack(object))
+        .orElse(sql);
+  }
+
+  /**
+   * For one that makes code which would run with its maker's rights. It is never run as Tidemark.
+   */
+  String define(int object, String sql) {
+    return lend(object) + defineNew(object, sql);
+  }
+
+  /** The same for one that creates the view or function. */
+  String defineNew(int object, String sql) {
+    return wrap(object, promotedTables.withDescendants(object), sql, ", code => true")
+        .map(wrapped -> wrapped + takeBack(object))
+        .orElse("SELECT tidemark.run(" + Sql.literal(sql) + ")");
+  }
+
+  /** For one that needs to own both tables, and may create something beside the first. */
+  String link(int parent, int child, String sql) {
+    List<Relation> both =
+        Stream.of(parent, child).flatMap(id -> promotedTables.relation(id).stream()).toList();
+    return wrap(parent, both, sql, "").orElse(sql);
+  }
+
+  /** For one that adds a foreign key. */
+  String refer(int table, int referenced, String sql) {
+    String target =
+        promotedTables.relation(referenced).map(Relation::name).map(Sql::literal).orElse("NULL");
+    return wrap(table, promotedTables.withDescendants(table), sql, ", referenced => " + target)
+        .orElse(sql);
+  }
+
+  /**
+   * For one that creates the table. It is Tidemark's afterwards, as the others are at that point.
+   */
+  String create(Relation table, String sql) {
+    return author(table.owner())
+        .map(
+            author ->
+                "%s; ALTER TABLE %s OWNER TO CURRENT_USER"
+                    .formatted(call(author, table.name(), sql, ""), table.name()))
+        .orElse(sql);
+  }
+
+  /** For {@code ALTER ... OWNER TO}, which needs the new owner to be allowed into the schema. */
+  String handOver(int object, String sql) {
+    return author(object)
+        .filter(Author::owns)
+        .map(author -> TableSteps.call("with_schemas", author.role(), nameOf(object), "", sql))
+        .orElse(sql);
+  }
+
+  /** Tables are lent by {@code run_as} itself, with their partitions. */
+  private Optional<Author> borrower(int object) {
+    return author(object)
+        .filter(author -> !author.owns() && promotedTables.relation(object).isEmpty());
+  }
+
+  private String lend(int object) {
+    return borrower(object)
+        .map(
+            author ->
+                TableSteps.call(
+                        "with_schemas",
+                        author.role(),
+                        author.name(),
+                        "",
+                        "ALTER %s OWNER TO %s".formatted(author.target(), Sql.name(author.role())))
+                    + "; ")
+        .orElse("");
+  }
+
+  private String takeBack(int object) {
+    return borrower(object)
+        .map(author -> "; ALTER %s OWNER TO %s".formatted(author.target(), author.owningRole()))
+        .orElse("");
+  }
+
+  private Optional<String> wrap(int object, List<Relation> tables, String sql, String options) {
+    String lent = ", tables => " + array(tables.stream().map(Relation::name));
+    return authorOf(object, tables)
+        .map(author -> call(author, nameOf(object), sql, lent + options));
+  }
+
+  private static String call(Author author, String object, String sql, String options) {
+    return "SELECT tidemark.run_as(%s, %s, %s%s)"
+        .formatted(Sql.literal(author.role()), Sql.literal(object), Sql.literal(sql), options);
+  }
+
+  private Optional<Author> authorOf(int object, List<Relation> tables) {
+    return Stream.of(
+            Stream.of(object), tables.stream().map(Relation::owner), partitionedAbove(object))
+        .flatMap(ids -> ids)
+        .flatMap(id -> author(id).stream())
+        .findFirst();
+  }
+
+  /** PostgreSQL evaluates their partition keys when it works on the table. */
+  private Stream<Integer> partitionedAbove(int table) {
+    return promotedTables.relation(table).stream()
+        .flatMap(relation -> promotedTables.parents(relation).stream())
+        .filter(Relation::isPartitioned)
+        .flatMap(
+            parent -> Stream.concat(Stream.of(parent.owner()), partitionedAbove(parent.owner())));
+  }
+
+  private String nameOf(int object) {
+    return promotedTables
+        .relation(object)
+        .map(Relation::name)
+        .orElseGet(() -> author(object).orElseThrow().name());
+  }
+
+  private static String array(Stream<String> texts) {
+    return texts.map(Sql::literal).collect(Collectors.joining(", ", "ARRAY[", "]::text[]"));
+  }
+}

@@ -1,0 +1,265 @@
+package tidemark.node.command.promote.convert;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.promote.convert.Definitions.Column;
+import tidemark.node.command.promote.convert.Definitions.Item;
+import tidemark.node.command.promote.convert.Definitions.Relation;
+
+/**
+ * The tables that a promoted database gets: those that were replicated, their parents, and the
+ * unlogged ones, which a crash of the source would have emptied as well.
+ */
+public final class PromotedTables {
+  private final Catalog catalog;
+  private final Definitions definitions;
+  private final Map<Integer, Table> tables = new HashMap<>();
+  private final Map<Integer, Relation> kept = new LinkedHashMap<>();
+  private final Map<Integer, Relation> leftOut = new LinkedHashMap<>();
+  private final Map<Integer, List<Relation>> children = new HashMap<>();
+  private final Map<Integer, Set<Integer>> members = new HashMap<>();
+  private final Set<String> mismatches = new TreeSet<>();
+
+  public PromotedTables(Catalog catalog, Definitions definitions) {
+    this.catalog = catalog;
+    definitions.all(Relation.class).forEach(relation -> leftOut.put(relation.owner(), relation));
+    Map<Integer, Relation> read = Map.copyOf(leftOut);
+    catalog.parents().forEach(parent -> members.put(parent.id(), Set.copyOf(parent.members())));
+    for (ParentTable parent : catalog.parents()) {
+      if (catalog.table(parent.id()).isPresent()) {
+        continue;
+      }
+      if (read.containsKey(parent.id())
+          && parent.members().stream().allMatch(member -> isBelow(member, parent.id(), read))) {
+        keep(parent.id(), Sql.name(parent), declared(parent.columns()));
+      } else {
+        mismatches.add(catalog.nameOf(parent.id()));
+      }
+    }
+    for (Table table : catalog.tables()) {
+      List<Column> columns = declared(table.columns());
+      for (Table.Computed each : table.computed()) {
+        columns.add(
+            each.place(),
+            new Column(
+                each.number(),
+                Sql.name(each.name()),
+                each.type(),
+                false,
+                each.expression(),
+                !each.stored()));
+      }
+      if (keep(table.id(), Sql.name(table), columns)) {
+        tables.put(table.id(), table);
+      }
+    }
+    for (Relation relation : List.copyOf(leftOut.values())) {
+      if (relation.unlogged() && !catalog.isClosed(relation.owner())) {
+        kept.put(relation.owner(), leftOut.remove(relation.owner()));
+      }
+    }
+    this.definitions = TableRenames.between(read, kept).applyTo(definitions);
+    for (Relation relation : kept.values()) {
+      parents(relation)
+          .forEach(
+              parent ->
+                  children.computeIfAbsent(parent.owner(), id -> new ArrayList<>()).add(relation));
+    }
+  }
+
+  private static boolean isBelow(int relation, int ancestor, Map<Integer, Relation> read) {
+    return relation == ancestor
+        || (read.containsKey(relation)
+            && read.get(relation).parents().stream().anyMatch(id -> isBelow(id, ancestor, read)));
+  }
+
+  /**
+   * The catalog has the last word on names, columns and parents: the definitions may be older,
+   * newer, or absent.
+   */
+  private boolean keep(int id, String name, List<Column> columns) {
+    if (catalog.isClosed(id)) {
+      return false;
+    }
+    Relation defined =
+        Optional.ofNullable(leftOut.remove(id))
+            .orElse(new Relation(id, name, false, List.of(), "", List.of(), ""));
+    List<Column> merged = columns.stream().map(column -> merge(column, defined)).toList();
+    List<Integer> parents = defined.parents().stream().filter(each -> !hasLeft(id, each)).toList();
+    boolean sameName = bare(defined.name()).equals(bare(name));
+    if (!sameName
+        || !parents.equals(defined.parents())
+        || !names(merged).equals(names(defined.columns()))) {
+      mismatches.add(catalog.nameOf(id));
+    }
+    kept.put(
+        id,
+        new Relation(
+            id,
+            sameName ? defined.name() : name,
+            false,
+            merged,
+            defined.partitionKey(),
+            parents,
+            defined.bound()));
+    return true;
+  }
+
+  /** Columns are matched by number, which outlasts a rename. */
+  private static Column merge(Column column, Relation defined) {
+    return defined.columns().stream()
+        .filter(each -> each.number() == column.number())
+        .findAny()
+        .map(
+            each ->
+                new Column(
+                    each.number(),
+                    each.unquoted().equals(column.unquoted()) ? each.name() : column.name(),
+                    column.type(),
+                    each.notNull(),
+                    column.generated().isEmpty() ? each.generated() : column.generated(),
+                    each.virtual()))
+        .orElse(column);
+  }
+
+  /** Whether the catalog shows that the relation's rows are no longer among the parent's. */
+  private boolean hasLeft(int relation, int parent) {
+    return !members
+        .getOrDefault(parent, Set.of())
+        .containsAll(members.getOrDefault(relation, Set.of(relation)));
+  }
+
+  private static List<String> names(List<Column> columns) {
+    return columns.stream().map(Column::unquoted).toList();
+  }
+
+  /**
+   * The replicated relations whose name, columns or parents are not as the definitions have them.
+   */
+  List<String> mismatches() {
+    return List.copyOf(mismatches);
+  }
+
+  private static String bare(String quoted) {
+    return quoted.replace("\"", "");
+  }
+
+  private static List<Column> declared(List<Table.Column> columns) {
+    return columns.stream()
+        .map(
+            column ->
+                new Column(
+                    column.number(), Sql.name(column.name()), column.type(), false, "", false))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /** The definitions of one kind, but for those of tables that are left out. */
+  public <T extends Item> List<T> all(Class<T> kind) {
+    return definitions.all(kind).stream().filter(i -> !leftOut.containsKey(i.owner())).toList();
+  }
+
+  List<Relation> notReplicated() {
+    return leftOut.values().stream().filter(each -> !catalog.isClosed(each.owner())).toList();
+  }
+
+  /** The tables that were being copied again, so that their rows are not those of the final LSN. */
+  List<Table> incomplete() {
+    return catalog.tables().stream().filter(table -> catalog.isClosed(table.id())).toList();
+  }
+
+  String whyClosed(Table table) {
+    return Optional.ofNullable(catalog.closed().get(table.id()))
+        .map(ClosureReason::reason)
+        .orElse("A table below it was closed.");
+  }
+
+  /** The parents that have a view on the replica, but lack a member or a description. */
+  List<String> incompleteParents() {
+    return catalog.parents().stream()
+        .filter(parent -> !kept.containsKey(parent.id()))
+        .map(Sql::name)
+        .toList();
+  }
+
+  Optional<Relation> relation(int id) {
+    return Optional.ofNullable(kept.get(id));
+  }
+
+  /** Empty unless it has rows of its own on the replica. */
+  Optional<Table> table(int id) {
+    return Optional.ofNullable(tables.get(id));
+  }
+
+  List<Relation> parents(Relation relation) {
+    return relation.parents().stream().flatMap(id -> relation(id).stream()).toList();
+  }
+
+  /** Empty unless it is a table that the promoted database gets. */
+  List<Relation> withDescendants(int id) {
+    Set<Relation> found = new LinkedHashSet<>(relation(id).stream().toList());
+    children
+        .getOrDefault(id, List.of())
+        .forEach(child -> found.addAll(withDescendants(child.owner())));
+    return List.copyOf(found);
+  }
+
+  /** The replicated tables whose rows a query on this one reads. */
+  public List<Table> rowsOf(int id) {
+    List<Table> found = new ArrayList<>();
+    table(id).ifPresent(found::add);
+    children.getOrDefault(id, List.of()).forEach(child -> found.addAll(rowsOf(child.owner())));
+    return found;
+  }
+
+  /**
+   * Tables that belong together by partitioning or inheritance; most are alone. Parents come before
+   * their children, and a default partition after its siblings, whose arrival would scan it.
+   */
+  List<List<Relation>> families() {
+    List<List<Relation>> families = new ArrayList<>();
+    Set<Integer> seen = new HashSet<>();
+    for (Relation relation : kept.values()) {
+      List<Relation> roots = new ArrayList<>();
+      findRoots(relation, seen, roots);
+      Set<Relation> family = new LinkedHashSet<>();
+      roots.forEach(root -> descend(root, family));
+      if (!family.isEmpty()) {
+        families.add(List.copyOf(family));
+      }
+    }
+    return families;
+  }
+
+  private void findRoots(Relation relation, Set<Integer> seen, List<Relation> roots) {
+    if (seen.add(relation.owner())) {
+      if (parents(relation).isEmpty()) {
+        roots.add(relation);
+      }
+      parents(relation).forEach(parent -> findRoots(parent, seen, roots));
+      children.getOrDefault(relation.owner(), List.of()).forEach(c -> findRoots(c, seen, roots));
+    }
+  }
+
+  private void descend(Relation relation, Set<Relation> family) {
+    if (family.containsAll(parents(relation)) && family.add(relation)) {
+      children.getOrDefault(relation.owner(), List.of()).stream()
+          .sorted(Comparator.comparing(child -> child.bound().equals("DEFAULT")))
+          .forEach(child -> descend(child, family));
+    }
+  }
+}

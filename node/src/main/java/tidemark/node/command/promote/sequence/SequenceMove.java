@@ -1,0 +1,143 @@
+package tidemark.node.command.promote.sequence;
+
+import static java.math.BigInteger.ONE;
+import static java.math.BigInteger.TEN;
+import static java.math.BigInteger.ZERO;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tidemark.node.command.promote.convert.Definitions.Sequence;
+import tidemark.node.io.sequence.SequenceReading;
+
+/**
+ * Where to put a sequence whose source is lost.
+ *
+ * @param recorded the last reading of it
+ * @param unreadBytes how much log lies between that reading and the final LSN
+ * @param used the furthest value that was found in its columns
+ * @param allSeen whether it has columns, and all could be looked at
+ */
+record SequenceMove(
+    Sequence sequence,
+    Optional<SequenceReading.Value> recorded,
+    long unreadBytes,
+    Optional<Long> used,
+    boolean allSeen) {
+  /** For values that lost transactions took, and that the world may have seen. */
+  private static final long MARGIN_STEPS = 1000;
+
+  private static final int MARGIN_READINGS = 10;
+
+  /** A sequence writes a record of at least this size to the log for so many values and a cache. */
+  private static final long RECORD_BYTES = 96;
+
+  private static final long VALUES_PER_RECORD = 32;
+
+  private static final Map<String, Long> TYPE_LIMITS =
+      Map.of("smallint", (long) Short.MAX_VALUE, "integer", (long) Integer.MAX_VALUE);
+
+  /** The value to count as taken. */
+  long last() {
+    BigInteger steps = unseenSteps().add(margin()).min(allowance());
+    BigInteger over = steps.subtract(room());
+    return (over.signum() > 0
+            ? big(ascending() ? sequence.min() : sequence.max())
+                .add(over.subtract(ONE).multiply(increment()))
+            : base().add(steps.multiply(increment())))
+        .longValueExact();
+  }
+
+  /** Whether no value that a row up to the final LSN took can come again, before it cycles. */
+  boolean isSure() {
+    return isProvedByRows() || (recorded.isPresent() && unseenSteps().compareTo(allowance()) <= 0);
+  }
+
+  /** The furthest value that is known to be taken, rounded on to one that the sequence can give. */
+  private BigInteger base() {
+    BigInteger anchor = big(recorded.map(SequenceReading.Value::last).orElse(sequence.start()));
+    if (used.isEmpty() || sequence.cycle() || isOutlier()) {
+      return anchor;
+    }
+    BigInteger beyond = big(used.get()).subtract(anchor).multiply(direction()).max(ZERO);
+    BigInteger steps = beyond.add(increment().abs()).subtract(ONE).divide(increment().abs());
+    return steps.compareTo(stepsFrom(anchor)) > 0
+        ? big(used.get())
+        : anchor.add(steps.multiply(increment()));
+  }
+
+  /** A row at the very end of the range that the sequence cannot have made would use it up. */
+  private boolean isOutlier() {
+    return used.isPresent()
+        && recorded.isPresent()
+        && stepsFrom(big(used.get())).compareTo(big(MARGIN_STEPS)) < 0
+        && stepsFrom(big(recorded.get().last())).divide(TEN).compareTo(big(MARGIN_STEPS)) > 0
+        && stepsFrom(big(recorded.get().last())).divide(TEN).compareTo(loggedSteps()) > 0;
+  }
+
+  private boolean isProvedByRows() {
+    return allSeen && !sequence.cycle() && !isOutlier();
+  }
+
+  private BigInteger unseenSteps() {
+    return isProvedByRows() ? ZERO : loggedSteps();
+  }
+
+  private BigInteger loggedSteps() {
+    return recorded.isEmpty() || unreadBytes <= 0
+        ? ZERO
+        : big(unreadBytes / RECORD_BYTES + 1)
+            .multiply(big(sequence.cache()).add(big(VALUES_PER_RECORD)));
+  }
+
+  private BigInteger margin() {
+    double pace = recorded.map(SequenceReading.Value::pace).orElse(0.0);
+    return BigDecimal.valueOf(pace * MARGIN_READINGS)
+        .toBigInteger()
+        .divide(increment().abs())
+        .add(big(MARGIN_STEPS));
+  }
+
+  /** A tenth of what is left, or of a cycle: a margin must not use the sequence up. */
+  private BigInteger allowance() {
+    return (sequence.cycle()
+            ? big(sequence.max()).subtract(big(sequence.min())).divide(increment().abs())
+            : room())
+        .divide(TEN);
+  }
+
+  private BigInteger room() {
+    return stepsFrom(base());
+  }
+
+  /** To the end of its range, or of its columns' if that is nearer. */
+  private BigInteger stepsFrom(BigInteger value) {
+    BigInteger limit =
+        Stream.concat(
+                Stream.of(big(ascending() ? sequence.max() : sequence.min()).multiply(direction())),
+                sequence.uses().stream()
+                    .filter(use -> !sequence.cycle() && TYPE_LIMITS.containsKey(use.type()))
+                    .map(use -> big(TYPE_LIMITS.get(use.type()))))
+            .reduce(BigInteger::min)
+            .orElseThrow();
+    return limit.subtract(value.multiply(direction())).max(ZERO).divide(increment().abs());
+  }
+
+  private boolean ascending() {
+    return sequence.increment() > 0;
+  }
+
+  private BigInteger direction() {
+    return big(Long.signum(sequence.increment()));
+  }
+
+  private BigInteger increment() {
+    return big(sequence.increment());
+  }
+
+  private static BigInteger big(long value) {
+    return BigInteger.valueOf(value);
+  }
+}

@@ -1,0 +1,177 @@
+package tidemark.node.command.verify;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.core.routing.RoutingPlan;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.collect.PastSnapshot;
+import tidemark.node.io.source.ExportedSnapshot;
+import tidemark.node.io.source.Source;
+
+/**
+ * The source in a snapshot, and as many copies as can be read at that snapshot's LSN. The heads are
+ * in snapshots at later LSNs, which their copies can be read at too.
+ */
+final class AlignedSnapshots {
+  /** A copy that can be read at the LSN. */
+  record Frozen(Copy copy, ComparedDatabase side, PastSnapshot.Taken snapshot, RoutingPlan plan) {}
+
+  private record Waiting(PastSnapshot snapshot, Setup setup) {}
+
+  @FunctionalInterface
+  private interface Step {
+    void take(Copy copy) throws SQLException, InterruptedException;
+  }
+
+  private final Scope scope;
+  private final List<Copy> wanted;
+  private final Map<Copy, Frozen> frozen = new ConcurrentHashMap<>();
+  private final Map<Copy, SQLException> failures =
+      new ConcurrentSkipListMap<>(Comparator.comparing(Copy::name));
+  private final Map<String, HeadSnapshot> heads = new HashMap<>();
+  private final Map<String, SQLException> headFailures = new TreeMap<>();
+  private final Map<Integer, SourceRelation> relations;
+  private final Lsn lsn;
+  private final ComparedDatabase source;
+
+  AlignedSnapshots(Scope scope, Config config, DatabaseUri uri, VerifyRequest request)
+      throws Exception {
+    this.scope = scope;
+    wanted = request.copiesIn(config);
+    Map<Copy, Waiting> waiting = new ConcurrentHashMap<>();
+    forEachCopy(copy -> waiting.put(copy, announce(copy, request.patience())));
+    if (waiting.isEmpty()) {
+      throw noCopy();
+    }
+    Database database = Database.source(uri);
+    ExportedSnapshot export;
+    try {
+      for (Source.Slot slot :
+          waiting.values().stream().map(w -> w.setup().slot()).distinct().toList()) {
+        Source.of(config).released(scope, slot);
+      }
+      export = ExportedSnapshot.ofPresent(scope, database);
+    } catch (SQLException e) {
+      throw new ProblemException(List.of(database.cannotUse(e)));
+    }
+    lsn = export.lsn();
+    source = ComparedDatabase.ofSource(scope, database, export, request.jobs());
+    relations = source.inSnapshot(session -> SourceRelation.readAll(session, config.selection()));
+    forEachCopy(copy -> waiting.get(copy).snapshot().await(lsn, request.patience()));
+    for (Site site : request.sitesWithHeadsIn(config)) {
+      try {
+        if (!failures.keySet().containsAll(site.copies())) {
+          heads.put(site.name(), HeadSnapshot.take(scope, site, lsn, request.patience()));
+        }
+      } catch (SQLException e) {
+        headFailures.put(site.name(), e);
+      }
+    }
+    forEachCopy(
+        copy -> {
+          Lsn shown = head(copy.site()).map(HeadSnapshot::lsn).orElse(lsn);
+          waiting.get(copy).snapshot().await(shown, request.patience());
+          PastSnapshot.Taken taken = waiting.get(copy).snapshot().takeAt(lsn, request.patience());
+          ComparedDatabase side =
+              new ComparedDatabase(
+                  scope, copy.name(), database(copy), taken.begin(), request.jobs());
+          frozen.put(copy, new Frozen(copy, side, taken, waiting.get(copy).setup().plan()));
+        });
+  }
+
+  Lsn lsn() {
+    return lsn;
+  }
+
+  ComparedDatabase source() {
+    return source;
+  }
+
+  /** What the source has at the LSN, by id. */
+  Map<Integer, SourceRelation> relations() {
+    return relations;
+  }
+
+  /** Empty if the site has none, or if it was not asked for or cannot be read. */
+  Optional<HeadSnapshot> head(String site) {
+    return Optional.ofNullable(heads.get(site));
+  }
+
+  /** In the order of the configuration. */
+  List<Frozen> copies() {
+    return wanted.stream().filter(frozen::containsKey).map(frozen::get).toList();
+  }
+
+  /** Why each of the other copies and heads cannot be read. */
+  List<String> absences() {
+    List<String> absences = new ArrayList<>();
+    failures.forEach(
+        (copy, e) -> absences.add("copy " + copy.name() + ": " + Database.firstLine(e)));
+    headFailures.forEach(
+        (site, e) -> absences.add("the head of site " + site + ": " + Database.firstLine(e)));
+    return absences;
+  }
+
+  /** Whether a copy or a head is absent that a later LSN may well suit. */
+  boolean isUnlucky() {
+    return !headFailures.isEmpty()
+        || failures.values().stream().anyMatch(failure -> "40001".equals(failure.getSQLState()));
+  }
+
+  ProblemException noCopy() {
+    return new ProblemException(
+        "no copy can be read at the source's LSN",
+        String.join("; ", absences()) + ".",
+        "Tidemark has to be running, and the replica following the source.");
+  }
+
+  private Waiting announce(Copy copy, Duration patience) throws SQLException {
+    Session holder = database(copy).open(scope, "verify").withNetworkTimeout(patience);
+    Setup setup =
+        Setup.on(new Installation(holder))
+            .orElseThrow(() -> new SQLException("it has not been built yet", "55000"));
+    return new Waiting(new PastSnapshot(holder), setup);
+  }
+
+  private static Database database(Copy copy) {
+    return Database.replica(copy.uri());
+  }
+
+  /** Side by side. A copy that fails is left out from then on. */
+  private void forEachCopy(Step step) throws Exception {
+    List<Task> tasks =
+        wanted.stream()
+            .filter(copy -> !failures.containsKey(copy))
+            .<Task>map(
+                copy ->
+                    () -> {
+                      try {
+                        step.take(copy);
+                      } catch (SQLException e) {
+                        failures.put(copy, e);
+                      }
+                    })
+            .toList();
+    scope.runAll("freeze", tasks.size(), tasks);
+  }
+}

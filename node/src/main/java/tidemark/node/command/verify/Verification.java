@@ -1,0 +1,116 @@
+package tidemark.node.command.verify;
+
+import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import tidemark.core.ProblemException;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.terminal.ProgressBar;
+
+/** One pass for all tables, and a few more for those that changed under it. */
+public final class Verification {
+  private static final int PASSES = 4;
+  private static final long PAUSE_MILLIS = 1000;
+
+  private final Config config;
+  private final VerifyRequest request;
+  private final Consumer<String> progress;
+  private final Map<Integer, VerifyReport.Outcome> outcomes = new HashMap<>();
+
+  /** What the last pass found wrong with a relation, other than single rows. */
+  private final Map<Integer, List<String>> suspicions = new HashMap<>();
+
+  /** The ids of the tables without a final outcome; not known until a catalog has been read. */
+  private Optional<Set<Integer>> pending = Optional.empty();
+
+  /** {@code progress} hears what is being done. */
+  public Verification(Config config, VerifyRequest request, Consumer<String> progress) {
+    this.config = config;
+    this.request = request;
+    this.progress = progress;
+  }
+
+  public VerifyReport run() throws Exception {
+    if (!(config.source() instanceof DatabaseUri source)) {
+      throw new ConfigException("a generator cannot be verified", "", "Name a PostgreSQL source.");
+    }
+    long started = System.nanoTime();
+    for (int number = 0; number < PASSES && !pending.map(Set::isEmpty).orElse(false); number++) {
+      Thread.sleep(number * PAUSE_MILLIS);
+      progress.accept("taking a snapshot, which waits for the source's open transactions to end");
+      try (Scope scope = new Scope()) {
+        AlignedSnapshots snapshots = new AlignedSnapshots(scope, config, source, request);
+        VerifyPass pass = new VerifyPass(snapshots, request.limit());
+        if (pass.hasAWholeSite()) {
+          compare(pass);
+        } else if (!snapshots.isUnlucky() || number == PASSES - 1) {
+          throw snapshots.noCopy();
+        }
+      } catch (SQLException | ProblemException e) {
+        if (outcomes.isEmpty()) {
+          throw e instanceof SQLException ? new ProblemException(e.getMessage(), "", "") : e;
+        }
+        progress.accept(e.getMessage());
+        break; // What has been found so far still holds.
+      }
+    }
+    return VerifyReport.of(
+        request.copiesIn(config).stream().map(Copy::name).toList(),
+        outcomes.values().stream()
+            .sorted(Comparator.comparing(VerifyReport.Outcome::table))
+            .toList(),
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started));
+  }
+
+  private void compare(VerifyPass pass) throws Exception {
+    Set<Integer> ids = pending.orElseGet(() -> request.relationsIn(pass));
+    pending = Optional.of(ids);
+    Map<Integer, String> names = pass.names();
+    // Any others have been dropped since the last pass.
+    ids.forEach(outcomes::remove);
+    ids.retainAll(names.keySet());
+    List<Integer> relations = ids.stream().sorted(Comparator.comparing(names::get)).toList();
+    try (ProgressBar bar = new ProgressBar(progress)) {
+      for (int done = 0; done < relations.size(); done++) {
+        int id = relations.get(done);
+        bar.step((double) done / relations.size(), "comparing " + names.get(id));
+        VerifyPass.Result result = confirmed(id, pass.compare(id, names.get(id)));
+        outcomes.put(id, result.outcome());
+        if (result.isFinal()) {
+          ids.remove(id);
+        } else {
+          result.outcome().unchecked().forEach(why -> progress.accept(names.get(id) + ": " + why));
+        }
+      }
+    }
+  }
+
+  /**
+   * A view is looked up by its present name and definition, whatever the snapshot. So DDL during a
+   * pass can fake a mismatch, and one counts only if the next pass finds it too.
+   */
+  private VerifyPass.Result confirmed(int id, VerifyPass.Result result) {
+    VerifyReport.Outcome outcome = result.outcome();
+    List<String> earlier = suspicions.put(id, outcome.mismatches());
+    if (outcome.mismatches().isEmpty()) {
+      return result;
+    }
+    if (outcome.mismatches().equals(earlier)) {
+      return new VerifyPass.Result(outcome, true);
+    }
+    String reason = "seen once, and not confirmed: " + String.join("; ", outcome.mismatches());
+    return new VerifyPass.Result(
+        VerifyReport.Outcome.notCompared(outcome.table(), VerifyReport.Verdict.INCOMPLETE, reason),
+        false);
+  }
+}

@@ -1,0 +1,144 @@
+package tidemark.node.command.verify;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.core.schema.TypeOid;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.command.verify.AlignedSnapshots.Frozen;
+import tidemark.node.command.verify.TableScan.Sum;
+
+/**
+ * Checks what a site's readers get under a relation's name, on its one server or its head.
+ *
+ * <p>A view shows the site's consistent LSN, which under load is never that of the source's
+ * snapshot. So the view is compared, at its own LSN, with the storage of the tables that the source
+ * says it consists of. That storage is in turn compared with the source.
+ */
+final class ViewCheck {
+  private static final String VIEW_COLUMNS = Sql.load(ViewCheck.class, "view-columns.sql");
+
+  private record Stored(String copy, int table, List<String> columns) {}
+
+  private final Optional<HeadSnapshot> head;
+  private final List<List<Frozen>> teams;
+  private final RowHash hash;
+  private final Map<Stored, Sum> sums = new HashMap<>();
+
+  /** Each team has one copy of every shard. A head may read any of them. */
+  ViewCheck(Optional<HeadSnapshot> head, List<List<Frozen>> teams, RowHash hash) {
+    this.head = head;
+    this.teams = teams;
+    this.hash = hash;
+  }
+
+  /** What is wrong, if anything. The relation has to agree with the catalog. */
+  Optional<String> mismatch(SourceRelation relation, Catalog catalog) throws Exception {
+    List<String> expected =
+        relation.columnsIn(catalog).stream()
+            .map(column -> column.name() + " " + asPrinted(column))
+            .toList();
+    Optional<List<String>> shown = asReader(session -> columnsOf(relation, session));
+    if (shown.isEmpty()) {
+      return Optional.of("it is missing from " + place());
+    } else if (!shown.get().equals(expected)) {
+      return Optional.of(
+          "readers of %s get the columns %s, and not %s".formatted(place(), shown.get(), expected));
+    }
+    ComparedColumns columns = ComparedColumns.of(relation, catalog, hash);
+    Sum read = asReader(session -> sumOf(relation, columns, session));
+    List<Sum> stored = new ArrayList<>();
+    for (List<Frozen> team : teams) {
+      stored.add(stored(relation, catalog, columns, team));
+      if (stored.contains(read)) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of("readers of %s get other rows than its tables hold".formatted(place()));
+  }
+
+  /** A stand-in for an extension's type does not keep its modifier. */
+  private static String asPrinted(Table.Column column) {
+    String type = column.type().replaceFirst(" COLLATE .*", "");
+    return TypeOid.isBuiltIn(column.typeOid())
+        ? type
+        : type.replaceFirst("\\([^()]*\\)(\\[])?$", "$1");
+  }
+
+  private String place() {
+    return head.map(found -> "the head at " + found.uri()).orElse(first().copy().name());
+  }
+
+  private Lsn lsn() {
+    return head.map(HeadSnapshot::lsn).orElse(first().snapshot().consistent());
+  }
+
+  private Frozen first() {
+    return teams.get(0).get(0);
+  }
+
+  private <T> T asReader(ComparedDatabase.Query<T> query) throws SQLException {
+    return head.isPresent() ? head.get().query(query) : first().side().inSnapshot(query);
+  }
+
+  private static Optional<List<String>> columnsOf(SourceRelation relation, Session session)
+      throws SQLException {
+    return session.first(
+        VIEW_COLUMNS,
+        row -> List.of((String[]) row.getArray(1).getArray()),
+        relation.schema(),
+        relation.name());
+  }
+
+  /** Not as a prepared statement: the driver would keep one for each table. */
+  private static Sum sumOf(SourceRelation relation, ComparedColumns columns, Session session)
+      throws SQLException {
+    session.execute("SET LOCAL enable_seqscan = on");
+    String query =
+        "SELECT count(*), coalesce(sum(%s), 0) FROM %s.%s"
+            .formatted(columns.rowHash(), Sql.name(relation.schema()), Sql.name(relation.name()));
+    try (Statement statement = session.connection().createStatement()) {
+      statement.setEscapeProcessing(false);
+      try (ResultSet row = statement.executeQuery(query)) {
+        row.next();
+        return new Sum(row.getLong(1), row.getBigDecimal(2).longValue());
+      }
+    }
+  }
+
+  /** A partition is read once for itself and all the parents that have its columns. */
+  private Sum stored(
+      SourceRelation relation, Catalog catalog, ComparedColumns columns, List<Frozen> team)
+      throws Exception {
+    Sum total = Sum.NONE;
+    for (int member : relation.members()) {
+      Table table = catalog.table(member).orElseThrow();
+      Map<TableScan, Stored> unread = new HashMap<>();
+      for (Frozen copy : team) {
+        Stored stored = new Stored(copy.copy().name(), member, columns.all());
+        if (!sums.containsKey(stored)) {
+          unread.put(
+              new TableScan(copy.side(), TableScan.Place.onCopy(table, columns, lsn()), columns),
+              stored);
+        }
+      }
+      if (!unread.isEmpty()) {
+        TableComparison.sideBySide(List.copyOf(unread.keySet()), TableScan::total)
+            .forEach((scan, sum) -> sums.put(unread.get(scan), sum));
+      }
+      for (Frozen copy : team) {
+        total = total.plus(sums.get(new Stored(copy.copy().name(), member, columns.all())));
+      }
+    }
+    return total;
+  }
+}

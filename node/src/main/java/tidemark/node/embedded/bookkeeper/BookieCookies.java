@@ -1,0 +1,61 @@
+package tidemark.node.embedded.bookkeeper;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import tidemark.node.base.config.ConfigException;
+
+/**
+ * The files by which BookKeeper recognises a bookie's folder. At the first start it writes them,
+ * and then a copy in ZooKeeper. It refuses to start if they differ from that, or from the folder.
+ */
+final class BookieCookies {
+  private static final String NAME = "VERSION";
+  private static final Pattern FOLDER = Pattern.compile("journalDir: \"([^\\\\]*)/journal\"");
+
+  private BookieCookies() {}
+
+  /**
+   * Clears what a first start left if it was cut short. Only for a bookie that is not registered.
+   */
+  static void removeIfUnused(Path folder) throws IOException {
+    if (isUnused(folder)) {
+      FileUtils.cleanDirectory(folder.toFile());
+    }
+  }
+
+  static boolean isUnused(Path folder) throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      return all.filter(Files::isRegularFile).allMatch(file -> file.endsWith(NAME));
+    }
+  }
+
+  /** BookKeeper does not sync them, so a power loss could leave a node that it does not know. */
+  static void sync(Path folder) throws IOException {
+    for (String part : List.of("journal", "ledgers")) {
+      Path cookie = folder.resolve(part).resolve("current").resolve(NAME);
+      for (Path path = cookie; path.startsWith(folder.getParent()); path = path.getParent()) {
+        try (FileChannel channel = FileChannel.open(path)) {
+          channel.force(true);
+        }
+      }
+    }
+  }
+
+  static void checkNotMoved(Path folder) throws IOException {
+    Path cookie = folder.resolve("journal").resolve("current").resolve(NAME);
+    Matcher made = FOLDER.matcher(Files.exists(cookie) ? Files.readString(cookie) : "");
+    if (made.find() && !made.group(1).equals(folder.toString())) {
+      throw new ConfigException(
+          "the data directory has been moved",
+          "Its queue was made in %s, and is now in %s.".formatted(made.group(1), folder),
+          "Move it back. That of \"tidemark run\" may instead be removed, and is then rebuilt.");
+    }
+  }
+}

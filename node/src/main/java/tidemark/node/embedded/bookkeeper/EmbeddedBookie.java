@@ -1,0 +1,141 @@
+package tidemark.node.embedded.bookkeeper;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.bookkeeper.bookie.Bookie;
+import org.apache.bookkeeper.bookie.BookieImpl;
+import org.apache.bookkeeper.bookie.BookieResources;
+import org.apache.bookkeeper.bookie.Journal;
+import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.bookie.LegacyCookieValidation;
+import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.discover.BookieServiceInfo;
+import org.apache.bookkeeper.discover.RegistrationManager;
+import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.meta.MetadataBookieDriver;
+import org.apache.bookkeeper.proto.BookieServer;
+import org.apache.bookkeeper.server.Main;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.bookkeeper.stats.StatsLogger;
+import tidemark.node.base.task.Scope;
+
+/**
+ * A bookie that ends with its scope, however far it got, and opens its port only when it is ready.
+ * BookKeeper's own opens it first, and whoever restarts nodes in turn would take that for the sign
+ * to stop the next.
+ */
+final class EmbeddedBookie {
+  private static final StatsLogger NO_STATISTICS = NullStatsLogger.INSTANCE;
+
+  private final Scope scope;
+  private final ServerConfiguration settings;
+  private final ByteBufAllocator allocator;
+  private final LedgerDirsManager folders;
+  private final PatchedLedgerStorage storage = new PatchedLedgerStorage();
+  private final BookieImpl bookie;
+  private volatile boolean closing;
+
+  /** Opens the storage. */
+  EmbeddedBookie(Scope scope, ServerConfiguration settings) throws Exception {
+    this.scope = scope;
+    this.settings = settings;
+    MetadataBookieDriver driver =
+        scope.own(BookieResources.createMetadataDriver(settings, NO_STATISTICS));
+    RegistrationManager register = scope.own(driver.createRegistrationManager());
+    LedgerManager records = scope.own(driver.getLedgerManagerFactory().newLedgerManager());
+    new LegacyCookieValidation(settings, register)
+        .checkCookies(Main.storageDirectoriesFromConf(settings));
+    allocator = BookieResources.createAllocator(settings);
+    folders =
+        BookieResources.createLedgerDirsManager(
+            settings, BookieResources.createDiskChecker(settings), NO_STATISTICS);
+    storage.open(settings, records, folders, allocator);
+    scope.own(storage::close);
+    bookie = new OwnedBookie(register);
+    scope.own(this::close);
+  }
+
+  Bookie bookie() {
+    return bookie;
+  }
+
+  /** Replays the journal, registers, and then listens. */
+  void start() throws Exception {
+    for (Journal journal : bookie.getJournals()) {
+      JournalKeys.mend(journal);
+    }
+    bookie.start();
+    check();
+    BookieServer server =
+        new BookieServer(
+            settings, bookie, NO_STATISTICS, allocator, new UncleanShutdownDetectionImpl(folders));
+    scope.own(server::shutdown);
+    server.start();
+  }
+
+  /** Throws if it has failed. */
+  void check() throws IOException {
+    storage.check();
+    if (!bookie.isRunning()) {
+      throw new IOException(
+          "the storage server has stopped, as on a full disk (TIDEMARK_LOG_LIBRARIES=ERROR shows why)");
+    }
+  }
+
+  private void close() {
+    closing = true;
+    try {
+      bookie.shutdown();
+    } finally {
+      closing = false;
+    }
+  }
+
+  private BookieServiceInfo address() {
+    BookieServiceInfo.Endpoint endpoint =
+        new BookieServiceInfo.Endpoint(
+            "bookie",
+            settings.getBookiePort(),
+            settings.getAdvertisedAddress(),
+            "bookie-rpc",
+            List.of(),
+            List.of());
+    return new BookieServiceInfo(Map.of(), List.of(endpoint));
+  }
+
+  /** Takes the rest of what it needs from the fields above, so it is made after them. */
+  private final class OwnedBookie extends BookieImpl {
+    private boolean started;
+
+    OwnedBookie(RegistrationManager register) throws Exception {
+      super(
+          settings,
+          register,
+          storage,
+          folders.getDiskChecker(),
+          folders,
+          folders,
+          NO_STATISTICS,
+          EmbeddedBookie.this.allocator,
+          EmbeddedBookie.this::address);
+    }
+
+    /** The server starts it once more. */
+    @Override
+    public synchronized void start() {
+      if (!started) {
+        started = true;
+        super.start();
+      }
+    }
+
+    /** One that has failed to start would otherwise leave its threads running. */
+    @Override
+    public boolean isRunning() {
+      return closing || super.isRunning();
+    }
+  }
+}

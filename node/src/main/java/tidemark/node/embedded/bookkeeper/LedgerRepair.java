@@ -1,0 +1,156 @@
+package tidemark.node.embedded.bookkeeper;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.bookkeeper.bookie.Bookie;
+import org.apache.bookkeeper.client.LedgerMetadataBuilder;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.versioning.Versioned;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.node.RateLimitedLog;
+import tidemark.node.base.task.Retry;
+import tidemark.node.io.queue.LedgerClient;
+import tidemark.node.io.queue.LedgerRepairAssignment;
+
+/**
+ * Keeps a queue node's share of the ledgers whole, when there are several copies.
+ *
+ * <p>A disk that was rolled back to a snapshot looks just like one that lost power, so every start
+ * is taken for the former. Each open ledger is put in limbo, where the node hands out the entries
+ * that it has but never says that one does not exist, until it has caught up from the others.
+ *
+ * <p>That needs the ledger's end to stand still. Its writer soon closes it, having seen the node
+ * return. Only if there seems to be no writer is it fenced.
+ */
+final class LedgerRepair {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerRepair.class);
+  private static final long ROUND_MILLIS = 2000;
+  private static final long HURRIED_ROUND_MILLIS = 300;
+
+  /** Each node reads the record of every ledger in a round. All together read no more than this. */
+  private static final long RECORDS_PER_SECOND = 500;
+
+  private static final long WRITER_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final LedgerClient ledgers;
+  private final Bookie bookie;
+  private final BookieId self;
+  private final RateLimitedLog problemLog = new RateLimitedLog(LOG);
+  private final Set<Long> inLimbo = new HashSet<>();
+
+  /** Closed ledgers of which this node has every entry. */
+  private final Set<Long> whole = new HashSet<>();
+
+  private final long startNanos = System.nanoTime();
+  private boolean writerIsGone;
+  private long restMillis = ROUND_MILLIS;
+  private long fetched;
+  private boolean announced;
+
+  /** Must run before the node answers. */
+  LedgerRepair(LedgerClient ledgers, Bookie bookie, BookieId self) throws Exception {
+    this.ledgers = ledgers;
+    this.bookie = bookie;
+    this.self = self;
+    for (Versioned<LedgerMetadata> found : ledgers.all()) {
+      LedgerMetadata ledger = found.getValue();
+      if (LedgerRepairAssignment.lists(ledger, self)) {
+        new LedgerCopy(bookie, self, ledger).distrust();
+        if (!ledger.isClosed()) {
+          inLimbo.add(ledger.getLedgerId());
+        }
+      }
+    }
+  }
+
+  void run() throws Exception {
+    while (true) {
+      boolean complete = round();
+      if (complete && (fetched > 0 || !announced)) {
+        LOG.info("queue: this node has caught up, fetching {} frames from the others", fetched);
+        fetched = 0;
+        announced = true;
+      }
+      rest(complete ? restMillis : Math.max(HURRIED_ROUND_MILLIS, restMillis / 8));
+    }
+  }
+
+  /** The coming or going of a node cuts it short. */
+  private void rest(long millis) throws Exception {
+    Set<BookieId> before = ledgers.register().writable();
+    for (long left = millis;
+        left > 0 && ledgers.register().writable().equals(before);
+        left -= ROUND_MILLIS) {
+      Thread.sleep(Math.min(left, ROUND_MILLIS));
+    }
+  }
+
+  /** Returns whether nothing is left to do. Limbo comes first: capture may be waiting. */
+  private boolean round() throws Exception {
+    Map<Long, Versioned<LedgerMetadata>> all = new HashMap<>();
+    ledgers.all().forEach(ledger -> all.put(ledger.getValue().getLedgerId(), ledger));
+    inLimbo.retainAll(all.keySet());
+    whole.retainAll(all.keySet());
+    writerIsGone |=
+        System.nanoTime() - startNanos > WRITER_PATIENCE_NANOS
+            || inLimbo.stream()
+                .anyMatch(
+                    id -> all.get(id).getValue().getState() == LedgerMetadata.State.IN_RECOVERY);
+    List<Long> due = new ArrayList<>(inLimbo);
+    all.keySet().stream().filter(id -> !inLimbo.contains(id)).sorted().forEach(due::add);
+    LedgerRepairAssignment repairAssignment = ledgers.ensembles();
+    long records = (long) all.size() * repairAssignment.present().size();
+    restMillis = Math.max(ROUND_MILLIS, 1000 * records / RECORDS_PER_SECOND);
+    boolean complete = true;
+    for (long id : due) {
+      try {
+        complete &= mend(all.get(id), repairAssignment);
+      } catch (InterruptedException e) {
+        throw e;
+      } catch (Exception e) {
+        if (ledgers.describe(id).isPresent()) { // Otherwise it was trimmed meanwhile.
+          problemLog.warn("queue: " + Retry.reason(e));
+          complete = false;
+        }
+      }
+    }
+    return complete;
+  }
+
+  /** Returns false if there is work on the ledger that cannot be done yet. */
+  private boolean mend(Versioned<LedgerMetadata> found, LedgerRepairAssignment repairAssignment)
+      throws Exception {
+    LedgerMetadata ledger = found.getValue();
+    long id = ledger.getLedgerId();
+    if (inLimbo.contains(id) && ledger.getState() == LedgerMetadata.State.OPEN) {
+      LedgerMetadata stopped = LedgerMetadataBuilder.from(ledger).withInRecoveryState().build();
+      return writerIsGone && mend(ledgers.replace(found, stopped), repairAssignment);
+    }
+    boolean isHeir = repairAssignment.heir(ledger).equals(Optional.of(self));
+    boolean inherits = isHeir && ledger.isClosed();
+    boolean unchecked =
+        ledger.isClosed() && LedgerRepairAssignment.lists(ledger, self) && !whole.contains(id);
+    if (bookie.isReadOnly() && !inLimbo.contains(id)) {
+      return !unchecked; // Its disk is full.
+    }
+    if (inLimbo.contains(id) || inherits || unchecked) {
+      fetched += new LedgerCopy(bookie, self, ledger).complete(ledgers.bookies());
+      inLimbo.remove(id);
+      if (ledger.isClosed()) {
+        whole.add(id);
+      }
+    }
+    if (inherits) {
+      ledgers.replace(found, repairAssignment.with(ledger, self));
+    }
+    return inherits || !isHeir;
+  }
+}

@@ -1,0 +1,192 @@
+package tidemark.node.embedded.bookkeeper;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.zip.CRC32C;
+import org.apache.bookkeeper.bookie.BookieException;
+import org.apache.bookkeeper.bookie.CheckpointSource.Checkpoint;
+import org.apache.bookkeeper.bookie.DefaultEntryLogger;
+import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.bookie.storage.EntryLogger;
+import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
+import org.apache.bookkeeper.bookie.storage.ldb.SingleDirectoryDbLedgerStorage;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.bookkeeper.stats.StatsLogger;
+
+/**
+ * BookKeeper's storage, mended where it would lose an acknowledged entry: see {@code
+ * journal/full-disks.md}.
+ *
+ * <p>An entry is acknowledged from the journal, and waits in a cache until a checkpoint has moved
+ * it to the entry log and released the journal. After one failed write the {@link
+ * WriteFailureLatch} allows no other, so the journal keeps all that may be missing, and the next
+ * start replays it.
+ */
+final class PatchedLedgerStorage extends DbLedgerStorage {
+  /** An entry is this header, a checksum of all the rest, and the payload. */
+  private static final int HEADER_BYTES = 32;
+
+  private static final int PAYLOAD_OFFSET = HEADER_BYTES + Integer.BYTES;
+
+  private final WriteFailureLatch failureLatch = new WriteFailureLatch();
+  private volatile boolean replaying = true;
+  private volatile boolean closing;
+
+  /** Throws if a write has failed. The storage must then be closed, and opened again. */
+  void check() throws IOException {
+    failureLatch.check();
+  }
+
+  /** Opens the files. If that fails, it can be tried again with another storage. */
+  void open(
+      ServerConfiguration settings,
+      LedgerManager records,
+      LedgerDirsManager folders,
+      ByteBufAllocator buffers)
+      throws IOException {
+    IndexOpener.allOrNone(
+        () -> initialize(settings, records, folders, folders, NullStatsLogger.INSTANCE, buffers));
+  }
+
+  @Override
+  public void start() {
+    replaying = false;
+    super.start();
+  }
+
+  /**
+   * The journal has no checksums, and its last record may end in zeros where the disk gave out.
+   * That entry was never acknowledged, but once stored it would fail each recovery of its ledger.
+   */
+  @Override
+  public long addEntry(ByteBuf entry) throws IOException, BookieException {
+    return replaying && isTorn(entry) ? -1 : super.addEntry(entry);
+  }
+
+  private static boolean isTorn(ByteBuf entry) {
+    ByteBuf bytes = entry.slice();
+    if (bytes.readableBytes() < PAYLOAD_OFFSET) {
+      return true;
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.nioBuffer(0, HEADER_BYTES));
+    checksum.update(bytes.nioBuffer(PAYLOAD_OFFSET, bytes.readableBytes() - PAYLOAD_OFFSET));
+    return (int) checksum.getValue() != bytes.getInt(HEADER_BYTES);
+  }
+
+  /**
+   * "I cannot tell", the answer for an entry that a ledger in limbo lacks, is sent as a failed
+   * read. A client of the version 2 protocol does not know that answer's code, and would hang up.
+   */
+  @Override
+  public ByteBuf getEntry(long ledger, long entry) throws IOException, BookieException {
+    try {
+      return super.getEntry(ledger, entry);
+    } catch (BookieException.DataUnknownException e) {
+      throw new IOException("this node has not caught up on ledger " + ledger, e);
+    }
+  }
+
+  /**
+   * A ledger in limbo takes entries: {@link LedgerRepair} has fenced it again if it ever was
+   * fenced.
+   */
+  @Override
+  public boolean isFenced(long ledger) throws IOException, BookieException {
+    try {
+      return super.isFenced(ledger);
+    } catch (BookieException.DataUnknownException e) {
+      return false;
+    }
+  }
+
+  /**
+   * A bookie that fails calls this while requests still run, and a read of a closed index would
+   * crash the process. Its owner calls {@link #close} when they have ended.
+   */
+  @Override
+  public void shutdown() {}
+
+  synchronized void close() throws InterruptedException {
+    if (!closing) {
+      closing = true;
+      super.shutdown();
+    }
+  }
+
+  @Override
+  protected SingleDirectoryDbLedgerStorage newSingleDirectoryDbLedgerStorage(
+      ServerConfiguration settings,
+      LedgerManager records,
+      LedgerDirsManager folders,
+      LedgerDirsManager indexFolders,
+      EntryLogger stockLog,
+      StatsLogger statistics,
+      long writeCacheBytes,
+      long readCacheBytes,
+      int readAheadEntries,
+      long readAheadBytes)
+      throws IOException {
+    stockLog.close();
+    return new SingleDirectoryDbLedgerStorage(
+        settings,
+        records,
+        folders,
+        indexFolders,
+        new FusedLog(settings, folders, allocator),
+        statistics,
+        allocator,
+        0,
+        readCacheBytes,
+        readAheadEntries,
+        readAheadBytes) {
+      {
+        writeCache = new LockedWriteCache(allocator, writeCacheBytes / 2);
+        writeCacheBeingFlushed = new LockedWriteCache(allocator, writeCacheBytes / 2);
+      }
+
+      /** Left alone, it reports success after a failure, as long as nothing new has come in. */
+      @Override
+      public synchronized void checkpoint(Checkpoint checkpoint) throws IOException {
+        if (closing) {
+          throw new IOException("the storage is closed, and the journal may be its successor's");
+        }
+        failureLatch.guard(() -> super.checkpoint(checkpoint));
+      }
+
+      /** A flush that failed while closing would leave the indexes open, and locked. */
+      @Override
+      public void flush() throws IOException {
+        if (!closing) {
+          super.flush();
+        }
+      }
+    };
+  }
+
+  /**
+   * After a failed write the log has lost count of its position, and would give later entries wrong
+   * addresses. Compaction writes here too, outside any checkpoint.
+   */
+  private final class FusedLog extends DefaultEntryLogger {
+    FusedLog(ServerConfiguration settings, LedgerDirsManager folders, ByteBufAllocator allocator)
+        throws IOException {
+      super(settings, folders, null, NullStatsLogger.INSTANCE, allocator);
+    }
+
+    @Override
+    public synchronized long addEntry(long ledger, ByteBuf entry) throws IOException {
+      long[] location = new long[1];
+      failureLatch.guard(() -> location[0] = super.addEntry(ledger, entry));
+      return location[0];
+    }
+
+    @Override
+    public synchronized void flush() throws IOException {
+      failureLatch.guard(super::flush);
+    }
+  }
+}

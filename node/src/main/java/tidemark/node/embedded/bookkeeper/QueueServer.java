@@ -1,0 +1,180 @@
+package tidemark.node.embedded.bookkeeper;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
+import org.apache.bookkeeper.client.BookKeeperAdmin;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.net.BookieId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ProblemException;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.security.BookKeeperTls;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.queue.LedgerClient;
+import tidemark.node.io.queue.QueueClient;
+import tidemark.node.io.queue.UnpackedLibraries;
+
+/** The queue role: a BookKeeper storage node (a bookie) in this process. */
+public final class QueueServer {
+  private static final Logger LOG = LoggerFactory.getLogger(QueueServer.class);
+  private static final int FILE_MEGABYTES = 64;
+  private static final long FREE_TO_START_BYTES = 32 << 20;
+  private static final int PROBE_BYTES = 1 << 20;
+  private static final long WATCH_MILLIS = 100;
+
+  private final Config config;
+  private final NodeConfig self;
+  private final LedgerClient ledgers;
+  private final ZooKeeperSession zooKeeper;
+
+  public QueueServer(Config config, NodeConfig self, LedgerClient ledgers) {
+    this.config = config;
+    this.self = self;
+    this.ledgers = ledgers;
+    zooKeeper = ledgers.coordinator();
+  }
+
+  public void run() throws InterruptedException {
+    new Retry("queue").run(this::serve);
+  }
+
+  private void serve(Scope scope) throws Exception {
+    // BookKeeper remembers the folder as text, so it must always be spelled alike.
+    Path folder = Files.createDirectories(self.dataDir().resolve("queue")).toRealPath();
+    if (folder.toString().contains(",")) {
+      throw new ConfigException(
+          "the queue cannot live in " + folder,
+          "BookKeeper would take the comma for the start of a second folder.",
+          "Choose a data directory without one.");
+    }
+    checkRoom(folder);
+    ServerConfiguration settings = settings(folder);
+    // The registration of our last run would linger until its session expires.
+    zooKeeper.deletePath("/ledgers/available/" + settings.getBookieId());
+    zooKeeper.deletePath("/ledgers/available/readonly/" + settings.getBookieId());
+    if (!zooKeeper.hasPath("/ledgers/INSTANCEID")) {
+      BookKeeperAdmin.initNewCluster(settings);
+    }
+    checkFolder(folder, "/ledgers/cookies/" + settings.getBookieId());
+    EmbeddedBookie server = new EmbeddedBookie(scope, settings);
+    UnpackedLibraries.remove();
+    BookieCookies.sync(folder);
+    if (config.queue().copies() > 1) {
+      LedgerRepair repair =
+          new LedgerRepair(ledgers, server.bookie(), BookieId.parse(settings.getBookieId()));
+      server.start();
+      // A scope of its own ends first, so the storage is not closed under it.
+      scope
+          .own(new Scope())
+          .spawnWithRetry(new Retry("repairing the queues"), unused -> repair.run());
+    } else {
+      server.start();
+    }
+    while (true) {
+      server.check();
+      Thread.sleep(WATCH_MILLIS);
+    }
+  }
+
+  /** Also by writing, since a quota does not show in the free space. */
+  private static void checkRoom(Path folder) throws IOException {
+    if (Files.getFileStore(folder).getUsableSpace() < FREE_TO_START_BYTES) {
+      throw new IOException("the disk is full at " + folder);
+    }
+    Path probe = folder.resolve("probe");
+    try {
+      Files.write(probe, new byte[PROBE_BYTES]);
+    } catch (IOException e) {
+      throw new IOException("cannot write in %s: %s".formatted(folder, e.getMessage()), e);
+    } finally {
+      Files.deleteIfExists(probe);
+    }
+  }
+
+  /** BookKeeper refuses a node that it knows, if that comes back with an empty disk. */
+  private void checkFolder(Path folder, String registeredCookie) throws Exception {
+    if (zooKeeper.hasPath(registeredCookie) && BookieCookies.isUnused(folder)) {
+      if (config.queue().copies() > 1) {
+        LOG.warn("queue: this node's disk is empty; it will be filled from the others");
+      } else if (zooKeeper.hasPath("/ledgers/idgen")) {
+        throw new ProblemException(
+            "the only copy of the queues is gone",
+            folder + " is empty, but coordination remembers frames in it.",
+            "Stop all nodes and remove their data directories. The queues are then rebuilt from"
+                + " the source, and the replica is kept.");
+      }
+      zooKeeper.deletePath(registeredCookie);
+    }
+    if (!zooKeeper.hasPath(registeredCookie)) {
+      BookieCookies.removeIfUnused(folder);
+    }
+    BookieCookies.checkNotMoved(folder);
+  }
+
+  private ServerConfiguration settings(Path folder) throws IOException {
+    ServerConfiguration settings = new ServerConfiguration();
+    settings.setMetadataServiceUri(QueueClient.metadataUri(config));
+    settings.setZkTimeout(ZooKeeperSession.PATIENT_MILLIS);
+    // By default it waits a whole session's length, so a node that is back would stay unused.
+    settings.setZkRetryBackoffStartMs(100).setZkRetryBackoffMaxMs(500);
+    settings.setBookieId(QueueClient.bookieId(config, self));
+    settings
+        .setAdvertisedAddress(self.host())
+        .setBookiePort(self.queuePort())
+        .setAllowLoopback(true);
+    // With any name here it listens on the advertised address; with none, on every address.
+    settings.setListeningInterface("default");
+    BookKeeperTls.secure(settings);
+    settings.setServerNumIOThreads(2).setNumAddWorkerThreads(0).setNumReadWorkerThreads(2);
+    settings.setNumHighPriorityWorkerThreads(2);
+
+    settings.setJournalDirName(folder.resolve("journal").toString());
+    settings
+        .setJournalSyncData(true)
+        .setJournalFlushWhenQueueEmpty(true)
+        .setJournalMaxGroupWaitMSec(1);
+    settings.setMaxJournalSizeMB(FILE_MEGABYTES).setMaxBackupJournals(0);
+
+    settings.setLedgerDirNames(new String[] {folder.resolve("ledgers").toString()});
+    settings.setFlushInterval(1000);
+    settings.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 64);
+    // The system caches the files anyway, and a start that fails does not free this cache.
+    settings.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 1);
+    settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
+    settings.setProperty("dbStorage_rocksDB_blockCacheSize", 16 << 20);
+    settings.setProperty("dbStorage_rocksDB_writeBufferSizeMB", 8);
+    freeDisk(settings, folder);
+    return settings;
+  }
+
+  private void freeDisk(ServerConfiguration settings, Path folder) throws IOException {
+    // Ledgers share files, and one frame of a quiet channel would keep a whole file: hence
+    // compaction.
+    settings.setEntryLogSizeLimit((long) FILE_MEGABYTES << 20);
+    settings.setGcWaitTime(5000).setMinorCompactionInterval(10).setMinorCompactionThreshold(0.1);
+    settings.setMajorCompactionInterval(300).setMajorCompactionThreshold(0.5);
+    settings.setIsThrottleByBytes(true).setCompactionRateByBytes(32 << 20);
+    settings.setIsForceGCAllowWhenNoSpace(true);
+
+    // Short of space, it refuses frames, which throttles capture, and takes them again later.
+    double reserve =
+        (double) config.queue().reserveBytes() / Files.getFileStore(folder).getTotalSpace();
+    float full = (float) Math.max(0.001, 1 - Math.max(reserve, 1e-6));
+    settings
+        .setDiskUsageThreshold(full)
+        .setDiskUsageWarnThreshold(full)
+        .setDiskLowWaterMarkUsageThreshold(full);
+    settings.setDiskCheckInterval(500).setReadOnlyModeEnabled(true);
+    settings
+        .setMinUsableSizeForEntryLogCreation(1 << 20)
+        .setMinUsableSizeForIndexFileCreation(1 << 20);
+    settings.setMinUsableSizeForHighPriorityWrites(1 << 20);
+  }
+}

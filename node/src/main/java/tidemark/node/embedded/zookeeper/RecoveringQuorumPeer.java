@@ -1,0 +1,92 @@
+package tidemark.node.embedded.zookeeper;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.FastLeaderElection;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
+import org.apache.zookeeper.server.quorum.SyncedLearnerTracker;
+import org.apache.zookeeper.server.quorum.Vote;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.node.RateLimitedLog;
+import tidemark.node.base.security.GuardedQuorumPeer;
+
+/**
+ * A ZooKeeper member that takes its disk to be old or empty until it has caught up with a leader
+ * once. Until then it neither leads nor follows without the others' {@link RecoveryVotes}, and a
+ * leader that needs it for a majority cannot commit or serve anything.
+ */
+final class RecoveringQuorumPeer extends GuardedQuorumPeer {
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveringQuorumPeer.class);
+  private static final long QUIET_NANOS = 3_000_000_000L;
+
+  private volatile boolean caughtUp;
+
+  RecoveringQuorumPeer(CompletableFuture<Void> started) throws SaslException {
+    super(started);
+  }
+
+  @Override
+  public void setTxnFactory(FileTxnSnapLog stock) {
+    try {
+      super.setTxnFactory(
+          new SyncedSnapshots(
+              stock.getDataLogDir().getParentFile(), stock.getSnapDir().getParentFile()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void setZabState(ZabState state) {
+    super.setZabState(state);
+    if (state == ZabState.BROADCAST && !caughtUp) {
+      caughtUp = true;
+      LOG.info("coordination: this node has caught up, and now counts in elections");
+    }
+  }
+
+  @Override
+  protected Election createElectionAlgorithm(int algorithm) {
+    QuorumCnxManager links = createCnxnManager();
+    links.listener.start();
+    WaryElection election = new WaryElection(links);
+    election.start();
+    return election;
+  }
+
+  private final class WaryElection extends FastLeaderElection {
+    private final RecoveryVotes recoveryVotes =
+        new RecoveryVotes(getMyId(), getVotingView().size());
+    private final RateLimitedLog waiting = new RateLimitedLog(LOG);
+    private final long startNanos = System.nanoTime();
+
+    WaryElection(QuorumCnxManager links) {
+      super(RecoveringQuorumPeer.this, links);
+    }
+
+    /** ZooKeeper calls this for each vote that it hears, and stops when the count is a majority. */
+    @Override
+    protected SyncedLearnerTracker getVoteTracker(Map<Long, Vote> votes, Vote candidate) {
+      SyncedLearnerTracker count = super.getVoteTracker(votes, candidate);
+      if (caughtUp) {
+        return count;
+      }
+      recoveryVotes.backed(getVote());
+      if (recoveryVotes.clears(candidate, votes)) {
+        return count;
+      }
+      if (System.nanoTime() - startNanos > QUIET_NANOS) {
+        waiting.warn(
+            "coordination: waiting for more members, since this node's disk could be old;"
+                + " if one is gone for good, start it with an empty data directory");
+      }
+      return super.getVoteTracker(Map.of(), candidate);
+    }
+  }
+}

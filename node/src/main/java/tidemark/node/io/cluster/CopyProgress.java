@@ -1,0 +1,35 @@
+package tidemark.node.io.cluster;
+
+import java.util.Locale;
+
+/**
+ * How far the copying of existing rows has come. It is written as JSON, so what is unknown is null.
+ *
+ * @param rows in the replica so far, those that an earlier attempt left included
+ * @param percent of the tables' bytes
+ * @param secondsLeft until the last row; the indexes come after that
+ */
+public record CopyProgress(
+    String step, long rows, int percent, long rowsPerSecond, Long secondsLeft) {
+  public static CopyProgress before(String step) {
+    return new CopyProgress(step, 0, 0, 0, null);
+  }
+
+  @Override
+  public String toString() {
+    if (rows == 0) {
+      return step;
+    }
+    String done = String.format(Locale.ROOT, "%s: %,d rows, %d%%", step, rows, percent);
+    return secondsLeft == null
+        ? done
+        : String.format(
+            Locale.ROOT,
+            "%s, %,d rows/s, about %d:%02d:%02d left",
+            done,
+            rowsPerSecond,
+            secondsLeft / 3600,
+            secondsLeft / 60 % 60,
+            secondsLeft % 60);
+  }
+}

@@ -1,0 +1,76 @@
+package tidemark.node.io.cluster;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+
+/**
+ * A link to every node that could be the gate. The spare ones keep theirs waiting, so a new gate
+ * has its links the moment it takes over, and no one has to ask ZooKeeper where it is.
+ */
+public final class GateLinks {
+  /** What is said on the link to the gate of the latest term, until that link fails. */
+  @FunctionalInterface
+  public interface Talk {
+    void run(Scope scope, NodeLink link, Message.Welcome welcome) throws Exception;
+  }
+
+  private record Chosen(Scope scope, int term) {}
+
+  private final Message hello;
+  private final Talk talk;
+  private final Semaphore floor = new Semaphore(1);
+  private Optional<Chosen> chosen = Optional.empty();
+
+  /** Only one talk goes on at a time. */
+  public GateLinks(Message hello, Talk talk) {
+    this.hello = hello;
+    this.talk = talk;
+  }
+
+  /** {@code who} opens each line in the log. */
+  public void keep(Scope scope, Config config, String who) {
+    for (NodeConfig gate : config.membersWith(NodeConfig.Role.GATE)) {
+      scope.spawnWithRetry(
+          new Retry("%s's link to gate %s".formatted(who, gate.name())),
+          link -> call(link, config, gate));
+    }
+  }
+
+  private void call(Scope scope, Config config, NodeConfig gate) throws Exception {
+    NodeLink link = NodeLink.connect(scope, config, gate);
+    link.send(hello);
+    link.expectRegularly(false); // A new gate speaks up by itself.
+    Message answer = link.receive(Message.class);
+    while (!(answer instanceof Message.Welcome welcome)) {
+      answer = link.receive(Message.class);
+    }
+    choose(scope, welcome.term());
+    floor.acquire();
+    try {
+      talk.run(scope, link, welcome);
+    } finally {
+      floor.release();
+    }
+  }
+
+  private void choose(Scope scope, int term) throws IOException {
+    Optional<Chosen> mine = Optional.of(new Chosen(scope, term));
+    synchronized (this) {
+      if (chosen.filter(other -> other.term() > term).isPresent()) {
+        throw new IOException("it has been replaced, and does not know yet");
+      }
+      chosen.ifPresent(old -> old.scope().fail(new IOException("another gate has taken over")));
+      chosen = mine;
+    }
+    scope.own(() -> forget(mine));
+  }
+
+  private synchronized void forget(Optional<Chosen> ended) {
+    chosen = chosen.equals(ended) ? Optional.empty() : chosen;
+  }
+}

@@ -1,0 +1,102 @@
+package tidemark.node.io.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Optional;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.api.transaction.CuratorOp;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.data.Stat;
+
+/**
+ * What ZooKeeper holds about who holds a post. None of it is tied to a session, so it outlasts any
+ * trouble of ZooKeeper's own.
+ */
+final class LeaderRecord {
+  /**
+   * One node's time in the post.
+   *
+   * @param node empty while no one leads
+   * @param number the version of the record, which every change of holder raises
+   */
+  record Term(String node, int number) {}
+
+  /** {@code beats} changes whenever the holder has shown that it lives. */
+  record Sight(Term term, int beats) {}
+
+  private final CuratorFramework client;
+  private final ElectionId electionId;
+  private final String holderPath;
+  private final String beatPath;
+
+  LeaderRecord(CuratorFramework client, ElectionId electionId) {
+    this.client = client;
+    this.electionId = electionId;
+    holderPath = ZooKeeperSession.ROOT + "/office/" + electionId;
+    beatPath = holderPath + "/beat";
+  }
+
+  Sight look() throws Exception {
+    client.sync().forPath(holderPath);
+    Stat beat = client.checkExists().forPath(beatPath);
+    if (beat == null) {
+      try {
+        client.create().creatingParentsIfNeeded().forPath(beatPath, new byte[0]);
+      } catch (KeeperException.NodeExistsException e) {
+        // Someone else was quicker.
+      }
+      return look();
+    }
+    Stat holder = new Stat();
+    byte[] node = client.getData().storingStatIn(holder).forPath(holderPath);
+    return new Sight(
+        new Term(node == null ? "" : new String(node, UTF_8), holder.getVersion()),
+        beat.getVersion());
+  }
+
+  /** Begins a new term, unless anything has changed since it was seen. */
+  Optional<Term> take(Sight seen, String node) throws Exception {
+    try {
+      client
+          .transaction()
+          .forOperations(
+              client.transactionOp().check().withVersion(seen.beats()).forPath(beatPath),
+              client
+                  .transactionOp()
+                  .setData()
+                  .withVersion(seen.term().number())
+                  .forPath(holderPath, node.getBytes(UTF_8)));
+      return Optional.of(new Term(node, seen.term().number() + 1));
+    } catch (KeeperException.BadVersionException e) {
+      return Optional.empty();
+    }
+  }
+
+  void beat(Term term) throws Exception {
+    during(term, client.transactionOp().setData().forPath(beatPath, new byte[0]));
+  }
+
+  /** Makes the write only if the term still lasts. */
+  void during(Term term, CuratorOp write) throws Exception {
+    try {
+      client
+          .transaction()
+          .forOperations(
+              client.transactionOp().check().withVersion(term.number()).forPath(holderPath), write);
+    } catch (KeeperException.BadVersionException | KeeperException.NoNodeException e) {
+      confirm(term);
+      throw e;
+    }
+  }
+
+  void confirm(Term term) throws Exception {
+    if (!look().term().equals(term)) {
+      throw new LeadershipLostException(electionId.toString());
+    }
+  }
+
+  /** Spares a successor the wait. It does not wait for ZooKeeper, which may be stopping too. */
+  void vacate(Term term) throws Exception {
+    client.setData().withVersion(term.number()).inBackground().forPath(holderPath, new byte[0]);
+  }
+}

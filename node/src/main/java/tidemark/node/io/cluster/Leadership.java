@@ -1,0 +1,205 @@
+package tidemark.node.io.cluster;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.curator.framework.CuratorFramework;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+
+/**
+ * One term as the holder of a post. It lasts until another node has taken over, however long
+ * ZooKeeper is away. Its writes take effect only while it lasts.
+ */
+public final class Leadership {
+  private static final int ANY_VERSION = -1;
+  private static final long BEAT_MILLIS = 200;
+  private static final long CONFIRM_MILLIS = 1000;
+  private static final long PULSE_MILLIS = 100;
+
+  private final ZooKeeperSession zooKeeper;
+  private final CuratorFramework client;
+  private final ElectionId electionId;
+  private final LeaderRecord leaderRecord;
+  private final LeaderRecord.Term term;
+  private final long predecessorsAssuredNanos;
+
+  /** For each rival, when the last pulse was sent that it has confirmed. */
+  private final Map<NodeConfig, Long> confirmedNanos = new HashMap<>();
+
+  private long beatNanos;
+  private boolean over;
+
+  Leadership(
+      ZooKeeperSession zooKeeper, ElectionId electionId, LeaderRecord.Term term, long heardNanos) {
+    this.zooKeeper = zooKeeper;
+    this.electionId = electionId;
+    this.term = term;
+    client = zooKeeper.client();
+    leaderRecord = new LeaderRecord(client, electionId);
+    predecessorsAssuredNanos = heardNanos;
+    beatNanos = heardNanos;
+  }
+
+  /** Shows the rivals that this node lives, for as long as the scope does. */
+  void hold(Scope scope, Config config, List<NodeConfig> rivals) {
+    rivals.forEach(rival -> confirmedNanos.put(rival, beatNanos));
+    scope.own(this::resign);
+    keep(scope, "holding the lead of " + electionId, unused -> keepBeating(!rivals.isEmpty()));
+    for (NodeConfig rival : rivals) {
+      keep(
+          scope,
+          "the spare %s %s".formatted(electionId, rival.name()),
+          link -> pulse(link, config, rival));
+    }
+  }
+
+  /** Higher than that of any earlier term of this post. */
+  public int number() {
+    return term.number();
+  }
+
+  /**
+   * The latest time at which this node was surely the leader: it then sent a beat that ZooKeeper
+   * took, or a pulse that every rival confirmed. So any successor knows that it lived until then.
+   */
+  public synchronized long assuredNanos() {
+    long now = System.nanoTime();
+    long byRivals =
+        confirmedNanos.values().stream().min(Comparator.comparing(at -> at - now)).orElse(now);
+    return !over && byRivals - beatNanos > 0 ? byRivals : beatNanos;
+  }
+
+  /** Whether a rival could have taken over by now. */
+  public boolean isInDoubt() {
+    return System.nanoTime() - assuredNanos() > LeaderElection.SILENCE_NANOS;
+  }
+
+  /** No earlier leader's {@link #assuredNanos} can ever pass this time. */
+  public long predecessorsAssuredNanos() {
+    return predecessorsAssuredNanos;
+  }
+
+  /** A number higher than any that a leader of this post has had. */
+  public long nextEpoch() throws Exception {
+    synchronized (leaderRecord) {
+      String path = epochPath(electionId);
+      ZooKeeperSession.Versioned<Long> last = zooKeeper.readOrCreate(path, 0L, Long.class);
+      replace(path, last.version(), last.value() + 1);
+      return last.value() + 1;
+    }
+  }
+
+  /** The latest epochs of any posts, read at a time when this term still lasted. */
+  public List<Long> latestEpochs(List<ElectionId> posts) throws Exception {
+    List<Long> latest = new ArrayList<>();
+    for (ElectionId other : posts) {
+      latest.add(zooKeeper.read(epochPath(other), Long.class).orElse(0L));
+    }
+    confirm();
+    return latest;
+  }
+
+  /** Fails if the term is over, also when this node has not noticed yet. */
+  public void confirm() throws Exception {
+    leaderRecord.confirm(term);
+  }
+
+  public void create(String path, Object value) throws Exception {
+    leaderRecord.during(
+        term,
+        client
+            .transactionOp()
+            .create()
+            .compressed()
+            .forPath(ZooKeeperSession.ROOT + path, ZooKeeperSession.encode(value)));
+  }
+
+  public void write(String path, Object value) throws Exception {
+    if (zooKeeper.hasPath(ZooKeeperSession.ROOT + path)) {
+      replace(path, ANY_VERSION, value);
+    } else {
+      create(path, value);
+    }
+  }
+
+  public void delete(String path) throws Exception {
+    if (zooKeeper.hasPath(ZooKeeperSession.ROOT + path)) {
+      leaderRecord.during(
+          term, client.transactionOp().delete().forPath(ZooKeeperSession.ROOT + path));
+    }
+  }
+
+  /** Fails if the value has changed since it was read. */
+  public void replace(String path, int version, Object value) throws Exception {
+    leaderRecord.during(
+        term,
+        client
+            .transactionOp()
+            .setData()
+            .compressed()
+            .withVersion(version)
+            .forPath(ZooKeeperSession.ROOT + path, ZooKeeperSession.encode(value)));
+  }
+
+  private static String epochPath(ElectionId electionId) {
+    return "/epoch/" + electionId;
+  }
+
+  /** Tries again after any failure but the end of the term. */
+  private static void keep(Scope scope, String subject, Retry.Work work) {
+    scope.spawnWithRetry(
+        new Retry(subject),
+        inner -> {
+          try {
+            work.run(inner);
+          } catch (LeadershipLostException e) {
+            scope.fail(e);
+          }
+        });
+  }
+
+  /** With no one to see a beat, it is enough to notice if ZooKeeper has forgotten the term. */
+  private void keepBeating(boolean watched) throws Exception {
+    for (; ; Thread.sleep(watched ? BEAT_MILLIS : CONFIRM_MILLIS)) {
+      long sentNanos = System.nanoTime();
+      if (watched) {
+        leaderRecord.beat(term);
+        synchronized (this) {
+          beatNanos = sentNanos;
+        }
+      } else {
+        confirm();
+      }
+    }
+  }
+
+  /** Each pulse waits for its answer, so a leader that can only send falls silent too. */
+  private void pulse(Scope scope, Config config, NodeConfig rival)
+      throws IOException, InterruptedException {
+    NodeLink link = NodeLink.connect(scope, config, rival);
+    Message.Pulse pulse = new Message.Pulse(electionId.toString(), term.number());
+    for (; ; Thread.sleep(PULSE_MILLIS)) {
+      long sentNanos = System.nanoTime();
+      link.send(pulse);
+      if (!link.receive(Message.Pulse.class).equals(pulse)) {
+        throw new LeadershipLostException(electionId.toString());
+      }
+      synchronized (this) {
+        confirmedNanos.put(rival, sentNanos);
+      }
+    }
+  }
+
+  private void resign() throws Exception {
+    synchronized (this) {
+      over = true;
+    }
+    leaderRecord.vacate(term);
+  }
+}

@@ -1,0 +1,33 @@
+package tidemark.node.io.cluster;
+
+import tidemark.core.log.ByteReader;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.DurableWatermark;
+
+/**
+ * What a reader needs to know of a queue's end. With it, one that keeps up never asks coordination.
+ *
+ * @param segment the writer's ledger, which has every frame from its first up to the tail
+ */
+public record QueueEnd(DurableWatermark tail, Segment segment) {
+  public static final QueueEnd UNKNOWN = new QueueEnd(DurableWatermark.UNKNOWN, Segment.NONE);
+
+  /** A {@code LedgerChain.Segment}, in brief. */
+  public record Segment(long number, long ledger, long firstFrame) {
+    public static final Segment NONE = new Segment(0, 0, 0);
+
+    public Segment later(Segment other) {
+      return other.number > number ? other : this;
+    }
+  }
+
+  public void writeTo(ByteWriter out) {
+    tail.writeTo(out);
+    out.varint(segment.number).varint(segment.ledger).varint(segment.firstFrame);
+  }
+
+  public static QueueEnd read(ByteReader in) {
+    return new QueueEnd(
+        DurableWatermark.read(in), new Segment(in.varint(), in.varint(), in.varint()));
+  }
+}

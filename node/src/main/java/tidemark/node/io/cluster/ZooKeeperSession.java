@@ -1,0 +1,188 @@
+package tidemark.node.io.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.data.Stat;
+import tidemark.node.Json;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ExternalServices;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.security.ExistingTls;
+
+/** A node's ZooKeeper client. Values are compressed JSON under {@code /tidemark}. */
+public final class ZooKeeperSession implements AutoCloseable {
+  /** The session timeout where nothing waits to take over. */
+  public static final int PATIENT_MILLIS = 20_000;
+
+  /** Nothing depends on the session. This only sets how soon a silent server is left. */
+  private static final int FAILOVER_MILLIS = 2_500;
+
+  private static final long POLL_MILLIS = 50;
+  static final String ROOT = "/tidemark";
+
+  /** A value, and what {@link #replace} needs to be sure that it has not changed. */
+  public record Versioned<T>(T value, int version) {}
+
+  private final CuratorFramework client;
+
+  public ZooKeeperSession(Config config) {
+    config.existing().ifPresent(ExistingTls::secureZooKeeper);
+    client =
+        CuratorFrameworkFactory.builder()
+            .connectString(servers(config))
+            .namespace(
+                config
+                    .existing()
+                    .map(ExternalServices::folder)
+                    .filter(name -> !name.isEmpty())
+                    .orElse(null))
+            .ensembleTracker(false)
+            .sessionTimeoutMs(config.isAlone() ? PATIENT_MILLIS : FAILOVER_MILLIS)
+            .connectionTimeoutMs(FAILOVER_MILLIS)
+            .retryPolicy(new RetryNTimes(3, 100))
+            .build();
+    client.start();
+  }
+
+  public static String servers(Config config) {
+    if (config.existing().isPresent()) {
+      return config.existing().get().servers();
+    }
+    return config.membersWith(NodeConfig.Role.COORDINATION).stream()
+        .map(member -> member.host() + ":" + member.coordinationPort())
+        .collect(Collectors.joining(","));
+  }
+
+  public void awaitConnection() throws InterruptedException {
+    client.blockUntilConnected();
+  }
+
+  /** The value as of now, not as some server that has fallen behind last knew it. */
+  public <T> Optional<T> read(String path, Class<T> type) throws Exception {
+    return versioned(path, type).map(Versioned::value);
+  }
+
+  /** Tells this value from any other that has had the path; 0 if there is none. It may be late. */
+  public long creation(String path) throws Exception {
+    Stat stat = client.checkExists().forPath(ROOT + path);
+    return stat == null ? 0 : stat.getCzxid();
+  }
+
+  public <T> T await(String path, Class<T> type) throws Exception {
+    Optional<T> value = Optional.empty();
+    while (value.isEmpty()) {
+      awaitPath(ROOT + path);
+      value = read(path, type);
+    }
+    return value.get();
+  }
+
+  public <T> Versioned<T> readOrCreate(String path, T initial, Class<T> type) throws Exception {
+    Optional<Versioned<T>> found = versioned(path, type);
+    if (found.isPresent()) {
+      return found.get();
+    }
+    try {
+      client.create().compressed().creatingParentsIfNeeded().forPath(ROOT + path, encode(initial));
+    } catch (KeeperException.NodeExistsException e) {
+      // Someone else was quicker.
+    }
+    return versioned(path, type).orElseThrow();
+  }
+
+  /** Returns the new version, or nothing if the value has changed since it was read. */
+  public OptionalInt replace(String path, int version, Object value) throws Exception {
+    try {
+      Stat stat =
+          client
+              .setData()
+              .idempotent()
+              .compressed()
+              .withVersion(version)
+              .forPath(ROOT + path, encode(value));
+      return OptionalInt.of(stat.getVersion());
+    } catch (KeeperException.BadVersionException e) {
+      return OptionalInt.empty();
+    }
+  }
+
+  public void write(String path, Object value) throws Exception {
+    client
+        .create()
+        .orSetData()
+        .compressed()
+        .creatingParentsIfNeeded()
+        .forPath(ROOT + path, encode(value));
+  }
+
+  public List<String> children(String path) throws Exception {
+    client.sync().forPath(ROOT + path);
+    return childrenOfPath(ROOT + path);
+  }
+
+  /** As the server that we are connected to knows them. */
+  public List<String> childrenOfPath(String absolute) throws Exception {
+    try {
+      return client.getChildren().forPath(absolute);
+    } catch (KeeperException.NoNodeException e) {
+      return List.of();
+    }
+  }
+
+  public void delete(String path) throws Exception {
+    deletePath(ROOT + path);
+  }
+
+  /** For BookKeeper's own nodes, which lie outside our root. */
+  public boolean hasPath(String absolute) throws Exception {
+    return client.checkExists().forPath(absolute) != null;
+  }
+
+  public void awaitPath(String absolute) throws Exception {
+    while (!hasPath(absolute)) {
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+
+  public void deletePath(String absolute) throws Exception {
+    client.delete().quietly().forPath(absolute);
+  }
+
+  /** Removes every value. */
+  public void erase() throws Exception {
+    client.delete().quietly().deletingChildrenIfNeeded().forPath(ROOT);
+  }
+
+  <T> Optional<Versioned<T>> versioned(String path, Class<T> type) throws Exception {
+    client.sync().forPath(ROOT + path); // A session's requests are served in order.
+    try {
+      Stat stat = new Stat();
+      byte[] json = client.getData().decompressed().storingStatIn(stat).forPath(ROOT + path);
+      return Optional.of(
+          new Versioned<>(Json.read(new String(json, UTF_8), type), stat.getVersion()));
+    } catch (KeeperException.NoNodeException e) {
+      return Optional.empty();
+    }
+  }
+
+  static byte[] encode(Object value) {
+    return Json.write(value).getBytes(UTF_8);
+  }
+
+  CuratorFramework client() {
+    return client;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

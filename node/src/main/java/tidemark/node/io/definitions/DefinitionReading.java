@@ -1,0 +1,39 @@
+package tidemark.node.io.definitions;
+
+import tidemark.core.log.Lsn;
+
+/**
+ * The source's definitions, as they were read once.
+ *
+ * @param lsn the end of the WAL when the reading ended: it has nothing that was committed later
+ * @param unchangedUntil no DDL was committed between {@code lsn} and here; zero if the reading
+ *     overlapped with DDL, or passed over a locked table
+ * @param seenMicros the source's time when these were last known to be its definitions
+ * @param body the JSON of {@code definitions.sql}
+ * @param missedDdl the first commit with DDL that the reading is known to lack; zero if none is
+ *     known
+ */
+public record DefinitionReading(
+    Lsn lsn, Lsn unchangedUntil, long seenMicros, String body, Lsn missedDdl) {
+  public DefinitionReading(Lsn lsn, Lsn unchangedUntil, long seenMicros, String body) {
+    this(lsn, unchangedUntil, seenMicros, body, Lsn.ZERO);
+  }
+
+  DefinitionReading withMissedDdl(Lsn commit) {
+    return new DefinitionReading(lsn, unchangedUntil, seenMicros, body, commit);
+  }
+
+  /** Whether these are proven to be the definitions at that LSN. */
+  public boolean isExactAt(Lsn wanted) {
+    return wanted.covers(lsn) && unchangedUntil.covers(wanted) && !lacksDdlAt(wanted);
+  }
+
+  /** Whether DDL is known to have been committed between the reading and that LSN. */
+  public boolean lacksDdlAt(Lsn wanted) {
+    return !missedDdl.equals(Lsn.ZERO) && wanted.covers(missedDdl);
+  }
+
+  public boolean isExact() {
+    return isExactAt(lsn);
+  }
+}

@@ -1,0 +1,85 @@
+package tidemark.node.io.queue;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.BookieClient;
+import org.apache.bookkeeper.proto.BookieProtocol;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps asking the queue nodes whether they are there, to tell the writers when to change ledgers.
+ * Nothing but timing depends on it.
+ */
+public final class BookieHealthCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(BookieHealthCheck.class);
+  private static final long CALL_MILLIS = 200;
+  private static final long NO_SUCH_LEDGER = Long.MAX_VALUE;
+
+  private static final class Attendance {
+    boolean asked;
+    boolean failed;
+  }
+
+  private final Map<BookieId, Attendance> nodes = new HashMap<>();
+  private long changes;
+  private final AtomicLong latestAcknowledgedNanos = new AtomicLong(System.nanoTime());
+
+  public void run(LedgerClient ledgers) throws Exception {
+    BookieClient bookies = ledgers.bookies();
+    while (true) {
+      call(bookies, ledgers.register().writable());
+      Thread.sleep(CALL_MILLIS);
+    }
+  }
+
+  /**
+   * Grows when a node comes or goes. A ledger from before lacks a node, or that node lacks entries,
+   * and only a closed ledger is repaired.
+   */
+  synchronized long changes() {
+    return changes;
+  }
+
+  /** Some queue's frame that was sent at this time has been acknowledged. */
+  void acknowledged(long sentNanos) {
+    latestAcknowledgedNanos.accumulateAndGet(sentNanos, (a, b) -> b - a > 0 ? b : a);
+  }
+
+  /** How long ago the latest of the acknowledged frames was sent. */
+  long latestAcknowledgedAgeNanos() {
+    return System.nanoTime() - latestAcknowledgedNanos.get();
+  }
+
+  private synchronized void call(BookieClient bookies, Set<BookieId> writable) {
+    if (!nodes.isEmpty() && !nodes.keySet().equals(writable)) {
+      changes++;
+      LOG.info("the queue nodes that take frames are now {}", writable);
+    }
+    nodes.keySet().retainAll(writable);
+    for (BookieId id : writable) {
+      Attendance node = nodes.computeIfAbsent(id, unused -> new Attendance());
+      if (!node.asked) {
+        node.asked = true;
+        bookies.readEntry(
+            id,
+            NO_SUCH_LEDGER,
+            0,
+            (code, ledger, entry, buffer, context) -> answered(node, code),
+            null,
+            BookieProtocol.FLAG_NONE);
+      }
+    }
+  }
+
+  private synchronized void answered(Attendance node, int code) {
+    node.asked = false;
+    boolean there = code == BKException.Code.NoSuchLedgerExistsException;
+    changes += there && node.failed ? 1 : 0;
+    node.failed = !there;
+  }
+}

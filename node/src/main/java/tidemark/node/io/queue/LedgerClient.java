@@ -1,0 +1,300 @@
+package tidemark.node.io.queue;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.ClientContext;
+import org.apache.bookkeeper.client.LedgerHandle;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.discover.RegistrationClient;
+import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.BookieClient;
+import org.apache.bookkeeper.proto.checksum.DigestManager;
+import org.apache.bookkeeper.versioning.Versioned;
+import tidemark.core.routing.CapturePartition;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ExternalServices;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.cluster.ZooKeeperSession;
+
+/** A node's BookKeeper client. It connects when it is first needed. */
+public final class LedgerClient implements AutoCloseable {
+  private static final BookKeeper.DigestType DIGEST = BookKeeper.DigestType.CRC32C;
+  private static final byte[] NO_PASSWORD = {};
+  private static final int WARM_UP_ENTRIES = 20_000;
+
+  /** Marks a ledger as ours, with the number of the capture attempt that made it. */
+  private static final String ATTEMPT = "tidemark.attempt";
+
+  /** Tells replicators apart that share a BookKeeper: the place of each in coordination. */
+  private static final String OWNER = "tidemark.owner";
+
+  private final Config config;
+  private final byte[] owner;
+  private final ZooKeeperSession zooKeeper;
+  private final Scope scope = new Scope();
+  private volatile Optional<QueueClient> connected = Optional.empty();
+
+  public LedgerClient(Config config, ZooKeeperSession zooKeeper) {
+    this.config = config;
+    owner = config.existing().map(ExternalServices::folder).orElse("").getBytes(UTF_8);
+    this.zooKeeper = zooKeeper;
+  }
+
+  public ZooKeeperSession coordinator() {
+    return zooKeeper;
+  }
+
+  /**
+   * A ledger with all its copies if there are the nodes for it, else with the acknowledged ones.
+   */
+  LedgerHandle create(long attempt) throws Exception {
+    int copies = config.queue().copies();
+    int acknowledged = copies / 2 + 1;
+    Map<String, byte[]> label =
+        Map.of(ATTEMPT, Long.toString(attempt).getBytes(UTF_8), OWNER, owner);
+    for (int nodes = copies; nodes >= acknowledged; nodes--) {
+      try {
+        return client().createLedger(nodes, nodes, acknowledged, DIGEST, NO_PASSWORD, label);
+      } catch (BKException.BKNotEnoughBookiesException e) {
+        // Fewer may do.
+      }
+    }
+    throw new IOException(whyTooFewNodes());
+  }
+
+  private String whyTooFewNodes() throws Exception {
+    List<String> full = register().full().stream().map(this::name).sorted().toList();
+    return full.isEmpty()
+        ? "too few queue nodes are up"
+        : "the disk is full on " + String.join(", ", full);
+  }
+
+  private String name(BookieId node) {
+    return config.membersWith(NodeConfig.Role.QUEUE).stream()
+        .filter(member -> QueueClient.bookieId(config, member).equals(node.toString()))
+        .map(NodeConfig::name)
+        .findAny()
+        .orElse(node.toString());
+  }
+
+  /** Stops the ledger's writer for good, and settles which entry is its last. */
+  LedgerHandle fence(long ledger) throws Exception {
+    try {
+      return client().openLedger(ledger, DIGEST, NO_PASSWORD);
+    } catch (BKException.BKLedgerRecoveryException e) {
+      // The usual case is a node's own queue role, which listens only once it has read its journal.
+      throw new IOException(
+          "too few queue nodes answer; one that has just started may not be ready", e);
+    }
+  }
+
+  /** What a queue node asks of whoever writes to a ledger. It is the same for all of ours. */
+  public static byte[] key() throws GeneralSecurityException {
+    return DigestManager.generateMasterKey(NO_PASSWORD);
+  }
+
+  public static DigestManager digest(long ledger) throws GeneralSecurityException {
+    return DigestManager.instantiate(
+        ledger,
+        NO_PASSWORD,
+        BookKeeper.DigestType.toProtoDigestType(DIGEST),
+        ByteBufAllocator.DEFAULT,
+        true);
+  }
+
+  /** The nodes that the ledger names; none if that cannot be found out. */
+  CompletableFuture<List<BookieId>> nodesOf(long ledger) throws Exception {
+    return client()
+        .getLedgerManager()
+        .readLedgerMetadata(ledger)
+        .thenApply(found -> found.getValue().getAllEnsembles().values())
+        .thenApply(ensembles -> ensembles.stream().flatMap(List::stream).distinct().toList())
+        .exceptionally(failure -> List.of());
+  }
+
+  void delete(long ledger) throws Exception {
+    try {
+      client().deleteLedger(ledger);
+    } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException e) {
+      // An earlier try got this far.
+    }
+  }
+
+  /**
+   * Tidies up after a share's earlier attempts, which may have ended half way through a change of
+   * ledgers: deletes their ledgers that are in no chain, and closes the others, so that they can be
+   * repaired.
+   */
+  public void sweep(CapturePartition partition, long attempt, List<QueueWriter> writers)
+      throws Exception {
+    Set<Long> chained = new HashSet<>();
+    writers.forEach(writer -> chained.addAll(writer.ledgers()));
+    for (Versioned<LedgerMetadata> found : all()) {
+      LedgerMetadata ledger = found.getValue();
+      long maker = Long.parseLong(new String(ledger.getCustomMetadata().get(ATTEMPT), UTF_8));
+      if (maker >= attempt || !partition.hasMade(maker)) {
+        continue;
+      }
+      if (!chained.contains(ledger.getLedgerId())) {
+        delete(ledger.getLedgerId());
+      } else if (!ledger.isClosed()) {
+        release(fence(ledger.getLedgerId()));
+      }
+    }
+  }
+
+  /** All of this replicator's ledgers, as of now. */
+  public List<Versioned<LedgerMetadata>> all() throws Exception {
+    connection().catchUp();
+    List<Versioned<LedgerMetadata>> all = new ArrayList<>();
+    LedgerManager records = client().getLedgerManager();
+    for (var ranges = records.getLedgerRanges(ZooKeeperSession.PATIENT_MILLIS);
+        ranges.hasNext(); ) {
+      for (var read :
+          ranges.next().getLedgers().stream().map(records::readLedgerMetadata).toList()) {
+        unlessDeleted(read).filter(ledger -> isOurs(ledger.getValue())).ifPresent(all::add);
+      }
+    }
+    return all;
+  }
+
+  private boolean isOurs(LedgerMetadata ledger) {
+    Map<String, byte[]> label = ledger.getCustomMetadata();
+    return label.containsKey(ATTEMPT)
+        && Arrays.equals(owner, label.getOrDefault(OWNER, new byte[0]));
+  }
+
+  /** Deletes every ledger of this replicator. */
+  public void erase() throws Exception {
+    for (Versioned<LedgerMetadata> ledger : all()) {
+      delete(ledger.getValue().getLedgerId());
+    }
+  }
+
+  public Optional<Versioned<LedgerMetadata>> describe(long ledger) throws Exception {
+    return unlessDeleted(client().getLedgerManager().readLedgerMetadata(ledger));
+  }
+
+  private static <T> Optional<T> unlessDeleted(CompletableFuture<T> read) throws Exception {
+    try {
+      return Optional.of(read.get());
+    } catch (ExecutionException e) {
+      if (Retry.unwrap(e) instanceof BKException.BKNoSuchLedgerExistsOnMetadataServerException) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  /** A compare-and-set. */
+  public Versioned<LedgerMetadata> replace(Versioned<LedgerMetadata> found, LedgerMetadata next)
+      throws Exception {
+    return client()
+        .getLedgerManager()
+        .writeLedgerMetadata(next.getLedgerId(), next, found.getVersion())
+        .get();
+  }
+
+  public LedgerRepairAssignment ensembles() throws Exception {
+    RegistrationClient register = client().getMetadataClientDriver().getRegistrationClient();
+    Set<BookieId> writable = register.getWritableBookies().get().getValue();
+    Set<BookieId> present = new HashSet<>(register.getReadOnlyBookies().get().getValue());
+    present.addAll(writable);
+    return new LedgerRepairAssignment(config.queue().copies(), present, writable);
+  }
+
+  /** It follows coordination by itself, so this never waits once there is a connection. */
+  public LedgerPlacementPolicy register() throws Exception {
+    return (LedgerPlacementPolicy) context().getPlacementPolicy();
+  }
+
+  public BookieClient bookies() throws Exception {
+    return context().getBookieClient();
+  }
+
+  ClientContext context() throws Exception {
+    return client().getClientCtx();
+  }
+
+  static void release(LedgerHandle handle) {
+    handle.asyncClose((code, closed, context) -> {}, null);
+  }
+
+  /** Connects ahead of need, so that a spare node takes over sooner. */
+  public void connect() throws Exception {
+    client();
+  }
+
+  /** Does to a ledger of its own what a takeover will do, so that the code and links are ready. */
+  public void rehearse(BooleanSupplier hasTime) throws Exception {
+    LedgerHandle written = create(0);
+    try {
+      written.addEntry(new byte[1]);
+      if (config.tls().isPresent()) {
+        warmUp(written, hasTime);
+      }
+      try (LedgerHandle fenced = fence(written.getId())) {
+        fenced.readEntries(0, 0).nextElement().getEntry();
+      }
+    } finally {
+      release(written);
+      delete(written.getId());
+    }
+  }
+
+  /**
+   * Java encrypts at the processor's speed only in code that it has optimized. A capture that takes
+   * over before then is slower than its source, and too busy for the compiler to get its turn.
+   */
+  private static void warmUp(LedgerHandle ledger, BooleanSupplier hasTime) throws Exception {
+    for (int entry = 1; entry <= WARM_UP_ENTRIES && hasTime.getAsBoolean(); entry++) {
+      // Frames longer than a TLS record take other branches.
+      var added = ledger.appendAsync(new byte[entry % 31 == 0 ? 20_000 + entry : entry % 997]);
+      if (entry % 4 == 0) {
+        added.get();
+      }
+    }
+  }
+
+  private BookKeeper client() throws Exception {
+    return connection().bookKeeper();
+  }
+
+  private QueueClient connection() throws Exception {
+    if (connected.isEmpty()) {
+      synchronized (this) {
+        if (connected.isEmpty()) {
+          UnpackedLibraries.remove();
+          if (config.existing().isEmpty()) {
+            zooKeeper.awaitPath("/ledgers/INSTANCEID"); // The first queue node makes it.
+          }
+          connected = Optional.of(scope.own(new QueueClient(config)));
+        }
+      }
+    }
+    return connected.orElseThrow();
+  }
+
+  @Override
+  public void close() {
+    scope.close();
+  }
+}

@@ -1,0 +1,109 @@
+package tidemark.node.io.queue;
+
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.ClientContext;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.BookieProtocol;
+import org.apache.bookkeeper.proto.checksum.DigestManager;
+import org.apache.bookkeeper.util.ByteBufList;
+
+/**
+ * One read of acknowledged entries. An entry never changes, so any node that has it will do: the
+ * next is asked as soon as one fails or is slow, and the first good answer counts.
+ */
+final class LedgerRead {
+  private static final long FIRST_PATIENCE_MILLIS = 50;
+  private static final long LONGEST_PATIENCE_MILLIS = 400;
+
+  /** At least the first entry, and more within both bounds. */
+  record Range(long ledger, DigestManager digest, long first, int entries, long bytes) {}
+
+  record Answer(BookieId node, List<byte[]> entries) {}
+
+  private final ClientContext client;
+  private final Range range;
+  private final List<BookieId> nodes;
+  private final CompletableFuture<Answer> answer = new CompletableFuture<>();
+  private final List<String> failures = new ArrayList<>();
+  private int asked;
+  private long patienceMillis = FIRST_PATIENCE_MILLIS;
+  private Future<?> timer = CompletableFuture.completedFuture(null);
+
+  private LedgerRead(ClientContext client, Range range, List<BookieId> nodes) {
+    this.client = client;
+    this.range = range;
+    this.nodes = nodes;
+  }
+
+  static CompletableFuture<Answer> start(ClientContext client, Range range, List<BookieId> nodes)
+      throws IOException {
+    if (nodes.isEmpty()) {
+      throw new IOException("no queue node is up");
+    }
+    LedgerRead read = new LedgerRead(client, range, nodes);
+    read.askNext();
+    return read.answer;
+  }
+
+  private synchronized void askNext() {
+    timer.cancel(false);
+    if (answer.isDone() || asked == nodes.size()) {
+      return;
+    }
+    BookieId node = nodes.get(asked++);
+    if (asked < nodes.size()) {
+      timer = client.getScheduler().schedule(this::hurry, patienceMillis, TimeUnit.MILLISECONDS);
+    }
+    client
+        .getBookieClient()
+        .batchReadEntries(
+            node,
+            range.ledger(),
+            range.first(),
+            range.entries(),
+            range.bytes(),
+            (code, ledger, first, entries, context) -> answered(node, code, entries),
+            null,
+            BookieProtocol.FLAG_NONE);
+  }
+
+  private synchronized void hurry() {
+    patienceMillis = Math.min(LONGEST_PATIENCE_MILLIS, 2 * patienceMillis);
+    askNext();
+  }
+
+  private synchronized void answered(BookieId node, int code, ByteBufList entries) {
+    if (answer.isDone()) {
+      return;
+    }
+    try {
+      if (code != BKException.Code.OK) {
+        throw BKException.create(code);
+      }
+      List<byte[]> payloads = new ArrayList<>();
+      for (int i = 0; i < entries.size(); i++) {
+        payloads.add(
+            ByteBufUtil.getBytes(
+                range.digest().verifyDigestAndReturnData(range.first() + i, entries.getBuffer(i))));
+      }
+      answer.complete(new Answer(node, payloads));
+    } catch (BKException e) {
+      failures.add(node + ": " + e.getMessage());
+      if (failures.size() == nodes.size()) {
+        answer.completeExceptionally(
+            new IOException(
+                "no queue node gives entry %d of ledger %d %s"
+                    .formatted(
+                        range.first(), range.ledger(), failures.stream().sorted().toList())));
+      }
+    }
+    askNext();
+  }
+}

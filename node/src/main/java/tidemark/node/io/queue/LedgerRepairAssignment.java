@@ -1,0 +1,90 @@
+package tidemark.node.io.queue;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.bookkeeper.client.LedgerMetadataBuilder;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.net.BookieId;
+
+/**
+ * Decides which node takes on a closed ledger that is short of copies: it was made while a node was
+ * away, or one of its nodes has gone since.
+ *
+ * @param present the registered nodes, those with a full disk included
+ */
+public record LedgerRepairAssignment(int copies, Set<BookieId> present, Set<BookieId> writable) {
+  /** Whether the ledger lists the node among those that hold it. */
+  public static boolean lists(LedgerMetadata ledger, BookieId node) {
+    return ledger.getAllEnsembles().values().stream().anyMatch(nodes -> nodes.contains(node));
+  }
+
+  /**
+   * The node that is to take on a copy of the ledger, if it lacks one. Every node works out the
+   * same one, and ledgers are spread among them.
+   */
+  public Optional<BookieId> heir(LedgerMetadata ledger) {
+    if (ledger.getEnsembleSize() < copies
+        && ledger.getAllEnsembles().values().stream().anyMatch(nodes -> spare(nodes).isEmpty())) {
+      return Optional.empty();
+    }
+    for (List<BookieId> nodes : ledger.getAllEnsembles().values()) {
+      List<BookieId> spare = spare(nodes);
+      if (isShort(nodes) && !spare.isEmpty()) {
+        return Optional.of(spare.get(Math.floorMod(ledger.getLedgerId(), spare.size())));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The ledger with one more copy, on a node that holds all its entries already. */
+  public LedgerMetadata with(LedgerMetadata ledger, BookieId heir) {
+    int size = ledger.getEnsembleSize() + (ledger.getEnsembleSize() < copies ? 1 : 0);
+    LedgerMetadataBuilder wider =
+        LedgerMetadataBuilder.create()
+            .withId(ledger.getLedgerId())
+            .withMetadataFormatVersion(ledger.getMetadataFormatVersion())
+            .withCToken(ledger.getCToken())
+            .withCustomMetadata(ledger.getCustomMetadata())
+            .withDigestType(ledger.getDigestType())
+            .withPassword(ledger.getPassword())
+            .withEnsembleSize(size)
+            .withWriteQuorumSize(size)
+            .withAckQuorumSize(ledger.getAckQuorumSize());
+    ledger
+        .getAllEnsembles()
+        .forEach((first, nodes) -> wider.newEnsembleEntry(first, with(nodes, heir, size)));
+    return wider
+        .withClosedState()
+        .withLastEntryId(ledger.getLastEntryId())
+        .withLength(ledger.getLength())
+        .build();
+  }
+
+  private List<BookieId> with(List<BookieId> nodes, BookieId heir, int size) {
+    List<BookieId> changed = new ArrayList<>(nodes);
+    if (nodes.size() < size) {
+      // All ensembles of a ledger have one size. A node that is named fetches what it lacks.
+      changed.add(nodes.contains(heir) ? spare(nodes).get(0) : heir);
+    } else if (!nodes.contains(heir)) {
+      nodes.stream()
+          .filter(node -> !present.contains(node))
+          .findFirst()
+          .ifPresent(gone -> changed.set(nodes.indexOf(gone), heir));
+    }
+    return changed;
+  }
+
+  private boolean isShort(List<BookieId> nodes) {
+    return nodes.stream().filter(present::contains).count() < copies;
+  }
+
+  private List<BookieId> spare(List<BookieId> nodes) {
+    return writable.stream()
+        .filter(node -> !nodes.contains(node))
+        .sorted(Comparator.comparing(BookieId::toString))
+        .toList();
+  }
+}

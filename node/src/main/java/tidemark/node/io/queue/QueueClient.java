@@ -1,0 +1,130 @@
+package tidemark.node.io.queue;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.URI;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.zookeeper.BoundExponentialBackoffRetryPolicy;
+import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
+import org.apache.zookeeper.KeeperException;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.security.BookKeeperTls;
+import tidemark.node.base.security.ExistingTls;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.cluster.ZooKeeperSession;
+
+/** A connected BookKeeper client, and how it is set up. */
+public final class QueueClient implements AutoCloseable {
+  private static final int TIMEOUT_SECONDS = 5;
+
+  /** It sets how soon the client leaves a coordination server that is paused or cut off. */
+  private static final int SESSION_MILLIS = 4000;
+
+  /** Above what capture has on its way, so only a node that is left behind reaches it. */
+  private static final int UNSENT_BYTES = 96 << 20;
+
+  private static final int THREADS =
+      Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+
+  private final Scope scope = new Scope();
+  private final URI metadata;
+  private final ZooKeeperClient zooKeeper;
+  private final BookKeeper bookKeeper;
+
+  @SuppressWarnings("deprecation") // There is no other way to give it a ZooKeeper client.
+  QueueClient(Config config) throws Exception {
+    metadata = URI.create(metadataUri(config));
+    try {
+      // BookKeeper's own would rest for a whole session's length before it repeats a request.
+      zooKeeper =
+          scope.own(
+              ZooKeeperClient.newBuilder()
+                  .connectString(metadata.getAuthority().replace(';', ','))
+                  .sessionTimeoutMs(
+                      config.isAlone() ? ZooKeeperSession.PATIENT_MILLIS : SESSION_MILLIS)
+                  .operationRetryPolicy(
+                      new BoundExponentialBackoffRetryPolicy(50, 200, Integer.MAX_VALUE))
+                  .build());
+      // Java's own sockets: the native ones can receive into direct buffers only.
+      EventLoopGroup sockets =
+          new MultiThreadIoEventLoopGroup(
+              THREADS, new DefaultThreadFactory("queue-io", true), NioIoHandler.newFactory());
+      scope.own(() -> sockets.shutdownGracefully(0, 1, TimeUnit.SECONDS).get());
+      bookKeeper =
+          scope.own(
+              BookKeeper.forConfig(settings(config))
+                  .zk(zooKeeper)
+                  .eventLoopGroup(sockets)
+                  .allocator(new HeapBuffers())
+                  .build());
+    } catch (Exception e) {
+      scope.close();
+      throw e;
+    }
+  }
+
+  public static String metadataUri(Config config) {
+    return config
+        .existing()
+        .map(existing -> existing.bookKeeper().toString())
+        .orElse(
+            "zk+hierarchical://" + ZooKeeperSession.servers(config).replace(',', ';') + "/ledgers");
+  }
+
+  public static String bookieId(Config config, NodeConfig node) {
+    return config.isAlone() ? node.name() : node.queueAddress();
+  }
+
+  BookKeeper bookKeeper() {
+    return bookKeeper;
+  }
+
+  /** What is read after this is not older than what anyone had written before it. */
+  void catchUp() throws Exception {
+    CompletableFuture<Integer> result = new CompletableFuture<>();
+    zooKeeper.sync(metadata.getPath(), (code, path, context) -> result.complete(code), null);
+    KeeperException.Code code = KeeperException.Code.get(result.get());
+    if (code != KeeperException.Code.OK) {
+      throw KeeperException.create(code);
+    }
+  }
+
+  @SuppressWarnings("deprecation") // With a ZooKeeper client of ours, it ignores the URI's path.
+  private ClientConfiguration settings(Config config) {
+    ClientConfiguration settings = new ClientConfiguration();
+    settings.setMetadataServiceUri(metadata.toString());
+    settings.setZkLedgersRootPath(metadata.getPath());
+    settings.setEnsemblePlacementPolicy(LedgerPlacementPolicy.class);
+    settings.setUseV2WireProtocol(true).setNumWorkerThreads(THREADS);
+    settings.setThrottleValue(0);
+    settings.setAddEntryTimeout(TIMEOUT_SECONDS).setReadEntryTimeout(TIMEOUT_SECONDS);
+    settings.setClientConnectTimeoutMillis(2000);
+    // With no spare node to change to, two acknowledgements of three must simply do.
+    settings.setDelayEnsembleChange(true);
+    // Our own nodes are named by their address, except for a lone one, which changes its port.
+    settings.setBookieAddressResolverEnabled(config.isAlone() || config.existing().isPresent());
+    settings.setFirstSpeculativeReadTimeout(50).setMaxSpeculativeReadTimeout(400);
+    // What is meant for a paused node would otherwise pile up in memory without end.
+    settings.setClientWriteBufferHighWaterMark(UNSENT_BYTES);
+    settings
+        .setClientWriteBufferLowWaterMark(UNSENT_BYTES / 2)
+        .setWaitTimeoutOnBackpressureMillis(0);
+    config
+        .existing()
+        .ifPresentOrElse(
+            existing -> ExistingTls.secure(settings, existing),
+            () -> BookKeeperTls.secure(settings));
+    return settings;
+  }
+
+  @Override
+  public void close() {
+    scope.close();
+  }
+}

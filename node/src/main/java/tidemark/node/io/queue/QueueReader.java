@@ -1,0 +1,120 @@
+package tidemark.node.io.queue;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.checksum.DigestManager;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Frame;
+import tidemark.core.log.QueueOffset;
+import tidemark.node.io.cluster.QueueEnd;
+import tidemark.node.io.cluster.ZooKeeperSession;
+
+/**
+ * Reads one queue, for one thread at a time. It asks only for frames that the writer has reported
+ * as acknowledged, so it need not wait for BookKeeper to pass that news along with the next entry.
+ * It opens no ledger either, which would have it wait for coordination.
+ */
+public final class QueueReader {
+  private static final int MAX_FRAMES = 2000;
+  private static final int GIVE_UP_SECONDS = 20;
+
+  /** {@code nodes} is a hint at who has the ledger. It is used once it has arrived. */
+  private record Opened(
+      long ledger, DigestManager digest, CompletableFuture<List<BookieId>> nodes) {}
+
+  private final LedgerClient ledgers;
+  private final int queue;
+  private final UnreadSegments unread = new UnreadSegments();
+  private volatile Optional<Opened> opened = Optional.empty();
+  private volatile Optional<BookieId> lastToAnswer = Optional.empty();
+
+  public QueueReader(LedgerClient ledgers, int queue) {
+    this.ledgers = ledgers;
+    this.queue = queue;
+  }
+
+  /** The index of the oldest frame that the queue still holds. */
+  public static long firstFrame(ZooKeeperSession zooKeeper, int queue) throws Exception {
+    return zooKeeper
+        .read(ClaimedLedgerChain.path(queue), LedgerChain.class)
+        .flatMap(chain -> chain.segments().stream().findFirst())
+        .map(segment -> segment.start().frames())
+        .orElse(0L);
+  }
+
+  /** At least one frame from index {@code from} on, and more within about {@code maxBytes}. */
+  public CompletableFuture<List<Frame>> read(long from, QueueEnd end, long maxBytes)
+      throws Exception {
+    unread.announced(end.segment());
+    if (unread.moveTo(from).isEmpty()) {
+      unread.complete(
+          ledgers
+              .coordinator()
+              .read(ClaimedLedgerChain.path(queue), LedgerChain.class)
+              .orElseThrow());
+    }
+    QueueEnd.Segment segment = unread.moveTo(from).orElseThrow(() -> trimmed(from));
+    Opened ledger = open(segment.ledger());
+    int frames = (int) Math.min(MAX_FRAMES, Math.min(end.tail().frames(), unread.end()) - from);
+    LedgerRead.Range range =
+        new LedgerRead.Range(
+            segment.ledger(), ledger.digest(), from - segment.firstFrame(), frames, maxBytes);
+    return LedgerRead.start(ledgers.context(), range, nodesToAsk(ledger))
+        .orTimeout(GIVE_UP_SECONDS, TimeUnit.SECONDS)
+        .whenComplete(this::learn)
+        .thenApply(answer -> answer.entries().stream().map(Frame::decode).toList());
+  }
+
+  /**
+   * The last place at which a reader could begin, between two bodies; none if that is the start.
+   */
+  public Optional<QueueOffset> lastBreak(QueueEnd end) throws Exception {
+    for (long index = end.tail().frames() - 1; index >= 0; index--) {
+      Frame frame = read(index, end, 1).get().get(0);
+      if (!frame.continues()) {
+        return Optional.of(frame.end());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Opened open(long ledger) throws Exception {
+    Optional<Opened> same = opened.filter(last -> last.ledger() == ledger);
+    if (same.isPresent()) {
+      return same.get();
+    }
+    Opened fresh = new Opened(ledger, LedgerClient.digest(ledger), ledgers.nodesOf(ledger));
+    opened = Optional.of(fresh);
+    return fresh;
+  }
+
+  /** Readers begin at different nodes, and each stays with the one that serves it. */
+  private List<BookieId> nodesToAsk(Opened ledger) throws Exception {
+    List<BookieId> named = ledger.nodes().getNow(List.of());
+    List<BookieId> nodes = new ArrayList<>(named.isEmpty() ? ledgers.register().all() : named);
+    int first = lastToAnswer.map(nodes::indexOf).orElse(-1);
+    Collections.rotate(nodes, first < 0 ? queue : -first);
+    return nodes;
+  }
+
+  private void learn(LedgerRead.Answer answer, Throwable failure) {
+    if (failure == null) {
+      lastToAnswer = Optional.of(answer.node());
+    } else {
+      opened = Optional.empty(); // Its copies may have moved.
+    }
+  }
+
+  private ProblemException trimmed(long frame) {
+    return new ProblemException(
+        "the replica needs frames of channel %d that have been trimmed".formatted(queue),
+        "It stands at frame %d, yet it had confirmed later ones: it has been restored from an old copy."
+            .formatted(frame),
+        "Nothing need be done: it is about to be built anew.");
+  }
+}

@@ -1,0 +1,24 @@
+package tidemark.node.io.queue;
+
+import java.util.List;
+import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.ZooKeeperSession;
+
+/** Empties the queues of an earlier set-up. The next attempt's sweep deletes their ledgers. */
+public final class QueueReset {
+  private QueueReset() {}
+
+  /**
+   * The queues are left to an attempt of their own, so that no earlier one can claim them. Only
+   * valid with one capture, whose attempts are numbered by its epochs.
+   */
+  public static void run(ZooKeeperSession zooKeeper, Leadership capture) throws Exception {
+    List<String> queues = zooKeeper.children(ClaimedLedgerChain.FOLDER);
+    if (!queues.isEmpty()) {
+      LedgerChain empty = new LedgerChain(capture.nextEpoch(), List.of(), List.of());
+      for (String queue : queues) {
+        capture.write(ClaimedLedgerChain.FOLDER + "/" + queue, empty);
+      }
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package tidemark.node.io.queue;
+
+import com.scurrilous.circe.checksum.Crc32cIntChecksum;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * BookKeeper and RocksDB unpack native code into temporary files, 15 MB at each start, and remove
+ * them only at an orderly exit. Once loaded, the files are not needed.
+ */
+public final class UnpackedLibraries {
+  private static final Pattern UNPACKED =
+      Pattern.compile("(/.*/(?:librocksdbjni\\d+\\.so|(native\\d+)/[^/]+\\.so))$");
+
+  private UnpackedLibraries() {}
+
+  public static void remove() {
+    // The checksum's library would otherwise be loaded later, with the first frame.
+    var unused = Crc32cIntChecksum.computeChecksum(Unpooled.EMPTY_BUFFER);
+    try {
+      for (String mapping : Files.readAllLines(Path.of("/proc/self/maps"))) {
+        Matcher library = UNPACKED.matcher(mapping);
+        if (library.find()
+            && Files.deleteIfExists(Path.of(library.group(1)))
+            && library.group(2) != null) {
+          Files.delete(Path.of(library.group(1)).getParent());
+        }
+      }
+    } catch (IOException e) {
+      // Not Linux. The files stay until the system clears its temporary folder.
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package tidemark.node.io.queue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tidemark.node.io.cluster.QueueEnd.Segment;
+
+/** The part of a chain that lies ahead of a reader, with no segment missing in between. */
+final class UnreadSegments {
+  private final List<Segment> segments = new ArrayList<>(List.of(Segment.NONE));
+
+  /** Takes in what the writer has announced. After a gap, what was known is of no use. */
+  void announced(Segment latest) {
+    long known = last().number();
+    if (latest.number() > known) {
+      if (known == 0 || latest.number() > known + 1) {
+        segments.clear();
+      }
+      segments.add(latest);
+    }
+  }
+
+  /**
+   * Fills in the way to the latest announced segment. What a stored chain has beyond that is left
+   * out, since its writer may not know that it was stored, and may take it back.
+   */
+  void complete(LedgerChain stored) {
+    Segment latest = last();
+    segments.clear();
+    stored.segments().stream()
+        .map(LedgerChain.Segment::brief)
+        .filter(segment -> segment.firstFrame() < latest.firstFrame())
+        .forEach(segments::add);
+    segments.add(latest);
+  }
+
+  /** The segment with this frame, if it is known. Those before it are forgotten. */
+  Optional<Segment> moveTo(long frame) {
+    while (segments.size() > 1 && segments.get(1).firstFrame() <= frame) {
+      segments.remove(0);
+    }
+    return Optional.of(segments.get(0)).filter(segment -> segment.firstFrame() <= frame);
+  }
+
+  /** The first frame beyond the segment that it has moved to. */
+  long end() {
+    return segments.size() > 1 ? segments.get(1).firstFrame() : Long.MAX_VALUE;
+  }
+
+  private Segment last() {
+    return segments.get(segments.size() - 1);
+  }
+}

@@ -1,0 +1,64 @@
+package tidemark.node.io.replica;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import tidemark.core.apply.ChannelProgress;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+import tidemark.node.io.replica.layout.RowArray;
+
+/**
+ * A channel's row on the replica.
+ *
+ * @param commits counts the changes to the row, for compare-and-set
+ * @param appliedBefore helps to find the row that this one replaces
+ */
+public record ChannelPosition(
+    int channel, long commits, ChannelProgress progress, Lsn appliedBefore) {
+  public ChannelPosition(int channel, long commits, ChannelProgress progress) {
+    this(channel, commits, progress, Lsn.ZERO);
+  }
+
+  public ChannelPosition next(ChannelProgress further) {
+    return new ChannelPosition(channel, commits + 1, further, progress.applied().lsn());
+  }
+
+  public static ChannelPosition read(ResultSet row) throws SQLException {
+    QueueOffset frame =
+        new QueueOffset(row.getLong("frames"), row.getLong("bytes"), moment(row, "mark"));
+    ChannelProgress.Cursor cursor =
+        new ChannelProgress.Cursor(
+            frame, row.getInt("item"), row.getLong("passed"), row.getLong("attempt"));
+    return new ChannelPosition(
+        row.getInt("channel"),
+        row.getLong("commits"),
+        new ChannelProgress(
+            moment(row, "applied"), row.getLong("ordinal"), moment(row, "reach"), cursor));
+  }
+
+  /** In the order of the table's columns. */
+  public void addTo(RowArray rows, long epoch) {
+    ChannelProgress.Cursor cursor = progress.cursor();
+    rows.add(
+        channel,
+        epoch,
+        commits,
+        progress.applied().lsn().bits(),
+        progress.applied().micros(),
+        progress.ordinal(),
+        progress.reach().lsn().bits(),
+        progress.reach().micros(),
+        cursor.frame().frames(),
+        cursor.frame().bytes(),
+        cursor.frame().mark().lsn().bits(),
+        cursor.frame().mark().micros(),
+        cursor.item(),
+        cursor.passed(),
+        cursor.attempt());
+  }
+
+  private static TimedLsn moment(ResultSet row, String name) throws SQLException {
+    return new TimedLsn(new Lsn(row.getLong(name + "_lsn")), row.getLong(name + "_micros"));
+  }
+}

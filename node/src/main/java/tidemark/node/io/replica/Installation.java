@@ -1,0 +1,278 @@
+package tidemark.node.io.replica;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.apply.ChannelProgress;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.VersionedFormat;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.layout.RowArray;
+import tidemark.node.io.replica.view.ReaderSchema;
+
+/** Tidemark's own schemas on the replica, and the record there of who set them up. */
+public final class Installation {
+
+  /**
+   * An object that a copy has only while it has its tables. A head's connections name it in a
+   * setting, so the server refuses them while it is missing. To readers, a shard that has come back
+   * empty is then one that is still down, which they retry, and not one that lacks their table.
+   */
+  public static final String DOOR = "tidemark_data.door";
+
+  public static final String OPEN_DOOR =
+      "CREATE TEXT SEARCH CONFIGURATION " + DOOR + " (COPY = simple)";
+
+  /**
+   * The replica's record.
+   *
+   * @param attempt counts those who have begun to prepare it; only the latest may go on
+   * @param setup present once the first copy is whole
+   */
+  public record Stored(String id, int attempt, Optional<String> setup) {}
+
+  /** About five seconds. */
+  private static final int GRACE_LOOKS = 250;
+
+  private final Session session;
+
+  public Installation(Session session) {
+    this.session = session;
+  }
+
+  /** Connects to a copy, as "tidemark PURPOSE". */
+  public static Installation open(Scope scope, DatabaseUri copy, String purpose)
+      throws SQLException {
+    return new Installation(Database.replica(copy).open(scope, purpose));
+  }
+
+  public Session session() {
+    return session;
+  }
+
+  public ReplicaSuitability fitness() {
+    return new ReplicaSuitability(session);
+  }
+
+  static boolean exists(Session session) throws SQLException {
+    return session.has("tidemark_data.setup");
+  }
+
+  /** {@code record} is the table that says whose the database is: a copy's, or a head's. */
+  public static void requireReadable(Session session, String record) throws SQLException {
+    Optional<Problem> refusal =
+        session
+            .first(
+                "SELECT current_database(), format FROM tidemark_data." + record,
+                row ->
+                    VersionedFormat.LAYOUT.refusal(
+                        "the database " + row.getString(1), row.getInt(2)))
+            .flatMap(found -> found);
+    if (refusal.isPresent()) {
+      throw new ProblemException(List.of(refusal.get()));
+    }
+  }
+
+  public Optional<Stored> stored() throws SQLException {
+    if (!exists(session)) {
+      return Optional.empty();
+    }
+    requireReadable(session, "setup");
+    return session.first(
+        "SELECT id, attempt, setup FROM tidemark_data.setup",
+        row -> new Stored(row.getString(1), row.getInt(2), Optional.ofNullable(row.getString(3))));
+  }
+
+  public boolean isBeingFed() throws SQLException {
+    return session.holds(
+        "SELECT count(*) > 0 FROM pg_stat_activity"
+            + " WHERE datname = current_database() AND application_name = 'tidemark publish'");
+  }
+
+  /**
+   * Installs the schemas if need be, and starts a new attempt, which fences all earlier ones. What
+   * the database held stops counting, for its readers too.
+   *
+   * @param found what {@link #stored} said when it was decided to copy; it must still be so
+   */
+  public Stored beginCopy(String id, Copy copy, Optional<Stored> found) throws SQLException {
+    return beginCopy(id, copy, found, 1);
+  }
+
+  /** The same, with an attempt of at least this number. */
+  public Stored beginCopy(String id, Copy copy, Optional<Stored> found, int least)
+      throws SQLException {
+    if (found.isEmpty()) {
+      session.execute(
+          "BEGIN; %s INSERT INTO tidemark_data.setup VALUES (%s, 0); COMMIT"
+              .formatted(script(), Sql.literal(id)));
+    } else if (!found.get().id().equals(id)) {
+      throw new ProblemException(
+          copy.uri() + " belongs to another Tidemark", "", "Give the copy a new, empty database.");
+    }
+    endSessions("application_name ~ '^tidemark (load|apply)' AND pg_has_role(usesysid, 'USAGE')");
+    int last = found.map(Stored::attempt).orElse(0);
+    Stored begun = new Stored(id, Math.max(least, last + 1), Optional.empty());
+    session.execute("BEGIN");
+    if (!session.holds(
+        "UPDATE tidemark_data.setup SET attempt = ?, place = ?, queues = NULL, setup = NULL WHERE attempt = ? RETURNING true",
+        begun.attempt(),
+        copy.place(),
+        last)) {
+      throw overtaken();
+    }
+    session.execute(
+        """
+        DELETE FROM tidemark.consistent; DELETE FROM tidemark.serving; DELETE FROM tidemark_data.channel;
+        DELETE FROM tidemark_data.stage; DELETE FROM tidemark_data.handover; DELETE FROM tidemark_data.inserted;
+        DELETE FROM tidemark_data.fragment; DELETE FROM tidemark_data.arrival; DELETE FROM tidemark_data.quarantine;
+        DELETE FROM tidemark_data.view_deferral; DELETE FROM tidemark.definitions; COMMIT
+        """);
+    if (found.isPresent()) {
+      // An older snapshot would still see the consistent LSN, and the new tables empty.
+      endSessions(awaitPresentReaders(session));
+    }
+    return begun;
+  }
+
+  /**
+   * Gives the readers that hold a snapshot now some time to finish. Returns the condition on {@code
+   * pg_stat_activity} that picks the sessions which still do.
+   */
+  public static String awaitPresentReaders(Session session) throws SQLException {
+    String old =
+        "backend_xmin IS NOT NULL AND xact_start <= "
+            + Sql.literal(session.text("SELECT clock_timestamp()"));
+    String readers =
+        "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend'"
+            + " AND (application_name !~ '^tidemark ' OR application_name = 'tidemark reader') AND "
+            + old
+            + ")";
+    for (int look = 0; look < GRACE_LOOKS && session.holds(readers); look++) {
+      session.execute("SELECT pg_sleep(0.02)");
+    }
+    return old;
+  }
+
+  /**
+   * Records the set-up, and points every channel at the start of its queues. After a first copy
+   * that makes the first consistent state; later, the channels keep their positions.
+   */
+  public void attach(Stored expected, String setup, long queues, List<Integer> channels, Lsn start)
+      throws SQLException {
+    attach(
+        expected,
+        setup,
+        queues,
+        """
+        INSERT INTO tidemark.consistent SELECT %1$d, 0 WHERE NOT EXISTS (SELECT FROM tidemark.consistent);
+        UPDATE tidemark_data.shard SET collected = greatest(collected, %1$d), fence = 0;
+        INSERT INTO tidemark_data.channel (channel, commits, applied_lsn, applied_micros, ordinal, reach_lsn, reach_micros)
+          SELECT unnest(ARRAY%2$s), 0, %1$d, 0, 0, %1$d, 0 WHERE NOT EXISTS (SELECT FROM tidemark_data.channel);
+        UPDATE tidemark_data.channel SET epoch = 0, commits = commits + 1,
+          frames = 0, bytes = 0, mark_lsn = %1$d, mark_micros = 0, item = 0, passed = 0, attempt = 0
+        """
+            .formatted(start.bits(), channels));
+  }
+
+  /**
+   * The same for a copy that was filled from the source while the queues were running. It shows
+   * nothing below {@code floor}, and its consistent LSN gets there only as the gate does.
+   *
+   * @param positions all with one reach, at or below the gate
+   */
+  public void attachAt(
+      Stored expected, String setup, long queues, List<ChannelPosition> positions, Lsn floor)
+      throws SQLException {
+    RowArray rows = new RowArray(positions.size());
+    positions.forEach(position -> position.addTo(rows, 0));
+    ChannelProgress any = positions.get(0).progress();
+    beginAttaching(expected, setup, queues);
+    session.call(
+        "INSERT INTO tidemark_data.channel SELECT * FROM unnest(?::text[]::tidemark_data.channel[]);"
+            + " INSERT INTO tidemark.consistent VALUES (?, ?);"
+            + " UPDATE tidemark_data.shard SET collected = ?; COMMIT",
+        rows,
+        any.reach().lsn().bits(),
+        any.reach().micros(),
+        floor.bits());
+  }
+
+  public void attach(Stored expected, String setup, long queues, String script)
+      throws SQLException {
+    beginAttaching(expected, setup, queues);
+    session.execute(script + "; COMMIT");
+  }
+
+  private void beginAttaching(Stored expected, String setup, long queues) throws SQLException {
+    session.execute("BEGIN");
+    if (!session.holds(
+        "UPDATE tidemark_data.setup SET attempt = attempt + 1, queues = ?, setup = ? WHERE attempt = ? RETURNING true",
+        queues,
+        setup,
+        expected.attempt())) {
+      throw overtaken();
+    }
+    session.execute("DELETE FROM tidemark_data.piece");
+  }
+
+  private void endSessions(String condition) throws SQLException {
+    session.execute(
+        "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend' AND pid <> pg_backend_pid() AND "
+            + condition);
+  }
+
+  /** The published LSN, whether or not the server may answer readers. */
+  public Optional<Lsn> consistent() throws SQLException {
+    return !exists(session)
+        ? Optional.empty()
+        : session.first("SELECT lsn FROM tidemark.consistent", row -> new Lsn(row.getLong(1)));
+  }
+
+  /** How far all channels are durably applied: the published LSN, unless the site is waiting. */
+  public Lsn applied() throws SQLException {
+    return new Lsn(session.number("SELECT greatest(lsn, durable_lsn) FROM tidemark.consistent"));
+  }
+
+  /**
+   * The lowest LSN that the copy's rows can show. After a build from the source, that lies ahead.
+   */
+  public Lsn floor() throws SQLException {
+    return new Lsn(session.number("SELECT collected FROM tidemark_data.shard"));
+  }
+
+  /** How many frames of each channel's queue the replica has taken in, wholly or in part. */
+  public List<Long> framesTaken() throws SQLException {
+    return session
+        .texts("SELECT frames + (item > 0)::int FROM tidemark_data.channel ORDER BY channel")
+        .stream()
+        .map(Long::valueOf)
+        .toList();
+  }
+
+  public static SQLException overtaken() {
+    return new SQLException("another node has taken over preparing the replica", "40001");
+  }
+
+  public static String script() {
+    Map<String, String> values =
+        Map.of(
+            "format",
+            Integer.toString(VersionedFormat.LAYOUT.written()),
+            "spelling",
+            Database.SPELLING_CLAUSES,
+            "readable",
+            ReaderSchema.functions(false),
+            "status",
+            ReaderSchema.statusViews(false));
+    return Sql.template(Installation.class, "install.sql", values) + ReaderSchema.waiting();
+  }
+}

@@ -1,0 +1,82 @@
+package tidemark.node.io.replica;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+
+/** One copy's database, as part of one set-up. */
+public final class Replica {
+  private static final Duration SILENCE = Duration.ofMinutes(2);
+
+  /** Our statements find rows by key. Other plans only look good on tables that seem empty. */
+  private static final String PLANS =
+      """
+      SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET enable_bitmapscan = off;
+      SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_material = off;
+      SET enable_memoize = off; SET enable_tidscan = on; SET enable_indexscan = on;
+      SET enable_nestloop = on; SET max_parallel_workers_per_gather = 0; SET work_mem = '32MB'
+      """;
+
+  /**
+   * While the server's log still grows, whoever begins a file of it fills that with zeros first,
+   * and all commits wait. Files that are reused are not affected.
+   */
+  private static final String SPARSE_LOG =
+      "SELECT set_config('wal_init_zero', 'off', false) WHERE has_parameter_privilege('wal_init_zero', 'SET')";
+
+  private final Copy copy;
+  private final Database database;
+  private final long queues;
+  private final boolean onlyCopy;
+  private final boolean onlySite;
+
+  /** {@code queues} is the id of the queues that the copy's cursors must refer to. */
+  public Replica(Config config, Copy copy, long queues) {
+    this.copy = copy;
+    this.queues = queues;
+    database = Database.replica(copy.uri());
+    onlyCopy = config.copies().size() == 1;
+    onlySite = config.sites().size() == 1;
+  }
+
+  public Session openForKeys(Scope scope, String purpose)
+      throws SQLException, CopyNotBuiltException {
+    Session session = open(scope, purpose).withNetworkTimeout(SILENCE);
+    session.execute(PLANS);
+    session.execute(SPARSE_LOG);
+    return session;
+  }
+
+  public Session open(Scope scope, String purpose) throws SQLException, CopyNotBuiltException {
+    Session session = database.open(scope, purpose);
+    boolean installed = Installation.exists(session);
+    if (installed
+        && session.holds(
+            "SELECT queues = ? AND place = ? FROM tidemark_data.setup", queues, copy.place())) {
+      Installation.requireReadable(session, "setup");
+      return session;
+    }
+    PromotedCheck.refuse(session, database.uri(), onlySite);
+    if (onlyCopy
+        && installed
+        && session.holds(
+            // After "resync --all", whoever still works on the old queues is about to start again.
+            "SELECT ? NOT IN (queues, previous_queues) FROM tidemark_data.setup, tidemark_data.full_resync",
+            queues)) {
+      throw new ConfigException(
+          "the replica is not the one that these queues were feeding",
+          database.uri() + " has been set up or taken over by another Tidemark.",
+          "Check the replica's URI. An empty database in its place is filled from the source.");
+    }
+    throw new CopyNotBuiltException(copy);
+  }
+
+  public long queues() {
+    return queues;
+  }
+}

@@ -1,0 +1,136 @@
+package tidemark.node.io.replica;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+import tidemark.core.Problem;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.core.schema.TextColumns;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.layout.GeneratedColumnCheck;
+import tidemark.node.io.replica.layout.StandInTypes;
+
+/** Whether a database can become a copy or a head. Looking changes nothing in it. */
+public record ReplicaSuitability(Session session) {
+  /** The connections beside those of apply: publishing, collecting, watching, and some slack. */
+  private static final int OTHER_CONNECTIONS = 8;
+
+  private static final int NAMES_SHOWN = 5;
+
+  public List<Problem> copyProblems(int applyConnections) throws SQLException {
+    List<Problem> problems =
+        new ArrayList<>(
+            session.problems(
+                Sql.load(ReplicaSuitability.class, "check.sql"),
+                applyConnections + OTHER_CONNECTIONS));
+    if (!Installation.exists(session)) {
+      problems.addAll(notEmpty());
+    }
+    return problems;
+  }
+
+  public List<Problem> headProblems() throws SQLException {
+    List<Problem> problems =
+        new ArrayList<>(session.problems(Sql.load(ReplicaSuitability.class, "check-head.sql")));
+    if (!session.has("tidemark_data.head")) {
+      problems.addAll(notEmpty());
+    }
+    return problems;
+  }
+
+  private List<Problem> notEmpty() throws SQLException {
+    List<String> contents = contents();
+    return contents.isEmpty()
+        ? List.of()
+        : List.of(
+            new Problem(
+                "the replica is not empty",
+                "It holds %s%s."
+                    .formatted(
+                        String.join(
+                            ", ", contents.subList(0, Math.min(contents.size(), NAMES_SHOWN))),
+                        contents.size() > NAMES_SHOWN ? " and more" : ""),
+                "Tidemark creates the tables itself. Give it a new database: CREATE DATABASE replica;"));
+  }
+
+  public List<Problem> encodingProblems(String ofSource) throws SQLException {
+    return session.problems(Sql.load(ReplicaSuitability.class, "check-encoding.sql"), ofSource);
+  }
+
+  /**
+   * What trying the columns' types has shown.
+   *
+   * @param warnings about the columns that would be kept as text
+   */
+  public record TypeTrial(List<Problem> errors, List<Problem> warnings) {}
+
+  /** Tries the columns' types in a transaction that is rolled back. */
+  public TypeTrial tryTypes(Catalog catalog) throws SQLException {
+    List<Problem> problems = new ArrayList<>();
+    session.execute("BEGIN");
+    for (Map.Entry<String, String> trial : trials(catalog).entrySet()) {
+      try {
+        session.execute("SAVEPOINT trial; " + trial.getKey() + "; RELEASE trial");
+      } catch (SQLException e) {
+        session.execute("ROLLBACK TO trial");
+        problems.add(
+            new Problem(
+                "the replica cannot hold " + trial.getValue(), Database.firstLine(e), hint(e)));
+      }
+    }
+    List<Problem> warnings = TextColumns.warnings(catalog, StandInTypes.on(session));
+    session.execute("ROLLBACK");
+    return new TypeTrial(problems, warnings);
+  }
+
+  /** Only {@link GeneratedColumnCheck} gives this state together with a hint. */
+  private static String hint(SQLException failure) {
+    return Optional.of(failure)
+        .filter(each -> each instanceof PSQLException && "0A000".equals(each.getSQLState()))
+        .map(each -> ((PSQLException) each).getServerErrorMessage())
+        .map(ServerErrorMessage::getHint)
+        .orElse("Install what is missing on the replica's server, or exclude the table.");
+  }
+
+  public boolean isWritable() throws SQLException {
+    return session.holds(
+        "SELECT NOT pg_is_in_recovery() AND has_database_privilege(current_database(), 'CREATE')");
+  }
+
+  public List<String> contents() throws SQLException {
+    return session.texts(Sql.load(ReplicaSuitability.class, "contents.sql"));
+  }
+
+  /** Each statement to try, and what a message calls the thing that it tries. */
+  private static Map<String, String> trials(Catalog catalog) {
+    Map<String, String> trials = new LinkedHashMap<>();
+    catalog
+        .types()
+        .forEach(
+            type ->
+                trials.putIfAbsent(
+                    type.statement(),
+                    (type.collation() ? "the collation " : "the type ") + type.name()));
+    for (Table table : catalog.tables()) {
+      for (Table.Column column : table.columns()) {
+        trials.putIfAbsent(
+            "CREATE TYPE pg_temp.trial AS (c %s); DROP TYPE pg_temp.trial".formatted(column.type()),
+            "column " + column.name() + " of " + table.qualifiedName());
+      }
+      for (Table.Computed computed : table.computed()) {
+        trials.put(
+            new GeneratedColumnCheck(table).of(computed),
+            "generated column " + computed.name() + " of " + table.qualifiedName());
+      }
+    }
+    return trials;
+  }
+}

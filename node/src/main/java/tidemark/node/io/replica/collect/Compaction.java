@@ -1,0 +1,205 @@
+package tidemark.node.io.replica.collect;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+
+/**
+ * Cuts back a table that a stall, a batch or an old snapshot has stretched: readers scan its empty
+ * pages too, and each vacuum its whole index.
+ *
+ * <p>Vacuum's own truncation never gets its lock from a busy table. So the live rows are copied to
+ * a new file, which old snapshots cannot tell. Everyone waits meanwhile. For a little waste that is
+ * done only in a gap between readers. But much waste makes readers so slow that they leave no gap,
+ * and then it <em>insists</em>: new readers queue until those in front have finished.
+ */
+final class Compaction {
+  private static final Logger LOG = LoggerFactory.getLogger(Compaction.class);
+
+  private static final long LEAST_BYTES = 64 << 20;
+  private static final long INSIST_ABOVE_BYTES = 128 << 20;
+  private static final long MOST_BYTES_COPIED = 256 << 20;
+  private static final long BYTES_READ_IN_A_SECOND = 256 << 20;
+  private static final int PAGES_FOR_EACH_USED = 4;
+
+  /** Current rows are left as they lie until their readers have paid for it so many times. */
+  private static final int SCANS_THAT_PAY = 20;
+
+  private static final long POLL_MILLIS = 20;
+  private static final Duration PAUSE = Duration.ofSeconds(10);
+  private static final String QUERY_CANCELED = "57014";
+
+  /** Rows that are dead, but not yet to every snapshot, have to be copied too. */
+  private static final String IS_SPARSE =
+      """
+      SELECT count(*) + pg_stat_get_dead_tuples('%1$s'::regclass) < %2$d
+         AND count(DISTINCT page) * %3$d * 8192 < pg_relation_size('%1$s')
+      FROM (SELECT (ctid::text::point)[0] AS page FROM %1$s LIMIT %2$d) live
+      """;
+
+  private static final String IS_BLOATED = Sql.load(Compaction.class, "bloated.sql");
+
+  private static final String KEY_INDEX =
+      "SELECT relname FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = ?::regclass AND relname !~ '^index_'";
+
+  /**
+   * @param watch within which the table's present readers must finish, before anyone is held up
+   * @param limit on the wait for the lock and the copying together
+   */
+  private record Manner(Duration watch, Duration lockWait, Duration limit, int mostUndoRows) {}
+
+  private static final Manner POLITE =
+      new Manner(
+          Duration.ofMillis(POLL_MILLIS), Duration.ofMillis(100), Duration.ofSeconds(5), 200_000);
+
+  private final Session session;
+  private final Manner insistent;
+  private final Map<String, Long> scansAtLastLook = new HashMap<>();
+  private final Map<String, Long> restUntilNanos = new HashMap<>();
+  private Duration pauseAfterFailure = Duration.ofMinutes(1);
+
+  /** By then the workers should have made up for the last one. Until then undo is full. */
+  private long caughtUpNanos = System.nanoTime();
+
+  /** With a {@code limit} of zero it never insists. */
+  Compaction(Session session, Duration limit) {
+    this.session = session;
+    insistent = new Manner(limit, limit.dividedBy(4).plusMillis(1), limit, 500_000);
+  }
+
+  void trimUndo(String undo, TableStatistics statistics) throws SQLException, InterruptedException {
+    if (statistics.bytes() < LEAST_BYTES || isResting(undo)) {
+      return;
+    }
+    if (statistics.bytes() > INSIST_ABOVE_BYTES && !insistent.limit().isZero()) {
+      rest(undo, PAUSE);
+      if (isSparse(undo, insistent)) {
+        insist(undo, byIndex(undo));
+      }
+    } else if (readersFinish(undo, POLITE)) {
+      if (!isSparse(undo, POLITE)) {
+        rest(undo, PAUSE);
+      } else if (readersFinish(undo, POLITE)) {
+        rest(undo, PAUSE);
+        rewrite(undo, byIndex(undo), POLITE);
+      }
+    }
+  }
+
+  void trimCurrent(String current, TableStatistics statistics)
+      throws SQLException, InterruptedException {
+    long before = scansAtLastLook.computeIfAbsent(current, name -> statistics.scans());
+    if (Math.abs(statistics.scans() - before) < SCANS_THAT_PAY || isResting(current)) {
+      return;
+    }
+    scansAtLastLook.put(current, statistics.scans());
+    long mostBytes = insistent.limit().toSeconds() * BYTES_READ_IN_A_SECOND;
+    if (session.holds(
+        IS_BLOATED,
+        INSIST_ABOVE_BYTES,
+        mostBytes,
+        PAGES_FOR_EACH_USED,
+        MOST_BYTES_COPIED,
+        current)) {
+      insist(current, "VACUUM FULL " + current);
+    }
+  }
+
+  private boolean isResting(String table) {
+    long now = System.nanoTime();
+    return now - caughtUpNanos < 0 || now - restUntilNanos.getOrDefault(table, now) < 0;
+  }
+
+  private void rest(String table, Duration pause) {
+    restUntilNanos.put(table, System.nanoTime() + pause.toNanos());
+  }
+
+  private void insist(String table, String statement) throws SQLException, InterruptedException {
+    // Has an autovacuum give way, which would otherwise count as a long reader.
+    session.execute(
+        "DO $$ BEGIN SET LOCAL lock_timeout = '2s'; LOCK %s IN SHARE UPDATE EXCLUSIVE MODE; END $$"
+            .formatted(table));
+    if (readersFinish(table, insistent)) {
+      rewrite(table, statement, insistent);
+      caughtUpNanos = System.nanoTime() + PAUSE.toNanos();
+    } else {
+      rest(table, insistent.watch().multipliedBy(3));
+    }
+  }
+
+  private void rewrite(String table, String statement, Manner manner) throws SQLException {
+    if (!PastSnapshot.keepOut(session)) {
+      return;
+    }
+    long started = System.nanoTime();
+    try {
+      // CLUSTER is to go by the index, however the planner would price it: a scan would read the
+      // empty pages.
+      session.execute(
+          "SET lock_timeout = %d; SET statement_timeout = %d; SET seq_page_cost = 1000"
+              .formatted(manner.lockWait().toMillis(), manner.limit().toMillis()));
+      session.execute(statement);
+      LOG.info("compacted {}, which was locked for {} ms", table, millisSince(started));
+    } catch (SQLException e) {
+      boolean heldUp = Database.isLockWait(e) && manner.equals(insistent);
+      if (!heldUp && !QUERY_CANCELED.equals(e.getSQLState())) {
+        throw e;
+      }
+      LOG.warn("gave up compacting {} after {} ms", table, millisSince(started));
+      backOff(table);
+    } finally {
+      session.execute(
+          "RESET statement_timeout; RESET seq_page_cost; SELECT pg_advisory_unlock_all(); "
+              + OldVersionCollector.PATIENCE);
+    }
+  }
+
+  /** Everyone has waited in vain. That must become rare, whatever the reason. */
+  private void backOff(String table) {
+    rest(table, pauseAfterFailure);
+    if (pauseAfterFailure.toHours() < 4) {
+      pauseAfterFailure = pauseAfterFailure.multipliedBy(2);
+    }
+  }
+
+  private static long millisSince(long nanos) {
+    return Duration.ofNanos(System.nanoTime() - nanos).toMillis();
+  }
+
+  private String byIndex(String undo) throws SQLException {
+    return session
+        .first(KEY_INDEX, row -> row.getString(1), undo)
+        .map(name -> "CLUSTER " + undo + " USING " + Sql.name(name))
+        .orElse("VACUUM FULL " + undo);
+  }
+
+  private boolean isSparse(String undo, Manner manner) throws SQLException {
+    return session.holds(IS_SPARSE.formatted(undo, manner.mostUndoRows(), PAGES_FOR_EACH_USED));
+  }
+
+  private boolean readersFinish(String table, Manner manner)
+      throws SQLException, InterruptedException {
+    long end = System.nanoTime() + manner.watch().toNanos();
+    Set<String> left = readers(table);
+    while (!left.isEmpty() && System.nanoTime() - end < 0) {
+      Thread.sleep(POLL_MILLIS);
+      left.retainAll(readers(table));
+    }
+    return left.isEmpty();
+  }
+
+  private Set<String> readers(String table) throws SQLException {
+    return new HashSet<>(
+        session.texts(
+            "SELECT virtualtransaction FROM pg_locks WHERE relation = ?::regclass AND mode <> 'RowExclusiveLock'",
+            table));
+  }
+}

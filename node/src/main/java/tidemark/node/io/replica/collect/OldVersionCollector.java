@@ -1,0 +1,258 @@
+package tidemark.node.io.replica.collect;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.CopyNotBuiltException;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.Replica;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.layout.TableLayout;
+
+/**
+ * Removes what lies at or below the consistent LSN, and keeps the planner's statistics fresh.
+ *
+ * <p>It needs no grace period: a snapshot that sees its delete also sees that LSN. Only shards keep
+ * versions longer, for heads that read at an earlier LSN.
+ */
+public final class OldVersionCollector {
+  private static final long PAUSE_MILLIS = 1000;
+  private static final long LONGEST_PAUSE_MILLIS = 5000;
+
+  static final String PATIENCE = "SET lock_timeout = '1s'";
+
+  /** For the tables that hold other things than undo, and are quiet between their bursts. */
+  private static final long SHRINK_ABOVE_BYTES = 64 << 20;
+
+  private static final int ROUNDS_HELD_BACK = 30;
+
+  private static final long ANALYZE_AFTER_WRITES = 1000;
+
+  private static final String FIRST_ROW = "(0,0)";
+
+  /** How far each may be collected, beside the copy's own consistent LSN. */
+  public record Bounds(Lsn versions, Lsn handovers) {}
+
+  private final Session session;
+  private final CatalogVersions catalogVersions;
+  private final Compaction compaction;
+  private final OldSnapshotWatch snapshotWatch = new OldSnapshotWatch();
+
+  /** For each table that is known to be empty, its count of inserts at that time. */
+  private final Map<String, Long> emptyAt = new HashMap<>();
+
+  private final Set<String> unvacuumed = new HashSet<>();
+  private final Map<String, TableStatistics> analyzedAt = new HashMap<>();
+  private final Deque<Lsn> recent = new ArrayDeque<>();
+  private final Map<String, String> firstLive = new HashMap<>();
+  private Map<String, TableStatistics> statistics = Map.of();
+
+  public OldVersionCollector(Scope scope, Replica replica, Duration compactWithin)
+      throws SQLException, CopyNotBuiltException {
+    session = replica.open(scope, "collect");
+    session.execute(
+        PATIENCE
+            + "; SET synchronous_commit = off; SET client_min_messages = error;"
+            + " SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0");
+    catalogVersions = new CatalogVersions(session);
+    compaction = new Compaction(session, compactWithin);
+  }
+
+  public void run(Supplier<Bounds> allowed) throws SQLException, InterruptedException {
+    CatalogVersions.Entry revision = catalogVersions.latest();
+    // A snapshot may have begun to wait before this collector's first round.
+    recent.add(new Installation(session).floor());
+    for (List<?> last = List.of(); ; ) {
+      long started = System.nanoTime();
+      Lsn consistent = new Installation(session).consistent().orElse(Lsn.ZERO);
+      Bounds bounds = allowed.get();
+      Lsn versions = bounds.versions().min(unwanted(consistent));
+      readStatistics();
+      snapshotWatch.look(session, statistics);
+      List<?> state = List.of(consistent, versions, bounds.handovers(), snapshotWatch.holds());
+      if (!state.equals(last)) {
+        last = state;
+        emptyAt.values().removeIf(inserts -> inserts < 0);
+        raiseFloor(versions);
+        session.execute(
+            "VACUUM (SKIP_LOCKED) tidemark.consistent"
+                + (snapshotWatch.holds() ? "" : ", tidemark_data.channel"));
+      }
+      revision = catalogVersions.latestAfter(revision.number()).orElse(revision);
+      sweep(versions, bounds.handovers());
+      collect("inserted", versions);
+      collect("handover", bounds.handovers().min(consistent));
+      collect("fragment", bounds.handovers().min(consistent));
+      for (Table table : revision.catalog().tables()) {
+        tend(new TableLayout(table), versions);
+      }
+      // About half a core at most. But a long round means that it is behind, and a rest would add
+      // to that.
+      long worked = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started);
+      Thread.sleep(Math.min(LONGEST_PAUSE_MILLIS, Math.max(PAUSE_MILLIS, worked)));
+    }
+  }
+
+  /** Forgets what is known of the tables that are gone, or that have been made anew. */
+  private void readStatistics() throws SQLException {
+    Map<String, TableStatistics> earlier = statistics;
+    statistics = TableStatistics.byName(session);
+    earlier.forEach(
+        (name, then) -> {
+          if (!statistics.containsKey(name) || statistics.get(name).oid() != then.oid()) {
+            emptyAt.remove(name);
+            firstLive.remove(name);
+            analyzedAt.remove(name);
+          }
+        });
+  }
+
+  private void tend(TableLayout layout, Lsn bound) throws SQLException, InterruptedException {
+    // A barrier may have renamed or retired it a moment ago.
+    if (statistics.containsKey(layout.name("undo"))) {
+      collect(layout.name("undo"), bound);
+      if (statistics.get(layout.name("undo")).seemsEmpty()) {
+        seemFilled(layout.undo()); // After an autovacuum.
+      }
+      analyze(layout);
+      leaveRoom(layout);
+      compact(layout);
+    }
+  }
+
+  /** Stays back while a {@link PastSnapshot} waits for its LSN, but never far. */
+  private Lsn unwanted(Lsn consistent) throws SQLException {
+    recent.addLast(consistent);
+    if (recent.size() > ROUNDS_HELD_BACK) {
+      recent.removeFirst();
+    }
+    return PastSnapshot.isWanted(session) ? recent.getFirst() : consistent;
+  }
+
+  /**
+   * Comes before the deletes, so that a snapshot which misses a version also refuses the readers
+   * who need it.
+   */
+  private void raiseFloor(Lsn floor) throws SQLException {
+    session.call("UPDATE tidemark_data.shard SET collected = greatest(collected, ?)", floor.bits());
+  }
+
+  private void sweep(Lsn retired, Lsn forgotten) throws SQLException {
+    try {
+      catalogVersions.sweep(retired, forgotten);
+    } catch (SQLException e) {
+      rethrowUnlessLocked(e);
+    }
+  }
+
+  private void collect(String name, Lsn bound) throws SQLException {
+    TableStatistics now = statistics.get(name);
+    long known = emptyAt.getOrDefault(name, Long.MAX_VALUE);
+    boolean vacuumIsDue = !snapshotWatch.holds() && unvacuumed.remove(name);
+    if ((known == now.inserts() || known < 0) && !vacuumIsDue) {
+      return;
+    }
+    String table = "tidemark_data." + name;
+    // While nothing can be removed the table grows at its end, and the rest need not be read again.
+    String from = snapshotWatch.holds() ? firstLive.getOrDefault(name, FIRST_ROW) : FIRST_ROW;
+    String rest =
+        snapshotWatch.holds()
+            ? "%s WHERE ctid >= '%s'".formatted(table, from)
+            : table + " WHERE true";
+    tolerateLock("DELETE FROM " + rest + " AND _tm_to <= " + bound.bits());
+    if (snapshotWatch.holds()) {
+      unvacuumed.add(name);
+    } else {
+      boolean isUndo = name.startsWith("undo_");
+      boolean shrink = now.bytes() > SHRINK_ABOVE_BYTES && !isUndo;
+      tolerateLock(
+          "VACUUM (SKIP_LOCKED, INDEX_CLEANUP ON, TRUNCATE %s) %s".formatted(shrink, table));
+      if (isUndo) {
+        seemFilled(table);
+      }
+    }
+    Optional<String> left = firstRow(rest);
+    firstLive.put(name, left.orElse(from));
+    // What is left lies above the bound: -1 has it wait for a change.
+    emptyAt.put(name, left.isEmpty() ? now.inserts() : -1);
+  }
+
+  /** To follow whatever counts an undo table's rows for the planner. See install.sql. */
+  private void seemFilled(String undo) throws SQLException {
+    tolerateLock("SELECT tidemark_data.seem_filled('" + undo + "')");
+  }
+
+  private Optional<String> firstRow(String rows) throws SQLException {
+    try {
+      return session.first("SELECT ctid FROM " + rows + " LIMIT 1", row -> row.getString(1));
+    } catch (SQLException e) {
+      rethrowUnlessLocked(e);
+      return Optional.of(FIRST_ROW);
+    }
+  }
+
+  private void compact(TableLayout layout) throws SQLException, InterruptedException {
+    try {
+      if (!snapshotWatch.holds()) {
+        compaction.trimCurrent(layout.current(), statistics.get(layout.name("current")));
+        compaction.trimUndo(layout.undo(), statistics.get(layout.name("undo")));
+      }
+    } catch (SQLException e) {
+      rethrowUnlessLocked(e);
+    }
+  }
+
+  /** The wait is long enough for an autovacuum to give way, and holds up no reader or worker. */
+  private void leaveRoom(TableLayout layout) throws SQLException {
+    TableStatistics now = statistics.get(layout.name("current"));
+    int wanted = snapshotWatch.fillfactor(layout.name("current"), now);
+    if (wanted != now.fillfactor()) {
+      tolerateLock(
+          "SELECT set_config('lock_timeout', '2s', true); ALTER TABLE %s SET (fillfactor = %d)"
+              .formatted(layout.current(), wanted));
+    }
+  }
+
+  /** Autovacuum never analyzes an inheritance parent, and that is what readers' plans rest on. */
+  private void analyze(TableLayout layout) throws SQLException {
+    TableStatistics now = statistics.get(layout.name("current"));
+    TableStatistics then = analyzedAt.computeIfAbsent(layout.name("current"), name -> now);
+    if (Math.abs(now.writes() - then.writes()) > ANALYZE_AFTER_WRITES + 2 * then.rows()) {
+      tolerateLock("ANALYZE (SKIP_LOCKED) " + layout.versions());
+      seemFilled(layout.undo());
+      analyzedAt.put(layout.name("current"), now);
+    }
+  }
+
+  /**
+   * One table that is locked, or that a barrier has just retired, must not keep the others from
+   * being collected.
+   */
+  private void tolerateLock(String statement) throws SQLException {
+    try {
+      session.execute(statement);
+    } catch (SQLException e) {
+      rethrowUnlessLocked(e);
+    }
+  }
+
+  private static void rethrowUnlessLocked(SQLException failure) throws SQLException {
+    if (!Database.isLockWait(failure) && !"42P01".equals(failure.getSQLState())) {
+      throw failure;
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package tidemark.node.io.replica.collect;
+
+import com.google.common.collect.Sets;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.layout.TableLayout;
+
+/**
+ * A snapshot of a copy in which its rows can be read as they were at a given LSN. That takes a
+ * moment when the copy has published the LSN and not yet collected past it. On one server that
+ * moment is over within a second, so a lock asks the {@link OldVersionCollector} to stay back
+ * meanwhile.
+ */
+public final class PastSnapshot {
+  /** "tm past" in ASCII. */
+  private static final long LOCK = 0x746d2070617374L;
+
+  /** Held for as long as rows are read by their places. */
+  private static final long PLACES_LOCK = LOCK + 1;
+
+  private static final long POLL_MILLIS = 10;
+
+  /**
+   * The snapshot, once it is taken.
+   *
+   * @param begin starts a transaction in it
+   * @param catalog as it was at the LSN
+   * @param overtaken the tables and parents that are no longer as that describes them
+   * @param consistent the copy's consistent LSN in the snapshot
+   */
+  public record Taken(String begin, Catalog catalog, Set<Integer> overtaken, Lsn consistent) {}
+
+  private record Window(Lsn collected, Lsn consistent) {}
+
+  private final Session holder;
+
+  /** To be made before the LSN is chosen. The session is this snapshot's own from here on. */
+  public PastSnapshot(Session holder) throws SQLException {
+    this.holder = holder;
+    holder.call("SELECT pg_advisory_lock_shared(?), pg_advisory_lock_shared(?)", LOCK, PLACES_LOCK);
+  }
+
+  /** Whether rows may be moved: there is none, and none begins until the session unlocks all. */
+  static boolean keepOut(Session collector) throws SQLException {
+    return collector.holds("SELECT pg_try_advisory_lock(?)", PLACES_LOCK);
+  }
+
+  static boolean isWanted(Session collector) throws SQLException {
+    return collector.holds("SELECT NOT pg_try_advisory_xact_lock(?)", LOCK);
+  }
+
+  /** Waits for the LSN for as long as the copy moves towards it. */
+  public void await(Lsn lsn, Duration patience) throws SQLException, InterruptedException {
+    long movedNanos = System.nanoTime();
+    for (Lsn last = Lsn.ZERO; !last.covers(lsn); Thread.sleep(POLL_MILLIS)) {
+      Lsn now = window().consistent();
+      movedNanos = now.equals(last) ? movedNanos : System.nanoTime();
+      last = now;
+      if (System.nanoTime() - movedNanos > patience.toNanos()) {
+        throw new SQLException(
+            "it stands at %s, short of %s; see \"tidemark status\"".formatted(now, lsn), "55000");
+      }
+    }
+  }
+
+  /** Waits for the LSN as {@link #await} does. */
+  public Taken takeAt(Lsn lsn, Duration patience) throws SQLException, InterruptedException {
+    await(lsn, patience);
+    holder.execute(Sql.BEGIN_SNAPSHOT);
+    Window window = window();
+    holder.call("SELECT pg_advisory_unlock_shared(?)", LOCK);
+    if (!lsn.covers(window.collected()) || !window.consistent().covers(lsn)) {
+      throw new SQLException("it no longer has its rows as they were at " + lsn, "40001");
+    }
+    String name = holder.text("SELECT pg_export_snapshot()");
+    CatalogVersions catalogVersions = new CatalogVersions(holder);
+    CatalogVersions.Entry then = catalogVersions.at(lsn);
+    Set<Integer> overtaken = new HashSet<>(catalogVersions.touchedSince(then));
+    for (CatalogVersions.Entry later :
+        List.of(catalogVersions.at(window.consistent()), catalogVersions.latest())) {
+      Sets.symmetricDifference(
+              Set.copyOf(then.catalog().parents()), Set.copyOf(later.catalog().parents()))
+          .forEach(parent -> overtaken.add(parent.id()));
+    }
+    return new Taken(
+        Sql.beginIn(name), catalogVersions.readableAt(lsn), overtaken, window.consistent());
+  }
+
+  /** The relations that hold the versions of a table's rows. */
+  public static List<String> relations(Table table) {
+    return List.of(new TableLayout(table).current(), new TableLayout(table).undo());
+  }
+
+  /** A select list on those that gives these columns as the table's view does. */
+  public static String columns(Table table, List<String> names) {
+    return new TableLayout(table).shown(names);
+  }
+
+  /** The condition that picks the versions that were current at the LSN. */
+  public static String currentAt(Lsn lsn) {
+    return "_tm_from <= %1$d AND _tm_to > %1$d".formatted(lsn.bits());
+  }
+
+  private Window window() throws SQLException {
+    return holder
+        .first(
+            "SELECT collected, lsn FROM tidemark_data.shard, tidemark.consistent",
+            row -> new Window(new Lsn(row.getLong(1)), new Lsn(row.getLong(2))))
+        .orElseThrow(() -> new SQLException("it is still being copied", "55000"));
+  }
+}

@@ -1,0 +1,51 @@
+package tidemark.node.io.replica.collect;
+
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import tidemark.node.base.postgres.Session;
+
+/** What the server has counted of one table of the storage, a second or so ago. */
+record TableStatistics(
+    long oid,
+    long inserts,
+    long updates,
+    long deletes,
+    long rows,
+    long bytes,
+    int fillfactor,
+    long scans,
+    boolean seemsEmpty) {
+
+  private static final String ALL =
+      """
+      SELECT relname, pg_stat_get_tuples_inserted(oid), pg_stat_get_tuples_updated(oid), pg_stat_get_tuples_deleted(oid),
+             pg_stat_get_live_tuples(oid), relpages * 8192::int8, substring(reloptions::text FROM 'fillfactor=(\\d+)')::int,
+             pg_stat_get_numscans(oid), relpages > 1 AND reltuples < relpages, oid
+      FROM pg_class WHERE relnamespace = 'tidemark_data'::regnamespace AND relkind = 'r'
+      """;
+
+  static Map<String, TableStatistics> byName(Session session) throws SQLException {
+    Map<String, TableStatistics> all = new HashMap<>();
+    session.list(
+        ALL,
+        row ->
+            all.put(
+                row.getString(1),
+                new TableStatistics(
+                    row.getLong(10),
+                    row.getLong(2),
+                    row.getLong(3),
+                    row.getLong(4),
+                    row.getLong(5),
+                    row.getLong(6),
+                    row.getInt(7),
+                    row.getLong(8),
+                    row.getBoolean(9))));
+    return all;
+  }
+
+  long writes() {
+    return inserts + updates + deletes;
+  }
+}

@@ -1,0 +1,134 @@
+package tidemark.node.io.replica.ddl;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.Hashing;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.node.Json;
+import tidemark.node.SourceMessageCodec;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+
+/**
+ * How catalogs are written to {@code tidemark_data.catalog} and read back, at a cost that follows
+ * the size of the change and not the number of tables.
+ *
+ * <p>Most rows hold only the revision that led to them, which a reader applies again. Each row has
+ * a stamp that stands for its content, so the process can keep the catalogs that it has worked out
+ * whatever is rolled back, and share them between copies.
+ */
+final class CatalogStore {
+  /** A reader that knows no catalog yet applies at most this many revisions. */
+  private static final int LONGEST_CHAIN = 100;
+
+  /** Successive catalogs share their unchanged tables, so each adds some bytes for a table. */
+  private static final Cache<Long, Content> KNOWN =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(32).softValues().build();
+
+  private record Content(Catalog held, Catalog source) {}
+
+  /**
+   * The columns that say what a row's catalog is.
+   *
+   * @param revision empty if the catalog is stored whole
+   * @param source empty if it is the same as {@code catalog}
+   */
+  record Columns(long stamp, String revision, String catalog, String source) {}
+
+  private record Row(long number, Lsn since, Columns columns) {}
+
+  private final Session session;
+
+  CatalogStore(Session session) {
+    this.session = session;
+  }
+
+  /** The entry of the first row that {@code choice}, a WHERE or ORDER BY clause, gives. */
+  Optional<CatalogVersions.Entry> first(String choice) throws SQLException {
+    Map<Long, Content> known = Map.copyOf(KNOWN.asMap());
+    List<Row> chain =
+        session.list(
+            Sql.template(CatalogStore.class, "catalog-chain.sql", Map.of("choice", choice)),
+            row ->
+                new Row(
+                    row.getLong(1),
+                    new Lsn(row.getLong(2)),
+                    new Columns(
+                        row.getLong(3), row.getString(4), row.getString(5), row.getString(6))),
+            (Object) known.keySet().stream().mapToLong(Long::longValue).toArray());
+    if (chain.isEmpty()) {
+      return Optional.empty();
+    }
+    Columns start = chain.get(0).columns();
+    Content content = known.containsKey(start.stamp()) ? known.get(start.stamp()) : parse(start);
+    for (Row row : chain.subList(1, chain.size())) {
+      SchemaChange schemaChange =
+          (SchemaChange) SourceMessageCodec.CODEC.read(row.columns().revision());
+      Catalog next = schemaChange.applyTo(content.source()).catalog();
+      content = new Content(next, next);
+    }
+    Row last = chain.get(chain.size() - 1);
+    KNOWN.put(last.columns().stamp(), content);
+    return Optional.of(
+        new CatalogVersions.Entry(last.number(), last.since(), content.held(), content.source()));
+  }
+
+  private static Content parse(Columns whole) {
+    Catalog held = Json.read(whole.catalog(), Catalog.class);
+    return new Content(
+        held, whole.source().isEmpty() ? held : Json.read(whole.source(), Catalog.class));
+  }
+
+  /** For an entry that does not follow from the one before it by a revision alone. */
+  static Columns whole(CatalogVersions.Entry entry) {
+    String catalog = Json.write(entry.catalog());
+    String source = entry.source().equals(entry.catalog()) ? "" : Json.write(entry.source());
+    return remember(entry, new Columns(hash(catalog + source), "", catalog, source));
+  }
+
+  /** For the next entries. Only the last is kept in memory: readers seldom ask for the others. */
+  List<Columns> columnsFor(List<CatalogVersions.Addition> additions) throws SQLException {
+    List<Columns> all = new ArrayList<>();
+    long stamp =
+        session.number("SELECT stamp FROM tidemark_data.catalog ORDER BY number DESC LIMIT 1");
+    for (CatalogVersions.Addition addition : additions) {
+      CatalogVersions.Entry entry = addition.entry();
+      Columns columns =
+          addition.revision().isPresent() && entry.source().equals(entry.catalog())
+              ? following(stamp, entry, addition.revision().get())
+              : whole(entry);
+      all.add(columns);
+      stamp = columns.stamp();
+    }
+    remember(additions.get(all.size() - 1).entry(), all.get(all.size() - 1));
+    return all;
+  }
+
+  /** For an entry whose catalog is what the revision makes of the one with that stamp. */
+  private static Columns following(
+      long previousStamp, CatalogVersions.Entry entry, SchemaChange schemaChange) {
+    String text = SourceMessageCodec.CODEC.write(schemaChange);
+    long stamp = hash(previousStamp + text);
+    return entry.number() % LONGEST_CHAIN == 0
+        ? new Columns(stamp, "", Json.write(entry.catalog()), "")
+        : new Columns(stamp, text, "", "");
+  }
+
+  private static Columns remember(CatalogVersions.Entry entry, Columns columns) {
+    KNOWN.put(columns.stamp(), new Content(entry.catalog(), entry.source()));
+    return columns;
+  }
+
+  private static long hash(String text) {
+    return Hashing.sha256().hashString(text, UTF_8).asLong();
+  }
+}

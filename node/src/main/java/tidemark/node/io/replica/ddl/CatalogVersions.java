@@ -1,0 +1,302 @@
+package tidemark.node.io.replica.ddl;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
+
+/**
+ * A copy's catalogs: the one that its storage has now, and those before it, back to one that is
+ * published everywhere. The storage can be ahead of the consistent LSN, as its rows are.
+ */
+public final class CatalogVersions {
+  /**
+   * Keeps barriers, sweeping and going back out of each other's way. Any reader could hold an
+   * advisory lock.
+   */
+  static final String EXCLUSIVELY = "SELECT FROM tidemark_data.setup FOR NO KEY UPDATE";
+
+  /**
+   * A catalog, and the commit that made it.
+   *
+   * @param catalog what this copy's storage and views are made for
+   * @param source as capture has it. It differs only if the copy cannot create all of it.
+   */
+  public record Entry(long number, Lsn since, Catalog catalog, Catalog source) {
+    public Entry(long number, Lsn since, Catalog catalog) {
+      this(number, since, catalog, catalog);
+    }
+
+    /** As it is on every copy that could create all of it. */
+    public Entry ofSource() {
+      return new Entry(number, since, source);
+    }
+  }
+
+  /**
+   * An entry that is to be appended.
+   *
+   * @param revision present if it alone leads from the entry before to this one
+   * @param advanced see {@link #tablesAdvanced}
+   * @param revert the script that takes the storage back
+   */
+  record Addition(
+      Entry entry,
+      Optional<SchemaChange> revision,
+      int advanced,
+      String revert,
+      CatalogDiff difference) {}
+
+  private final Session session;
+  private final CatalogStore store;
+
+  public CatalogVersions(Session session) {
+    this.session = session;
+    store = new CatalogStore(session);
+  }
+
+  public Entry latest() throws SQLException {
+    return latestAfter(-1).orElseThrow();
+  }
+
+  /** Nothing, at little cost, if there is none with a higher number. */
+  public Optional<Entry> latestAfter(long number) throws SQLException {
+    return store.first("WHERE number > " + number + " ORDER BY number DESC");
+  }
+
+  /** The catalog in force at an LSN; the oldest that is left, if it lies before them all. */
+  public Entry at(Lsn lsn) throws SQLException {
+    return store
+        .first("ORDER BY CASE WHEN lsn <= " + lsn.bits() + " THEN -number ELSE number END")
+        .orElseThrow();
+  }
+
+  /** The same as readers find it: with the relations that were in quarantine closed too. */
+  public Catalog readableAt(Lsn lsn) throws SQLException {
+    return new QuarantineTable(session).closeIn(at(lsn).source(), lsn);
+  }
+
+  /** The last moment up to this one at which no table was closed; zero if there was none. */
+  public TimedLsn lastWhole(TimedLsn reached) throws SQLException {
+    return QuarantinedRelation.lastWhole(
+        reached, new QuarantineTable(session).all(), lsn -> at(lsn).source());
+  }
+
+  /** The tables of this entry that a later revision has closed, emptied or described otherwise. */
+  public Set<Integer> touchedSince(Entry entry) throws SQLException {
+    Set<Integer> touched = new HashSet<>();
+    for (Entry later : all("number > " + entry.number())) {
+      Map<Integer, Table> tables = later.catalog().tablesById();
+      touched.addAll(later.catalog().closed().keySet());
+      entry.catalog().tables().stream()
+          .filter(table -> !table.equals(tables.get(table.id())))
+          .forEach(table -> touched.add(table.id()));
+    }
+    touched.addAll(
+        session.list(
+            "SELECT unnest(renewed) FROM tidemark_data.catalog WHERE number > ?",
+            row -> row.getInt(1),
+            entry.number()));
+    return touched;
+  }
+
+  public List<Entry> above(Lsn lsn) throws SQLException {
+    return all("lsn > " + lsn.bits());
+  }
+
+  private List<Entry> all(String condition) throws SQLException {
+    List<Entry> entries = new ArrayList<>();
+    for (String number :
+        session.texts(
+            "SELECT number FROM tidemark_data.catalog WHERE " + condition + " ORDER BY number")) {
+      store.first("WHERE number = " + number).ifPresent(entries::add);
+    }
+    return entries;
+  }
+
+  /**
+   * How many tables the unfinished revision of this commit has changed so far; 0 if there is none.
+   */
+  int tablesAdvanced(Lsn commit) throws SQLException {
+    return (int)
+        session.number(
+            "SELECT CASE lsn WHEN ? THEN advanced ELSE 0 END FROM tidemark_data.catalog ORDER BY number DESC LIMIT 1",
+            commit.bits());
+  }
+
+  /** The entry from which the unfinished revision set out. */
+  Entry latestFinished() throws SQLException {
+    return store.first("WHERE advanced = 0 ORDER BY number DESC").orElseThrow();
+  }
+
+  /** The statement that makes this the only catalog of a copy that is being built. */
+  public static String begin(ReducedCatalog catalog, Lsn since) {
+    return "DELETE FROM tidemark_data.catalog; INSERT INTO tidemark_data.catalog VALUES (1, %d, ''); %s"
+        .formatted(since.bits(), replaceLatest(catalog));
+  }
+
+  /** The statement for a copy that is being built, and holds less than its peer. */
+  public static String replaceLatest(ReducedCatalog catalog) {
+    CatalogStore.Columns columns =
+        CatalogStore.whole(new Entry(0, Lsn.ZERO, catalog.held(), catalog.source()));
+    return "UPDATE tidemark_data.catalog SET stamp = %d, revision = '', catalog = %s, source = %s WHERE number = (SELECT max(number) FROM tidemark_data.catalog)"
+        .formatted(columns.stamp(), Sql.literal(columns.catalog()), Sql.literal(columns.source()));
+  }
+
+  /** Appends entries, which are not shown yet. */
+  void add(List<Addition> additions) throws SQLException {
+    if (additions.isEmpty()) {
+      return;
+    }
+    List<CatalogStore.Columns> columns = store.columnsFor(additions);
+    session.call(
+        "INSERT INTO tidemark_data.catalog (number, lsn, stamp, revision, catalog, source, advanced, revert, renewed, touched, shown)"
+            + " SELECT number, lsn, stamp, revision, catalog, source, advanced, revert, renewed::int4[], touched::int4[], false"
+            + " FROM unnest(?::int8[], ?::int8[], ?::int8[], ?::text[], ?::text[], ?::text[], ?::int4[], ?::text[], ?::text[], ?::text[])"
+            + " entry(number, lsn, stamp, revision, catalog, source, advanced, revert, renewed, touched)",
+        additions.stream().mapToLong(each -> each.entry().number()).toArray(),
+        additions.stream().mapToLong(each -> each.entry().since().bits()).toArray(),
+        columns.stream().mapToLong(CatalogStore.Columns::stamp).toArray(),
+        columns.stream().map(CatalogStore.Columns::revision).toArray(String[]::new),
+        columns.stream().map(CatalogStore.Columns::catalog).toArray(String[]::new),
+        columns.stream().map(CatalogStore.Columns::source).toArray(String[]::new),
+        additions.stream().mapToInt(Addition::advanced).toArray(),
+        additions.stream().map(Addition::revert).toArray(String[]::new),
+        additions.stream().map(each -> array(each.difference().renewed())).toArray(String[]::new),
+        additions.stream().map(each -> array(each.difference().views())).toArray(String[]::new));
+  }
+
+  /**
+   * The catalog that the views are made for. It trails the storage until the end of the transaction
+   * that changes both.
+   */
+  Entry shown() throws SQLException {
+    return store.first("WHERE shown ORDER BY number DESC").orElseThrow();
+  }
+
+  /** What lies between the views and the storage. Nothing, if they agree. */
+  Optional<CatalogDiff> unshown() throws SQLException {
+    if (!session.holds("SELECT EXISTS (SELECT FROM tidemark_data.catalog WHERE NOT shown)")) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new CatalogDiff(shown().catalog(), latest().catalog(), touched("NOT shown")));
+  }
+
+  /** For each relation whose view is yet to be made again, the last commit that changed it. */
+  Map<Integer, Lsn> lastUnshownChanges() throws SQLException {
+    return session
+        .list(
+            "SELECT id, max(lsn) FROM tidemark_data.catalog, unnest(touched) id WHERE NOT shown GROUP BY id",
+            row -> Map.entry(row.getInt(1), new Lsn(row.getLong(2))))
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  void markShown() throws SQLException {
+    session.execute("UPDATE tidemark_data.catalog SET shown = true WHERE NOT shown");
+  }
+
+  /**
+   * Takes back the revisions above an LSN that is at least the consistent one, within the caller's
+   * transaction. The rows above it are still there, in the storage that was theirs at that LSN.
+   */
+  public Catalog revertTo(Lsn lsn, boolean behindHead) throws SQLException {
+    session.execute(EXCLUSIVELY);
+    Entry latest = latest();
+    new ViewDeferral(session, behindHead)
+        .end(
+            ReducedCatalog.of(
+                latest.source(), latest.catalog(), new QuarantineTable(session).inForce()),
+            lsn);
+    Entry target = at(lsn);
+    String above = "number > " + target.number();
+    Catalog present = latest.catalog();
+    CatalogDiff diff = new CatalogDiff(present, target.catalog(), touched(above));
+    List<String> scripts =
+        session.texts(
+            "SELECT revert FROM tidemark_data.catalog WHERE " + above + " ORDER BY number DESC");
+    if (!scripts.isEmpty()) {
+      StorageMigration migration =
+          new StorageMigration(session, behindHead, new RetiredObjects(lsn, 0));
+      // First forward: a column that was widened stays so, and its view has to be made anew.
+      Optional<CatalogDiff> unshown = unshown();
+      if (unshown.isPresent()) {
+        migration.show(unshown.get());
+      }
+      migration.revert(diff, scripts);
+      migration.show(diff);
+      session.execute("DELETE FROM tidemark_data.catalog WHERE " + above);
+    }
+    new QuarantineTable(session).revertTo(lsn);
+    return target.catalog();
+  }
+
+  private Set<Integer> touched(String condition) throws SQLException {
+    return Set.copyOf(
+        session.list(
+            "SELECT unnest(touched) FROM tidemark_data.catalog WHERE " + condition,
+            row -> row.getInt(1)));
+  }
+
+  private static String array(Set<Integer> ids) {
+    return ids.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
+  }
+
+  /**
+   * Destroys what the revisions at or below {@code retired} set aside, and forgets the catalogs
+   * that were replaced at or below {@code forgotten}. Those are needed to rebuild lost queues. The
+   * oldest that stays is one that is stored whole.
+   */
+  public void sweep(Lsn retired, Lsn forgotten) throws SQLException {
+    String due = "revert <> '' AND lsn <= " + retired.bits();
+    String replaced =
+        "number < (SELECT max(number) FROM tidemark_data.catalog WHERE lsn <= %d AND catalog <> '' AND advanced = 0)"
+            .formatted(forgotten.min(retired).bits());
+    if (!session.holds(
+        "SELECT EXISTS (SELECT FROM tidemark_data.catalog WHERE %s OR %s)"
+            .formatted(due, replaced))) {
+      return;
+    }
+    String forget =
+        "UPDATE tidemark_data.catalog SET revert = '' WHERE %s; DELETE FROM tidemark_data.catalog WHERE %s"
+            .formatted(due, replaced);
+    while (sweepSome(retired, forget) == RetiredObjects.Left.MORE) {
+      // Each transaction takes only as many locks as the server has room for.
+    }
+  }
+
+  private RetiredObjects.Left sweepSome(Lsn retired, String afterTheLast) throws SQLException {
+    // Readers queue behind a wait for a table's lock, so there is hardly any.
+    session.execute("BEGIN; SET LOCAL lock_timeout = '20ms'");
+    try {
+      session.execute(EXCLUSIVELY);
+      RetiredObjects.Left left =
+          RetiredObjects.sweep(
+              session, latest().catalog(), retired, LockBudget.tablesOnCopy(session));
+      if (left == RetiredObjects.Left.NOTHING) {
+        new QuarantineTable(session).forgetEnded(retired);
+      }
+      session.execute(left == RetiredObjects.Left.NOTHING ? afterTheLast + "; COMMIT" : "COMMIT");
+      return left;
+    } catch (SQLException e) {
+      session.execute("ROLLBACK");
+      throw e;
+    }
+  }
+}

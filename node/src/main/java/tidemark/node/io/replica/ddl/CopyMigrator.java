@@ -1,0 +1,317 @@
+package tidemark.node.io.replica.ddl;
+
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import tidemark.core.apply.StagedChanges;
+import tidemark.core.ddl.CatalogSteps;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.quarantine.ContainedChange;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.view.ReaderViews;
+import tidemark.node.io.replica.view.ShardView;
+
+/**
+ * Makes one revision on a copy, in the caller's transaction. A relation for which that fails is put
+ * in quarantine, and one that gets new storage is taken out of it.
+ */
+public final class CopyMigrator {
+  private final Session session;
+  private final boolean behindHead;
+  private final CatalogVersions catalogVersions;
+  private final QuarantineTable quarantine;
+  private final ViewDeferral deferral;
+  private final CatalogVersions.Entry before;
+  private final List<QuarantinedRelation> quarantined;
+  private final ReducedCatalog present;
+
+  /** What the latest statements were about, and so whose readers may have been in their way. */
+  private CatalogDiff attempted;
+
+  /**
+   * What is asked of the copy, whatever catalog it turns out to be able to hold.
+   *
+   * @param released the relations that leave quarantine, unless they fail again
+   * @param show whether the views are to follow too
+   */
+  private record Request(
+      Lsn commit,
+      SchemaChange.Outcome outcome,
+      Map<Integer, Map<Integer, String>> fills,
+      Set<Integer> released,
+      boolean show,
+      Step step) {}
+
+  /**
+   * How one transaction's change is recorded.
+   *
+   * @param whole the revision, if this is all of it
+   * @param advanced how many tables it will have changed so far; 0 once it is finished
+   */
+  private record Step(Optional<SchemaChange> whole, int advanced) {}
+
+  /** The caller holds {@link CatalogVersions#EXCLUSIVELY}. */
+  CopyMigrator(Session session, boolean behindHead) throws SQLException {
+    this.session = session;
+    this.behindHead = behindHead;
+    catalogVersions = new CatalogVersions(session);
+    quarantine = new QuarantineTable(session);
+    deferral = new ViewDeferral(session, behindHead);
+    before = catalogVersions.latest();
+    quarantined = quarantine.inForce();
+    present = ReducedCatalog.of(before.source(), before.catalog(), quarantined);
+    attempted = new CatalogDiff(before.catalog(), before.catalog(), Set.of());
+  }
+
+  /**
+   * Which of these quarantined relations the copy could now hold in full. It tries, and takes
+   * everything back.
+   */
+  public static Set<Integer> restorable(Session session, boolean behindHead, Set<Integer> relations)
+      throws SQLException {
+    session.execute(
+        "BEGIN; SET LOCAL lock_timeout = '100ms'; SET LOCAL client_min_messages = error; "
+            + CatalogVersions.EXCLUSIVELY);
+    CopyMigrator migrator = new CopyMigrator(session, behindHead);
+    Set<Integer> restorable = new HashSet<>();
+    if (migrator.catalogVersions.unshown().isEmpty()) {
+      SchemaChange.Outcome unchanged = new SchemaChange.Outcome(migrator.before.source(), Set.of());
+      Request request =
+          new Request(
+              migrator.before.since(),
+              unchanged,
+              Map.of(),
+              relations,
+              true,
+              new Step(Optional.empty(), 0));
+      restorable.addAll(relations);
+      restorable.removeAll(migrator.make(request).reductions().keySet());
+    }
+    session.execute("ROLLBACK");
+    return restorable;
+  }
+
+  /**
+   * For a site that no longer waits for closed tables: gives a copy the views that it has deferred,
+   * if any. Readers that are in the way are ended, as for any schema change.
+   */
+  public static void showDeferredViews(Session session, boolean behindHead, ReaderEviction eviction)
+      throws SQLException {
+    while (new ViewDeferral(session, behindHead).isPending()) {
+      Scope evicting = eviction.clearWayFor(session);
+      try (evicting) {
+        session.execute(
+            "BEGIN; SET LOCAL client_min_messages = error; " + CatalogVersions.EXCLUSIVELY);
+        session.execute(
+            "UPDATE tidemark.consistent SET waits = false; " + ReaderEviction.SHORT_SPELL);
+        CopyMigrator migrator = new CopyMigrator(session, behindHead);
+        Lsn since = migrator.before.since();
+        SchemaChange end = new SchemaChange.End(new TimedLsn(since, 0));
+        migrator.follow(
+            end,
+            since,
+            new SchemaChange.Outcome(migrator.before.source(), Set.of()),
+            new Step(Optional.of(end), 0));
+        session.execute("COMMIT");
+      } catch (SQLException e) {
+        if (!Database.isLockWait(e)) {
+          throw e;
+        }
+        session.execute("ROLLBACK");
+        eviction.blocked(session, new CatalogDiff(Catalog.EMPTY, Catalog.EMPTY, Set.of()));
+      }
+    }
+  }
+
+  CatalogDiff attempted() {
+    return attempted;
+  }
+
+  /**
+   * Makes the revision, or as much more of it as fits into one transaction. Returns whether it is
+   * finished; if not, it is to be called again in the next.
+   */
+  boolean follow(SchemaChange schemaChange, Lsn commit) throws SQLException {
+    int done = catalogVersions.tablesAdvanced(commit);
+    Catalog start = (done == 0 ? before : catalogVersions.latestFinished()).source();
+    SchemaChange.Outcome whole = schemaChange.applyTo(start);
+    CatalogSteps steps = new CatalogSteps(start, whole.catalog());
+    List<Integer> independent = steps.independentTables(whole.emptied());
+    int advanced = independent.isEmpty() ? 0 : done + LockBudget.tablesOnCopy(session);
+    Set<Integer> emptied = new TreeSet<>(whole.emptied());
+    independent.subList(0, done).forEach(emptied::remove);
+    if (advanced >= independent.size()) {
+      Step last = new Step(done == 0 ? Optional.of(schemaChange) : Optional.empty(), 0);
+      follow(schemaChange, commit, new SchemaChange.Outcome(whole.catalog(), emptied), last);
+      return true;
+    }
+    emptied.retainAll(Set.copyOf(independent.subList(done, advanced)));
+    Catalog between = steps.advancing(independent.subList(0, advanced));
+    follow(
+        schemaChange,
+        commit,
+        new SchemaChange.Outcome(between, emptied),
+        new Step(Optional.empty(), advanced));
+    return false;
+  }
+
+  private void follow(
+      SchemaChange schemaChange, Lsn commit, SchemaChange.Outcome outcome, Step step)
+      throws SQLException {
+    Set<Integer> released = released(schemaChange, outcome);
+    ReducedCatalog made =
+        make(
+            new Request(
+                commit,
+                outcome,
+                schemaChange.fills(),
+                released,
+                schemaChange instanceof SchemaChange.End,
+                step));
+    Set<Integer> failedAgain = made.reductions().keySet();
+    quarantine.end(released.stream().filter(id -> !failedAgain.contains(id)).toList(), commit);
+    quarantine.addReductions(made, commit);
+    discardDeferredChanges(outcome);
+  }
+
+  /** A table needs new rows. A parent has none, so any request for a new copy will do for it. */
+  private Set<Integer> released(SchemaChange schemaChange, SchemaChange.Outcome outcome) {
+    if (quarantined.isEmpty()) {
+      return Set.of();
+    }
+    Set<Integer> tables = outcome.catalog().tablesById().keySet();
+    Set<Integer> relations = Set.copyOf(ReducedCatalog.relations(outcome.catalog()));
+    return quarantined.stream()
+        .map(QuarantinedRelation::id)
+        .filter(
+            id ->
+                tables.contains(id)
+                    ? outcome.emptied().contains(id)
+                    : !relations.contains(id) || schemaChange instanceof SchemaChange.Close)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * This goes by the source's catalog: a quarantined table keeps its deferred changes, since other
+   * shards may wait for the rows that they hand over.
+   */
+  private void discardDeferredChanges(SchemaChange.Outcome outcome) throws SQLException {
+    long[] streams =
+        before.source().closed().keySet().stream()
+            .filter(id -> outcome.emptied().contains(id) || outcome.catalog().table(id).isEmpty())
+            .mapToLong(StagedChanges::deferredStream)
+            .toArray();
+    if (streams.length > 0) {
+      session.call("DELETE FROM tidemark_data.stage WHERE stream = ANY (?)", streams);
+    }
+  }
+
+  private ReducedCatalog make(Request request) throws SQLException {
+    ReducedCatalog wanted =
+        present.restoring(request.released()).following(request.outcome().catalog());
+    Optional<CatalogDiff> unshown = request.show() ? catalogVersions.unshown() : Optional.empty();
+    return new ContainedChange(session, target -> migrate(request, target))
+        .make(wanted, before.catalog(), () -> suspects(request, wanted, unshown));
+  }
+
+  private Set<Integer> suspects(
+      Request request, ReducedCatalog wanted, Optional<CatalogDiff> unshown) {
+    Set<Integer> suspects = new HashSet<>(request.released());
+    suspects.addAll(
+        new CatalogDiff(before.catalog(), wanted.held(), request.outcome().emptied()).views());
+    unshown.ifPresent(diff -> suspects.addAll(diff.views()));
+    return suspects;
+  }
+
+  private void migrate(Request request, ReducedCatalog target) throws SQLException {
+    Lsn commit = request.commit();
+    long number = before.number() + 1;
+    Catalog held = target.held();
+    StorageMigration migration =
+        new StorageMigration(session, behindHead, new RetiredObjects(commit, number));
+    // As closed, so that a released table gets new storage, which refuses older snapshots.
+    CatalogDiff diff =
+        migration.plan(
+            ReducedCatalog.close(before.catalog(), request.released()),
+            new SchemaChange.Outcome(held, emptied(request, target, held)));
+    boolean freesName = !behindHead && ReaderViews.holdsNameOfNewType(session, diff);
+    boolean defers = !freesName && request.step().advanced() == 0 && deferral.isPossible();
+    if (defers) {
+      deferral.beginOrContinue(diff, commit);
+    } else {
+      deferral.end(present, commit);
+    }
+    if (freesName) {
+      show(commit);
+    }
+    attempted = diff;
+    if (behindHead) {
+      session.execute(ShardView.retireStandIns(present, target, commit));
+    }
+    String revert =
+        defers
+            ? migration.runUnderViews(diff, request.fills())
+            : migration.run(diff, catalogVersions.shown().catalog(), request.fills());
+    if (behindHead) {
+      session.execute(ShardView.createStandIns(present, target));
+    }
+    Step step = request.step();
+    if (step.whole().isEmpty()
+        || !revert.isEmpty()
+        || !held.equals(before.catalog())
+        || !target.source().equals(before.source())) {
+      CatalogVersions.Entry entry =
+          new CatalogVersions.Entry(number, commit, held, target.source());
+      catalogVersions.add(
+          List.of(
+              new CatalogVersions.Addition(entry, step.whole(), step.advanced(), revert, diff)));
+    }
+    if (request.show() && (!defers || target.source().closed().isEmpty())) {
+      if (defers) {
+        deferral.end(target, commit);
+      }
+      show(commit);
+    }
+  }
+
+  /** A stand-in is never altered, but made anew. */
+  private Set<Integer> emptied(Request request, ReducedCatalog target, Catalog held) {
+    Map<Integer, Table> old = before.catalog().tablesById();
+    Map<Integer, Table> tables = held.tablesById();
+    Set<Integer> wereReduced = present.reductions().keySet();
+    Set<Integer> emptied = new HashSet<>(request.outcome().emptied());
+    emptied.addAll(request.released());
+    for (int id : target.reductions().keySet()) {
+      if (tables.containsKey(id)
+          && !(wereReduced.contains(id) && tables.get(id).equals(old.get(id)))) {
+        emptied.add(id);
+      }
+    }
+    emptied.retainAll(tables.keySet());
+    return emptied;
+  }
+
+  private void show(Lsn commit) throws SQLException {
+    Optional<CatalogDiff> unshown = catalogVersions.unshown();
+    if (unshown.isPresent()) {
+      attempted = unshown.get();
+      new StorageMigration(session, behindHead, new RetiredObjects(commit, 0)).show(unshown.get());
+      catalogVersions.markShown();
+    }
+  }
+}

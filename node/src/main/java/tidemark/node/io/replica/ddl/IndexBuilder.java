@@ -1,0 +1,91 @@
+package tidemark.node.io.replica.ddl;
+
+import com.google.common.collect.Maps;
+import java.sql.SQLException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.CopyNotBuiltException;
+import tidemark.node.io.replica.Replica;
+import tidemark.node.io.replica.layout.SecondaryIndexes;
+
+/**
+ * Builds the indexes of large tables, and drops all that the source has dropped, in the background.
+ */
+public final class IndexBuilder {
+  private static final long PAUSE_MILLIS = 500;
+  private static final long RETRY_MILLIS = 2000;
+
+  private final Session session;
+  private final CatalogVersions catalogVersions;
+
+  /** The ids of the tables whose indexes may differ from their definitions. */
+  private final Set<Integer> due = new LinkedHashSet<>();
+
+  private long seenRevision = -1;
+  private Map<Integer, Table> tables = Map.of();
+  private Set<String> seenIndexes = Set.of();
+
+  public IndexBuilder(Scope scope, Replica replica) throws SQLException, CopyNotBuiltException {
+    session = replica.open(scope, "index");
+    session.execute("SET maintenance_work_mem = '256MB'; SET client_min_messages = error");
+    catalogVersions = new CatalogVersions(session);
+  }
+
+  public void run() throws SQLException, InterruptedException {
+    while (true) {
+      followCatalog();
+      boolean settled = true;
+      for (int id : List.copyOf(due)) {
+        due.remove(id);
+        if (tables.containsKey(id) && !reconcile(tables.get(id))) {
+          due.add(id);
+          settled = false;
+        }
+      }
+      Thread.sleep(settled ? PAUSE_MILLIS : RETRY_MILLIS);
+    }
+  }
+
+  /** It holds no lock, so a barrier may change or drop the table at any point. */
+  private boolean reconcile(Table table) throws SQLException {
+    try {
+      return new SecondaryIndexes(session, table).reconcile(() -> isCurrent(table));
+    } catch (SQLException e) {
+      if (Database.isAway(e) || isCurrent(table)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private boolean isCurrent(Table table) throws SQLException {
+    followCatalog();
+    return table.equals(tables.get(table.id()));
+  }
+
+  private void followCatalog() throws SQLException {
+    Optional<CatalogVersions.Entry> latest = catalogVersions.latestAfter(seenRevision);
+    if (latest.isEmpty()) {
+      return;
+    }
+    for (Table table : latest.get().catalog().tables()) {
+      if (!table.equals(tables.get(table.id()))) {
+        due.add(table.id());
+      }
+    }
+    // An index that was created and dropped between two looks leaves its table as it was.
+    // It has to go all the same: its expression may fail on the rows that follow.
+    Map<String, Integer> indexes = SecondaryIndexes.tablesByIndexName(session);
+    due.addAll(Maps.filterKeys(indexes, name -> !seenIndexes.contains(name)).values());
+    seenIndexes = indexes.keySet();
+    tables = latest.get().catalog().tablesById();
+    seenRevision = latest.get().number();
+  }
+}

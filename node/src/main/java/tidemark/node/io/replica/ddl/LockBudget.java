@@ -1,0 +1,35 @@
+package tidemark.node.io.replica.ddl;
+
+import java.sql.SQLException;
+import tidemark.node.base.postgres.Session;
+
+/** How many tables one transaction may change, and still fit into the server's lock table. */
+public final class LockBudget {
+  /**
+   * Adding a first long column locks three tables, their new TOAST, a view, types and functions.
+   */
+  private static final int PER_TABLE_ON_A_COPY = 30;
+
+  /** A head drops and creates a foreign table and a view for each shard. */
+  private static final int PER_TABLE_AND_SHARD_ON_A_HEAD = 15;
+
+  /** The rest is for readers, and for other databases of the server that make the same change. */
+  private static final int SHARE_OF_LOCK_TABLE = 3;
+
+  private LockBudget() {}
+
+  static int tablesOnCopy(Session session) throws SQLException {
+    return tables(session, PER_TABLE_ON_A_COPY);
+  }
+
+  public static int tablesOnHead(Session session, int shards) throws SQLException {
+    return tables(session, PER_TABLE_AND_SHARD_ON_A_HEAD * (shards + 1));
+  }
+
+  private static int tables(Session session, int locksPerTable) throws SQLException {
+    long locks =
+        session.number(
+            "SELECT current_setting('max_locks_per_transaction')::int8 * current_setting('max_connections')::int8");
+    return (int) Math.max(1, locks / SHARE_OF_LOCK_TABLE / locksPerTable);
+  }
+}

@@ -1,0 +1,92 @@
+package tidemark.node.io.replica.ddl;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.layout.CatalogDiff;
+
+/**
+ * Gets DDL past the readers of a table. It waits for its locks in short spells, so that new readers
+ * do not queue behind it for long, and so that it always gives way before a deadlock is noticed.
+ *
+ * <p>After the limit, a second connection ends whoever the DDL is waiting for, as on a hot standby.
+ * That happens <em>while</em> the DDL waits, so new readers queue behind it and cannot take the
+ * place of those that were ended. The server names them, so it does not matter what they lock.
+ */
+public final class ReaderEviction {
+  private static final Logger LOG = LoggerFactory.getLogger(ReaderEviction.class);
+
+  public static final String SHORT_SPELL = "SET LOCAL lock_timeout = '400ms'";
+
+  private static final long POLL_MILLIS = 20;
+
+  private final Database database;
+  private final Duration limit;
+  private OptionalLong blockedNanos = OptionalLong.empty();
+
+  public ReaderEviction(Database database, Duration limit) {
+    this.database = database;
+    this.limit = limit;
+  }
+
+  /** The source's whole transaction has been followed, so the next one's readers get new time. */
+  public synchronized void succeeded() {
+    blockedNanos = OptionalLong.empty();
+  }
+
+  /** To be held open around one try. If the limit has passed, it ends that session's blockers. */
+  public synchronized Scope clearWayFor(Session session) throws SQLException {
+    int pid = session.backendPid();
+    Scope scope = new Scope();
+    if (blockedNanos.isPresent()
+        && System.nanoTime() - blockedNanos.getAsLong() >= limit.toNanos()) {
+      scope.spawn("eviction", () -> endBlockers(scope, pid));
+    }
+    return scope;
+  }
+
+  private void endBlockers(Scope scope, int pid) throws InterruptedException {
+    try {
+      Session session = database.open(scope, "evict");
+      for (; ; Thread.sleep(POLL_MILLIS)) {
+        List<String> ended = session.texts(Sql.load(ReaderEviction.class, "evict.sql"), pid);
+        if (!ended.isEmpty()) {
+          LOG.warn(
+              "ended the readers with pid {}, which held up a schema change",
+              String.join(", ", ended));
+        }
+      }
+    } catch (SQLException e) {
+      if (!scope.hasEnded()) {
+        LOG.warn("cannot end the readers that hold up a schema change: {}", Database.firstLine(e));
+      }
+    }
+  }
+
+  /** A try has given up on a lock, and has been rolled back. An autovacuum is made to give way. */
+  public synchronized void blocked(Session session, CatalogDiff diff) throws SQLException {
+    blockedNanos = OptionalLong.of(blockedNanos.orElse(System.nanoTime()));
+    Set<Integer> tables = new HashSet<>(diff.tables());
+    Map<Integer, Table> before = diff.before().tablesById();
+    diff.after().tables().stream()
+        .filter(table -> !table.equals(before.get(table.id())))
+        .forEach(table -> tables.add(table.id()));
+    String ids =
+        tables.stream().map(Integer::toUnsignedString).collect(Collectors.joining(",", "{", "}"));
+    String dislodge =
+        Sql.template(ReaderEviction.class, "dislodge.sql", Map.of("ids", Sql.literal(ids)));
+    session.execute("DO " + Sql.literal(dislodge));
+  }
+}

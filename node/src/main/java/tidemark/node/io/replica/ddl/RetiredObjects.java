@@ -1,0 +1,165 @@
+package tidemark.node.io.replica.ddl;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tidemark.core.Invariant;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.core.schema.UserType;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.layout.TableLayout;
+
+/**
+ * Sets aside what a revision has no more use for, under names that say from which LSN on. Nothing
+ * is destroyed before that LSN is published: until then, a promotion may have to go back.
+ *
+ * @param number tells the revisions of one transaction apart
+ */
+public record RetiredObjects(Lsn since, long number) {
+  private static final String IS_IN_USE =
+      "SELECT prosrc ~ (? || '\\M') FROM pg_proc WHERE oid = ?::regproc";
+
+  private static final Pattern QUALIFIED =
+      Pattern.compile("(\"(?:[^\"]|\"\")+\"|[^.\"]+)\\.(.+)", Pattern.DOTALL);
+
+  /**
+   * Moves the tables, types or collations, which must share a schema, to a new one of their own.
+   */
+  public void retire(String kind, int id, List<String> names, ReversibleScript steps) {
+    String schema = schemaFor(id);
+    steps.add("CREATE SCHEMA IF NOT EXISTS " + schema, "DROP SCHEMA IF EXISTS " + schema);
+    for (String name : names) {
+      Matcher parts = QUALIFIED.matcher(name);
+      Invariant.check(parts.matches(), "a name has a schema");
+      steps.add(
+          move(kind, name, schema), move(kind, schema + "." + parts.group(2), parts.group(1)));
+    }
+  }
+
+  private String schemaFor(int id) {
+    return "tidemark_retired_%d_%d_%s"
+        .formatted(since.bits(), number, Integer.toUnsignedString(id));
+  }
+
+  /** A new type is not dropped when its commit is taken back: a user's table may use it by then. */
+  private String takeBack(UserType type) {
+    String schema = schemaFor(type.id()) + "_undone";
+    return "CREATE SCHEMA IF NOT EXISTS %s; %s"
+        .formatted(schema, move(type.keyword(), type.name(), schema));
+  }
+
+  private static String move(String kind, String name, String schema) {
+    if (!kind.equals("TYPE")) {
+      return "ALTER %s %s SET SCHEMA %s"
+          .formatted(kind.equals("TABLE") ? "TABLE IF EXISTS" : kind, name, schema);
+    }
+    Map<String, String> values = Map.of("type", Sql.literal(name), "schema", Sql.literal(schema));
+    return "DO " + Sql.literal(Sql.template(RetiredObjects.class, "move-type.sql", values));
+  }
+
+  /** What a sweep has left undone. */
+  public enum Left {
+    NOTHING,
+    MORE,
+    /**
+     * They have only now been taken out of their tables' functions. A worker that is already in one
+     * would fail if they went at once, so they have to wait for a later sweep.
+     */
+    COLUMNS_IN_USE
+  }
+
+  /** Moves the broken types out of the way, and creates or extends the others. */
+  public void changeTypes(CatalogDiff diff, ReversibleScript steps) {
+    Set<Integer> broken = diff.brokenTypes();
+    Map<Integer, UserType> kept = new HashMap<>();
+    for (UserType type : diff.before().types()) {
+      if (!broken.contains(type.id())) {
+        kept.put(type.id(), type);
+      } else if (type.own()) {
+        retire(type.keyword(), type.id(), List.of(type.name()), steps);
+      }
+    }
+    for (UserType type : diff.after().types()) {
+      if (kept.containsKey(type.id())) {
+        addLabels(kept.get(type.id()).labels(), type, steps);
+      } else if (!type.statement().isEmpty()) {
+        steps.add(type.statement(), type.own() ? takeBack(type) : "");
+      }
+    }
+  }
+
+  /** Gives an enum the labels that it has gained. */
+  public static void addLabels(List<String> known, UserType type, ReversibleScript steps) {
+    for (int i = 0; i < type.labels().size(); i++) {
+      if (!known.contains(type.labels().get(i))) {
+        String place =
+            i > 0
+                ? " AFTER " + Sql.literal(type.labels().get(i - 1))
+                : known.isEmpty() ? "" : " BEFORE " + Sql.literal(known.get(0));
+        steps.add(
+            "ALTER TYPE %s ADD VALUE IF NOT EXISTS %s%s"
+                .formatted(type.name(), Sql.literal(type.labels().get(i)), place),
+            "");
+      }
+    }
+  }
+
+  /** The name under which a dropped column is <em>parked</em>. Its values still go to undo. */
+  String parked(Table.Column column) {
+    return "_tm_dropped_%d_%d".formatted(since.bits(), column.number());
+  }
+
+  static List<String> parkedIn(Session session, TableLayout layout) throws SQLException {
+    return session.texts(
+        "SELECT attname FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname ~ '^_tm_dropped_'",
+        layout.versions());
+  }
+
+  /**
+   * Destroys all that was retired at or below the bound, except what users' own objects still need.
+   * The caller holds off barriers.
+   *
+   * @param most how many objects to drop at most; each takes a dozen locks or more
+   */
+  public static Left sweep(Session session, Catalog catalog, Lsn bound, int most)
+      throws SQLException {
+    record Drop(int table, String column, String statement) {}
+    List<Drop> drops =
+        session.list(
+            Sql.load(RetiredObjects.class, "retired.sql"),
+            row -> new Drop((int) row.getLong(1), row.getString(2), row.getString(3)),
+            bound.bits(),
+            most);
+    Set<Integer> inUse = new HashSet<>();
+    for (Drop drop : drops) {
+      Optional<TableLayout> layout = catalog.table(drop.table()).map(TableLayout::new);
+      if (layout.isPresent()
+          && session.holds(IS_IN_USE, drop.column(), layout.get().routines().apply())) {
+        List<String> parked = new ArrayList<>(parkedIn(session, layout.get()));
+        drops.stream()
+            .filter(each -> each.table() == drop.table())
+            .map(Drop::column)
+            .forEach(parked::remove);
+        session.execute(layout.get().routines().functions(parked));
+        inUse.add(drop.table());
+      } else if (!inUse.contains(drop.table())) {
+        session.execute(drop.statement());
+      }
+    }
+    if (!inUse.isEmpty()) {
+      return Left.COLUMNS_IN_USE;
+    }
+    return drops.size() < most ? Left.NOTHING : Left.MORE;
+  }
+}

@@ -1,0 +1,309 @@
+package tidemark.node.io.replica.ddl;
+
+import java.sql.Array;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Problem;
+import tidemark.core.apply.StagedChanges;
+import tidemark.core.ddl.RevisionGroup;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.SourceMessageCodec;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.layout.FragmentTable;
+import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
+
+/**
+ * One node's dealings with a copy's barriers. All channels of the copy are between the same two
+ * barriers at any time, so its lanes share one catalog.
+ */
+public final class SchemaChangeBarriers {
+  private static final Logger LOG = LoggerFactory.getLogger(SchemaChangeBarriers.class);
+
+  private static final int TABLES_NAMED = 3;
+
+  private static final String MEETING = Sql.load(SchemaChangeBarriers.class, "meeting.sql");
+
+  public static final String ARRIVE =
+      "INSERT INTO tidemark_data.arrival SELECT * FROM unnest(?::int4[], ?::int8[], ?::int4[])"
+          + " ON CONFLICT (channel) DO UPDATE SET barrier = excluded.barrier, run_length = excluded.run_length";
+
+  private static final String END_MEETING =
+      "INSERT INTO tidemark_data.arrival (channel, made) VALUES (-1, ?) ON CONFLICT (channel) DO UPDATE SET made = excluded.made";
+
+  /** The row of {@code meeting.sql}. Until all channels have arrived, the run's length is 0. */
+  private record Attendance(Set<Long> over, int commonRunLength) {}
+
+  /**
+   * The source's catalog, in the forms that each batch needs.
+   *
+   * @param quarantined for some tables, the commit from which their changes are skipped
+   */
+  public record Current(
+      long number,
+      Catalog catalog,
+      Map<Integer, Table> tables,
+      Map<Integer, String> applyFunctions,
+      Map<Integer, Lsn> quarantined) {
+    /** Worked out when it is first needed: most tables are not written between two revisions. */
+    public String applyFunction(Table table) {
+      return applyFunctions.computeIfAbsent(
+          table.id(), id -> new TableLayout(tables.get(id)).routines().apply());
+    }
+  }
+
+  private final boolean behindHead;
+  private final ReaderEviction eviction;
+  private volatile Current current = new Current(-1, Catalog.EMPTY, Map.of(), Map.of(), Map.of());
+
+  /** The barriers that the last known meeting has ended. */
+  private volatile Set<Long> passed = Set.of();
+
+  /**
+   * How many revisions to try in one transaction. After a failure it starts again from one, and
+   * doubles with each success, so that little work is repeated on the way to the cause.
+   */
+  private final AtomicInteger groupLimit = new AtomicInteger(Integer.MAX_VALUE);
+
+  /** The barrier whose revision one of this node's lanes is making right now; 0 if none. */
+  private volatile long inProgress;
+
+  /**
+   * What the status calls the revision that is being made. The end of a transaction keeps the name
+   * of the one before it.
+   */
+  private volatile String named = "the end of its transaction";
+
+  private volatile Optional<String> making = Optional.empty();
+
+  public SchemaChangeBarriers(Config config, Copy copy) {
+    behindHead = copy.behindHead();
+    eviction = new ReaderEviction(Database.replica(copy.uri()), config.apply().evictAfter());
+  }
+
+  public Current current() {
+    return current;
+  }
+
+  /** The revision that this node has begun, and not yet got through. */
+  public Optional<String> making() {
+    return making;
+  }
+
+  /** Called whenever a channel may have come to stand beyond a barrier that we have not seen. */
+  public synchronized void refresh(Session session) throws SQLException {
+    Optional<CatalogVersions.Entry> newer =
+        new CatalogVersions(session).latestAfter(current.number());
+    Map<Integer, Lsn> quarantined = new HashMap<>();
+    for (QuarantinedRelation each : new QuarantineTable(session).inForce()) {
+      quarantined.put(each.id(), each.since().lsn());
+    }
+    if (newer.isPresent()) {
+      Catalog catalog = newer.get().source();
+      current =
+          new Current(
+              newer.get().number(),
+              catalog,
+              catalog.tablesById(),
+              new ConcurrentHashMap<>(),
+              quarantined);
+    } else {
+      Current old = current;
+      current =
+          new Current(old.number(), old.catalog(), old.tables(), old.applyFunctions(), quarantined);
+    }
+  }
+
+  public StagedChanges.Meeting meeting(Session session, long barrier) throws SQLException {
+    if (barrier == inProgress) {
+      return StagedChanges.Meeting
+          .GATHERING; // Nothing to do but wait, and no need to ask the server.
+    }
+    if (passed.contains(barrier)) {
+      return StagedChanges.Meeting.OVER;
+    }
+    Attendance attendance = lookUp(session, barrier);
+    if (attendance.over().isEmpty()) {
+      return attendance.commonRunLength() > 0
+          ? StagedChanges.Meeting.COMPLETE
+          : StagedChanges.Meeting.GATHERING;
+    }
+    refresh(session);
+    passed = attendance.over();
+    making = Optional.empty();
+    return StagedChanges.Meeting.OVER;
+  }
+
+  private static Attendance lookUp(Session session, long barrier) throws SQLException {
+    return session
+        .first(
+            MEETING,
+            row -> {
+              Array over = row.getArray(1);
+              return new Attendance(
+                  over == null ? Set.of() : Set.copyOf(List.of((Long[]) over.getArray())),
+                  row.getInt(2));
+            },
+            barrier,
+            barrier)
+        .orElseThrow();
+  }
+
+  /** Runs in the transaction of a worker that has proved that it is no zombie. */
+  public void revise(Session session, StagedChanges.Revise step) throws SQLException {
+    session.execute(
+        ReaderEviction.SHORT_SPELL
+            + "; SET LOCAL client_min_messages = error; "
+            + CatalogVersions.EXCLUSIVELY);
+    StagedChanges.Barrier first = step.run().get(0);
+    Attendance attendance = lookUp(session, first.name());
+    if (!attendance.over().isEmpty() || attendance.commonRunLength() == 0) {
+      return; // One server that holds several shards' channels gets the revision on each first one.
+    }
+    List<StagedChanges.Barrier> run =
+        step.run().stream()
+            .limit(Math.min(attendance.commonRunLength(), groupLimit.get()))
+            .toList();
+    rememberName(read(first));
+    making = Optional.of(named);
+    int silence = session.connection().getNetworkTimeout();
+    session.withNetworkTimeout(Duration.ZERO); // Rewriting a table takes as long as it takes.
+    Scope evicting = eviction.clearWayFor(session);
+    inProgress = first.name();
+    int made;
+    try (evicting) {
+      made = migrate(session, run);
+    } finally {
+      inProgress = 0;
+      if (!session.connection().isClosed()) {
+        session.withNetworkTimeout(Duration.ofMillis(silence));
+      }
+    }
+    // If none is finished the meeting goes on, and the worker asks for the revision again.
+    if (made > 0) {
+      session.call(
+          END_MEETING,
+          (Object) run.stream().limit(made).mapToLong(StagedChanges.Barrier::name).toArray());
+      groupLimit.updateAndGet(limit -> (int) Math.min(Integer.MAX_VALUE, 2L * limit));
+    }
+  }
+
+  private static SchemaChange read(StagedChanges.Barrier barrier) {
+    return (SchemaChange) SourceMessageCodec.CODEC.read(barrier.revision());
+  }
+
+  private void rememberName(SchemaChange schemaChange) {
+    if (!(schemaChange instanceof SchemaChange.End)) {
+      named = name(schemaChange);
+    }
+  }
+
+  private String name(SchemaChange schemaChange) {
+    List<Integer> ids =
+        schemaChange instanceof SchemaChange.Ddl ddl
+            ? ddl.examined()
+            : schemaChange instanceof SchemaChange.Truncate truncate
+                ? truncate.tables()
+                : List.of();
+    List<String> tables =
+        ids.stream()
+            .map(current.tables()::get)
+            .filter(Objects::nonNull)
+            .map(Table::qualifiedName)
+            .limit(TABLES_NAMED)
+            .toList();
+    return (schemaChange.command() + " " + String.join(", ", tables)).strip();
+  }
+
+  /** Returns how many of the revisions it has finished. */
+  private int migrate(Session session, List<StagedChanges.Barrier> run) throws SQLException {
+    int made = run.size() > 1 ? migrateTogether(session, run) : 0;
+    if (made > 0) {
+      return made;
+    }
+    return migrateAlone(session, read(run.get(0)), run.get(0).commit()) ? 1 : 0;
+  }
+
+  /** What fails here is taken back. Making it alone then finds the cause, and deals with it. */
+  private int migrateTogether(Session session, List<StagedChanges.Barrier> run)
+      throws SQLException {
+    GroupMigrator migrator = new GroupMigrator(session, behindHead);
+    List<RevisionGroup.Member> group = migrator.groupFrom(run);
+    if (!group.isEmpty() && !migrator.tryToMake(group)) {
+      groupLimit.set(1);
+      return 0;
+    }
+    group.forEach(member -> finished(member.revision(), member.commit()));
+    return group.size();
+  }
+
+  private boolean migrateAlone(Session session, SchemaChange schemaChange, Lsn commit)
+      throws SQLException {
+    CopyMigrator migrator = new CopyMigrator(session, behindHead);
+    try {
+      if (!migrator.follow(schemaChange, commit)) {
+        return false;
+      }
+    } catch (SQLException e) {
+      throw explain(session, e, migrator.attempted());
+    }
+    if (schemaChange instanceof SchemaChange.Open
+        && !new CatalogVersions(session).latest().source().isCopyingAny()) {
+      session.execute(FragmentTable.DELETE_UNSPENT);
+    }
+    finished(schemaChange, commit);
+    return true;
+  }
+
+  private void finished(SchemaChange schemaChange, Lsn commit) {
+    rememberName(schemaChange);
+    if (schemaChange instanceof SchemaChange.End) {
+      eviction.succeeded();
+    }
+    LOG.debug("followed {} at {}", schemaChange.command(), commit);
+  }
+
+  private SQLException explain(Session session, SQLException failure, CatalogDiff diff)
+      throws SQLException {
+    if (Database.isAway(failure)) {
+      return failure;
+    }
+    session.execute("ROLLBACK");
+    if (Database.isLockWait(failure)) {
+      eviction.blocked(session, diff);
+      return failure;
+    }
+    making = Optional.empty();
+    return cannotFollow(named, failure);
+  }
+
+  /** For a failure that closing tables does not get around, such as a full disk. */
+  public static SQLException cannotFollow(String command, SQLException failure) {
+    Problem problem =
+        new Problem(
+            "a schema change (" + command + ") fails on the replica",
+            Database.firstLine(failure),
+            "Fix this error on the replica. Tidemark then goes on by itself.");
+    return new SQLException(problem.toString(), failure.getSQLState(), failure);
+  }
+}

@@ -1,0 +1,245 @@
+package tidemark.node.io.replica.ddl;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.layout.GeneratedColumnCheck;
+import tidemark.node.io.replica.layout.SafeDrop;
+import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.view.ReaderViews;
+import tidemark.node.io.replica.view.ShardView;
+
+/** Takes a copy's storage and views from one catalog to the next, or back. */
+final class StorageMigration {
+  /**
+   * Up to this size, emptying a table or indexing it is done on the spot, while all channels wait.
+   */
+  private static final long SMALL_BYTES = 8 << 20;
+
+  private final Session session;
+  private final boolean behindHead;
+  private final RetiredObjects retired;
+  private final ReversibleScript steps = new ReversibleScript();
+  private boolean changesViews = true;
+
+  StorageMigration(Session session, boolean behindHead, RetiredObjects retired) {
+    this.session = session;
+    this.behindHead = behindHead;
+    this.retired = retired;
+  }
+
+  /**
+   * Works out which tables need new storage. A small one that is only emptied keeps its own, and
+   * its rows are deleted by {@link #run}.
+   */
+  CatalogDiff plan(Catalog before, SchemaChange.Outcome outcome) throws SQLException {
+    Catalog after = outcome.catalog();
+    Set<Integer> changed = new CatalogDiff(before, after, Set.of()).tables();
+    Set<Integer> renewed = new HashSet<>(outcome.emptied());
+    for (int id : outcome.emptied()) {
+      // Deleting is slower than new storage, but is in no reader's way.
+      TableLayout layout = new TableLayout(after.table(id).orElseThrow());
+      if (!changed.contains(id) && !after.closed().containsKey(id) && isSmall(session, layout)) {
+        steps.add(
+            layout.routines().deleteAll(retired.since(), RetiredObjects.parkedIn(session, layout)),
+            "");
+        renewed.remove(id);
+      }
+    }
+    return new CatalogDiff(before, after, renewed);
+  }
+
+  /** Returns the script that takes the storage back. */
+  String run(CatalogDiff diff, Catalog shown, Map<Integer, Map<Integer, String>> fills)
+      throws SQLException {
+    suspendViews(shown, diff.views());
+    String revert = changeStorage(diff, fills);
+    DerivedObjects derived = new DerivedObjects();
+    derived.add(diff);
+    derived.create(session, diff.after());
+    return revert;
+  }
+
+  /** The same, but it leaves all views as they are. See {@link ViewDeferral}. */
+  String runUnderViews(CatalogDiff diff, Map<Integer, Map<Integer, String>> fills)
+      throws SQLException {
+    changesViews = false;
+    return run(diff, Catalog.EMPTY, fills);
+  }
+
+  /** Runs the scripts that {@link #run} returned, the latest first. */
+  void revert(CatalogDiff diff, List<String> scripts) throws SQLException {
+    suspendViews(diff.before(), diff.views());
+    execute(diff, String.join(";\n", scripts));
+    DerivedObjects derived = new DerivedObjects();
+    derived.addRoutines(diff);
+    derived.create(session, diff.after());
+  }
+
+  /** On a lone server, the views that rest on storage that is to change refuse from now on. */
+  void suspendViews(Catalog shown, Set<Integer> relations) throws SQLException {
+    if (changesViews && !behindHead && !relations.isEmpty()) {
+      ReaderViews.suspend(session, shown, relations);
+    }
+  }
+
+  /** The middle of {@link #run}: the views are suspended, and the {@link DerivedObjects} follow. */
+  String changeStorage(CatalogDiff diff, Map<Integer, Map<Integer, String>> fills)
+      throws SQLException {
+    retired.changeTypes(diff, steps);
+    Map<Integer, Table> before = diff.before().tablesById();
+    Map<Integer, Table> after = diff.after().tablesById();
+    for (int id : diff.tables()) {
+      if (before.containsKey(id) && after.containsKey(id) && !diff.renewed().contains(id)) {
+        alter(before.get(id), after.get(id), fills.getOrDefault(id, Map.of()));
+        continue;
+      }
+      if (before.containsKey(id)) {
+        retire(new TableLayout(before.get(id)));
+      }
+      if (after.containsKey(id)) {
+        TableLayout layout = new TableLayout(after.get(id));
+        steps.add(layout.createStorage() + layout.indexes().key(), layout.drop());
+      }
+    }
+    execute(diff, steps.forward());
+    return steps.backward();
+  }
+
+  /** Gives a lone server's readers the new names and columns. On shards, the head does that. */
+  void show(CatalogDiff diff) throws SQLException {
+    show(diff, Map.of());
+  }
+
+  /** The same after several transactions: some relations are readable from an earlier commit. */
+  void show(CatalogDiff diff, Map<Integer, Lsn> lastChanges) throws SQLException {
+    if (!behindHead) {
+      ReaderViews views = new ReaderViews(diff);
+      views.vacate(session);
+      session.execute(
+          String.join(
+              ";\n", views.create(id -> lastChanges.getOrDefault(id, retired.since()), "")));
+      views.reattachDependents(session);
+    }
+  }
+
+  /** Runs a script that changes the storage. The changed tables lose their routines. */
+  private void execute(CatalogDiff diff, String script) throws SQLException {
+    Set<Integer> changed = diff.tables();
+    if (changed.isEmpty() && script.isEmpty()) {
+      return;
+    }
+    Lsn since = retired.since();
+    List<String> all = new ArrayList<>();
+    for (Table table : diff.before().tables()) {
+      if (changed.contains(table.id())) {
+        if (changesViews && behindHead) {
+          all.add(new ShardView(table).refusing(since));
+        }
+        all.add(new TableLayout(table).routines().drop());
+      }
+    }
+    all.add(script);
+    for (Table table : diff.after().tables()) {
+      if (changesViews && behindHead && changed.contains(table.id())) {
+        all.add(new ShardView(table).create(diff.after(), since));
+      }
+    }
+    session.execute(String.join(";\n", all));
+  }
+
+  private void retire(TableLayout layout) {
+    retired.retire(
+        "TABLE",
+        layout.table().id(),
+        List.of(layout.versions(), layout.current(), layout.undo()),
+        steps);
+  }
+
+  private void alter(Table before, Table after, Map<Integer, String> fills) {
+    TableLayout old = new TableLayout(before);
+    TableLayout layout = new TableLayout(after);
+    if (!after.computed().isEmpty()) {
+      steps.add(new GeneratedColumnCheck(after).ofAll(), "");
+    }
+    for (String kind : List.of("versions", "current", "undo", "digest")) {
+      if (!old.name(kind).equals(layout.name(kind))) {
+        String rename = "ALTER TABLE IF EXISTS %s RENAME TO %s";
+        steps.add(
+            rename.formatted(old.object(kind), layout.name(kind)),
+            rename.formatted(layout.object(kind), old.name(kind)));
+      }
+    }
+    boolean reindex = after.isKeyless() && !digestedTypes(old).equals(digestedTypes(layout));
+    String dropDigest = "DROP INDEX " + layout.object("digest");
+    if (reindex) {
+      Table renamed = after.with(before.columns(), List.of(), 0);
+      steps.add(dropDigest, new TableLayout(renamed).indexes().key());
+    }
+    for (Table.Column column : before.columns()) {
+      String name = after.column(column.number()).map(Table.Column::name).orElse("");
+      if (name.isEmpty()) {
+        name = retired.parked(column);
+      }
+      renameColumn(layout, column.name(), name);
+    }
+    addAndWiden(before, layout, fills);
+    if (reindex) {
+      steps.add(layout.indexes().key(), dropDigest);
+    }
+  }
+
+  private void renameColumn(TableLayout layout, String from, String to) {
+    if (!from.equals(to)) {
+      String rename = "ALTER TABLE " + layout.versions() + " RENAME %s TO %s";
+      steps.add(
+          rename.formatted(Sql.name(from), Sql.name(to)),
+          rename.formatted(Sql.name(to), Sql.name(from)));
+    }
+  }
+
+  /** A widening is not taken back: that would take a scan, and the wider column does no harm. */
+  private void addAndWiden(Table before, TableLayout layout, Map<Integer, String> fills) {
+    String alter = "ALTER TABLE " + layout.versions() + " ";
+    List<String> casts = new ArrayList<>();
+    for (Table.Column column : layout.table().columns()) {
+      String name = Sql.name(column.name());
+      Optional<Table.Column> earlier = before.column(column.number());
+      if (earlier.isEmpty()) {
+        String fill =
+            Optional.ofNullable(fills.get(column.number())).map(Sql::literal).orElse("NULL");
+        steps.add(
+            "%1$s ADD %2$s %3$s DEFAULT %4$s; %1$s ALTER %2$s DROP DEFAULT"
+                .formatted(alter, name, column.type(), fill),
+            SafeDrop.ofColumn(layout.versions(), column.name()));
+      } else if (!earlier.get().type().equals(column.type())) {
+        casts.add("ALTER %1$s TYPE %2$s USING %1$s::%2$s".formatted(name, column.type()));
+      }
+    }
+    if (!casts.isEmpty()) {
+      steps.add(alter + String.join(", ", casts), "");
+    }
+  }
+
+  private static List<String> digestedTypes(TableLayout layout) {
+    return layout.keyMatch().digestedColumns().stream()
+        .map(column -> column.number() + column.type())
+        .toList();
+  }
+
+  static boolean isSmall(Session session, TableLayout layout) throws SQLException {
+    return session.holds(
+        "SELECT pg_table_size(to_regclass(?)) <= ?", layout.current(), SMALL_BYTES);
+  }
+}

@@ -1,0 +1,142 @@
+package tidemark.node.io.replica.ddl;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.view.ReaderViews;
+import tidemark.node.io.replica.view.ShardView;
+
+/**
+ * Keeps a site that waits for closed tables readable, by leaving its views as they are.
+ *
+ * <p>Storage that a revision replaces is only set aside until that LSN is published, and a view
+ * follows its tables and columns through every move and rename. So the old views stay right for the
+ * last whole LSN while the copy applies far beyond it. They would be wrong for any later LSN. A
+ * waiting site publishes none until a transaction ends with every table open, which ends the
+ * deferral, and {@code publish.sql} refuses a gate that does not wait.
+ *
+ * <p>Whether a transaction closes a table is known only at its end, so every one begins deferred.
+ * All methods run in the caller's transaction, which holds {@link CatalogVersions#EXCLUSIVELY}.
+ */
+final class ViewDeferral {
+  /** Making a view again takes far fewer locks than changing a table. */
+  private static final int VIEWS_PER_TABLE_OF_BUDGET = 5;
+
+  private final Session session;
+  private final boolean behindHead;
+  private final CatalogVersions catalogVersions;
+
+  ViewDeferral(Session session, boolean behindHead) {
+    this.session = session;
+    this.behindHead = behindHead;
+    catalogVersions = new CatalogVersions(session);
+  }
+
+  boolean siteWaits() throws SQLException {
+    return session.holds("SELECT EXISTS (SELECT FROM tidemark.consistent WHERE waits)");
+  }
+
+  /** Whether some views are older than the storage, and still answer. */
+  boolean isPending() throws SQLException {
+    return session.holds("SELECT EXISTS (SELECT FROM tidemark_data.view_deferral)");
+  }
+
+  /**
+   * Whether the next revision may leave the views alone. Not if an earlier one of its transaction
+   * did not, or if {@link #end} would need too many locks.
+   */
+  boolean isPossible() throws SQLException {
+    if (!siteWaits()) {
+      return false;
+    } else if (!isPending()) {
+      return session.holds("SELECT NOT EXISTS (SELECT FROM tidemark_data.catalog WHERE NOT shown)");
+    }
+    return session.holds(
+        "SELECT count(DISTINCT id) <= ? FROM tidemark_data.catalog, unnest(touched) id WHERE NOT shown",
+        VIEWS_PER_TABLE_OF_BUDGET * LockBudget.tablesOnCopy(session));
+  }
+
+  /**
+   * Comes before a change of the storage that leaves the views alone. PostgreSQL changes no type of
+   * a column that a view uses, so the views of such a table have to refuse all the same.
+   */
+  void beginOrContinue(CatalogDiff diff, Lsn commit) throws SQLException {
+    session.execute("INSERT INTO tidemark_data.view_deferral VALUES (true) ON CONFLICT DO NOTHING");
+    Set<Integer> retyped = retypedInPlace(diff);
+    if (!retyped.isEmpty()) {
+      Catalog shown = catalogVersions.shown().catalog();
+      Set<Integer> views = new CatalogDiff(shown, shown, retyped).views();
+      refuseReaders(shown, behindHead ? retyped : views, commit);
+    }
+  }
+
+  private static Set<Integer> retypedInPlace(CatalogDiff diff) {
+    Set<Integer> retyped = new HashSet<>();
+    Map<Integer, Table> after = diff.after().tablesById();
+    for (Table before : diff.before().tables()) {
+      int id = before.id();
+      if (diff.tables().contains(id) && after.containsKey(id) && !diff.renewed().contains(id)) {
+        for (Table.Column column : before.columns()) {
+          if (after
+              .get(id)
+              .column(column.number())
+              .filter(now -> !now.type().equals(column.type()))
+              .isPresent()) {
+            retyped.add(id);
+          }
+        }
+      }
+    }
+    return retyped;
+  }
+
+  /**
+   * Brings the views to where they would be had nothing been deferred: a shard has new ones, and
+   * those of a lone server refuse readers until they are shown.
+   *
+   * @param latest what the storage holds now
+   */
+  void end(ReducedCatalog latest, Lsn commit) throws SQLException {
+    if (!session.holds("DELETE FROM tidemark_data.view_deferral RETURNING true")) {
+      return;
+    }
+    Optional<CatalogDiff> unshown = catalogVersions.unshown();
+    if (unshown.isEmpty()) {
+      return;
+    }
+    CatalogDiff diff = unshown.get();
+    Set<Integer> changed = behindHead ? diff.tables() : diff.views();
+    refuseReaders(diff.before(), changed, commit);
+    if (behindHead) {
+      List<String> script = new ArrayList<>();
+      diff.after().tables().stream()
+          .filter(table -> changed.contains(table.id()))
+          .forEach(table -> script.add(new ShardView(table).create(diff.after(), commit)));
+      script.add(ShardView.createStandIns(ReducedCatalog.of(Catalog.EMPTY), latest));
+      session.execute(String.join(";\n", script));
+    }
+  }
+
+  private void refuseReaders(Catalog shown, Set<Integer> relations, Lsn commit)
+      throws SQLException {
+    if (!behindHead) {
+      ReaderViews.suspend(session, shown, relations);
+      return;
+    }
+    for (Table table : shown.tables()) {
+      if (relations.contains(table.id())) {
+        session.execute(new ShardView(table).refusing(commit));
+      }
+    }
+  }
+}

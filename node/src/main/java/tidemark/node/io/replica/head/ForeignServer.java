@@ -1,0 +1,147 @@
+package tidemark.node.io.replica.head;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.Installation;
+
+/** One of a head's ways to a copy: a server of {@code postgres_fdw}, with its user mapping. */
+public record ForeignServer(Session session, String name) {
+  public static final List<String> SERVER_KEYWORDS =
+      List.of("host", "port", "dbname", "sslmode", "sslrootcert", "sslcert", "sslkey");
+
+  public static final List<String> LOGIN_KEYWORDS = List.of("user", "password");
+
+  /**
+   * Estimates are asked of the shards, since the guard keeps a foreign table from being analyzed.
+   */
+  private static final String SERVER_OPTIONS =
+      "use_remote_estimate 'true', async_capable 'true', fetch_size '5000', updatable 'false',"
+          + " parallel_commit 'true', connect_timeout '2',"
+          + " application_name 'tidemark reader'";
+
+  /** The first names an object without which the copy refuses the connection. */
+  private static final String REMOTE_SETTINGS =
+      "-c default_text_search_config=%s"
+          // The copy must notice a head that is gone: its snapshots would keep old rows for hours.
+          + " -c tcp_keepalives_idle=10 -c tcp_keepalives_interval=5 -c tcp_keepalives_count=3"
+          + " -c tcp_user_timeout=60000";
+
+  /**
+   * How long a copy may leave packets unacknowledged, which Linux counts from the second time that
+   * it repeats them, after 0.4 s. Nothing else frees a reader in the middle of a statement, so it
+   * is short where there is another copy to try.
+   */
+  private static final int UNACKNOWLEDGED_MILLIS = 3000;
+
+  private static final int UNACKNOWLEDGED_MILLIS_WITH_A_SPARE = 100;
+
+  /** The options of all of a head's servers, by name, in one round trip. */
+  static Map<String, Map<String, String>> allOptions(Session session) throws SQLException {
+    return optionsLike(session, "%");
+  }
+
+  /** Call it in a transaction: the address and the login must change together. */
+  void pointAt(Copy copy) throws SQLException {
+    Map<String, String> options = optionsLike(session, name).getOrDefault(name, Map.of());
+    // Any change, even to the same, makes every reader connect and plan again.
+    if (!pointsAt(copy, options)) {
+      Map<String, String> wanted = copy.uri().keywordsWithPassword();
+      // The mapping is changed in place: a reader that has just looked it up would miss a new one.
+      session.execute(
+          "ALTER SERVER %1$s OPTIONS (%2$s); ALTER USER MAPPING FOR CURRENT_USER SERVER %1$s OPTIONS (%3$s)"
+              .formatted(
+                  name,
+                  changes(SERVER_KEYWORDS, wanted, options.keySet()),
+                  changes(LOGIN_KEYWORDS, wanted, options.keySet())));
+    }
+  }
+
+  /** Has new connections refused by a copy that lacks the marker. Readers connect again. */
+  void require(SchemaMarker marker) throws SQLException {
+    String settings = REMOTE_SETTINGS.formatted(marker.name());
+    if (!settings.equals(optionsLike(session, name).getOrDefault(name, Map.of()).get("options"))) {
+      session.execute(
+          "ALTER SERVER %s OPTIONS (SET options %s)".formatted(name, Sql.literal(settings)));
+    }
+  }
+
+  /** The copies that this database reads, one of each shard; none unless it is a head. */
+  public static List<DatabaseUri> copiesRead(Session session) throws SQLException {
+    List<DatabaseUri> copies = new ArrayList<>();
+    allOptions(session)
+        .forEach(
+            (name, options) -> {
+              options
+                  .keySet()
+                  .removeIf(key -> !SERVER_KEYWORDS.contains(key) && !LOGIN_KEYWORDS.contains(key));
+              if (name.matches("tidemark_\\d+") && options.containsKey("host")) {
+                copies.add(new DatabaseUri(options));
+              }
+            });
+    return copies;
+  }
+
+  static String create(String name, boolean hasSpare) {
+    return ("CREATE SERVER IF NOT EXISTS %1$s FOREIGN DATA WRAPPER postgres_fdw OPTIONS (%2$s, tcp_user_timeout '%3$d', options '%4$s');"
+            + " CREATE USER MAPPING IF NOT EXISTS FOR CURRENT_USER SERVER %1$s;")
+        .formatted(
+            name,
+            SERVER_OPTIONS,
+            hasSpare ? UNACKNOWLEDGED_MILLIS_WITH_A_SPARE : UNACKNOWLEDGED_MILLIS,
+            REMOTE_SETTINGS.formatted(Installation.DOOR));
+  }
+
+  static boolean pointsAt(Copy copy, Map<String, String> options) {
+    Map<String, String> keywords = copy.uri().keywordsWithPassword();
+    return Stream.concat(SERVER_KEYWORDS.stream(), LOGIN_KEYWORDS.stream())
+        .allMatch(key -> Objects.equals(options.get(key), keywords.get(key)));
+  }
+
+  private static String changes(
+      List<String> names, Map<String, String> wanted, Collection<String> current) {
+    List<String> changes = new ArrayList<>();
+    for (String name : names) {
+      if (wanted.containsKey(name)) {
+        changes.add(
+            (current.contains(name) ? "SET " : "ADD ")
+                + name
+                + " "
+                + Sql.literal(wanted.get(name)));
+      } else if (current.contains(name)) {
+        changes.add("DROP " + name);
+      }
+    }
+    return String.join(", ", changes);
+  }
+
+  static String nameOf(int shard) {
+    return "tidemark_" + shard;
+  }
+
+  private static Map<String, Map<String, String>> optionsLike(Session session, String pattern)
+      throws SQLException {
+    Map<String, Map<String, String>> servers = new HashMap<>();
+    session
+        .list(
+            "SELECT srvname, option_name, option_value FROM pg_foreign_server JOIN pg_user_mappings USING (srvname),"
+                + " pg_options_to_table(srvoptions || umoptions) WHERE srvname LIKE ? AND usename = current_user",
+            row -> List.of(row.getString(1), row.getString(2), row.getString(3)),
+            pattern)
+        .forEach(
+            option ->
+                servers
+                    .computeIfAbsent(option.get(0), server -> new HashMap<>())
+                    .put(option.get(1), option.get(2)));
+    return servers;
+  }
+}

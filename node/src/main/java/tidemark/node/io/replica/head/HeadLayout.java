@@ -1,0 +1,179 @@
+package tidemark.node.io.replica.head;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.VersionedFormat;
+import tidemark.core.routing.PartitionHash;
+import tidemark.core.routing.RoutingPlan;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.Json;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.ddl.RetiredObjects;
+import tidemark.node.io.replica.ddl.ReversibleScript;
+import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.view.ReaderSchema;
+import tidemark.node.io.replica.view.ReaderViews;
+import tidemark.node.io.replica.view.ShardView;
+import tidemark.node.io.replica.view.TableView;
+
+/**
+ * The SQL that makes an empty database a head. It holds no rows, so it can be made again at will.
+ */
+public record HeadLayout(
+    Site site, RoutingPlan plan, String replicator, long queues, Duration evictAfter) {
+
+  public String install() {
+    String servers =
+        IntStream.range(0, site.shards())
+            .mapToObj(
+                shard ->
+                    ForeignServer.create(
+                        ForeignServer.nameOf(shard),
+                        site.copies().stream()
+                                .filter(copy -> copy.shard().number() == shard)
+                                .count()
+                            > 1))
+            .collect(Collectors.joining("\n"));
+    List<String> script = new ArrayList<>();
+    script.add(
+        Sql.template(
+            HeadLayout.class,
+            "head.sql",
+            Map.of(
+                "format",
+                Integer.toString(VersionedFormat.LAYOUT.written()),
+                "replicator",
+                Sql.literal(replicator),
+                "queues",
+                Long.toString(queues),
+                "servers",
+                servers,
+                "readable",
+                ReaderSchema.functions(true),
+                "status",
+                ReaderSchema.statusViews(true),
+                "catalog",
+                Sql.literal(Json.write(Catalog.EMPTY)))));
+    script.add(ReaderSchema.waiting());
+    return String.join(";\n", script);
+  }
+
+  /** For a promotion: the head may have got further than the LSN, or not yet as far. */
+  public void revertTo(Session session, Catalog catalog, Lsn lsn) throws SQLException {
+    new HeadMigrator(session, this).revertTo(catalog, lsn);
+  }
+
+  /**
+   * Takes the head's tables from one catalog to another. They hold no rows, so they are made anew.
+   */
+  void follow(Session session, CatalogDiff diff, Lsn since) throws SQLException {
+    ReaderViews views = new ReaderViews(diff);
+    views.vacate(session);
+    session.execute(steps(diff, views, since).forward());
+    views.reattachDependents(session);
+    RetiredObjects.sweep(session, Catalog.EMPTY, Lsn.MAX, Integer.MAX_VALUE);
+  }
+
+  public ReversibleScript steps(CatalogDiff diff, ReaderViews views, Lsn since) {
+    RetiredObjects retired = new RetiredObjects(since, 0);
+    ReversibleScript steps = new ReversibleScript();
+    Set<Integer> changed = diff.tables();
+    for (Table table : diff.before().tables()) {
+      if (changed.contains(table.id())) {
+        remotes(table).forEach(remote -> steps.add(new TableView(table).dropPortion(remote), ""));
+        // Views that are changed in place rest on them until then.
+        retired.retire("TABLE", table.id(), objects(new TableLayout(table)), steps);
+      }
+    }
+    retired.changeTypes(diff, steps);
+    for (Table table : diff.after().tables()) {
+      if (changed.contains(table.id())) {
+        TableLayout layout = new TableLayout(table);
+        steps.add(table(layout), "");
+        String guards = views.portionReadable(table.id(), since, guard()) + guard();
+        remotes(table)
+            .forEach(remote -> steps.add(new TableView(table).portion(remote, guards), ""));
+      }
+    }
+    views.create(since, guard()).forEach(view -> steps.add(view, ""));
+    return steps;
+  }
+
+  private List<String> objects(TableLayout layout) {
+    return Stream.concat(Stream.of("versions"), remotes(layout.table()).stream())
+        .distinct()
+        .map(layout::object)
+        .toList();
+  }
+
+  /** The kinds of the objects that are a table's foreign tables. */
+  private List<String> remotes(Table table) {
+    return isSliced(table)
+        ? IntStream.range(0, site.shards()).mapToObj(shard -> "on" + shard).toList()
+        : List.of("versions");
+  }
+
+  private boolean isSliced(Table table) {
+    return plan.slicesOf(table).size() > 1 && site.shards() > 1;
+  }
+
+  /**
+   * A sliced table is partitioned by the hash that routed its rows, so a key leads to one shard.
+   */
+  private String table(TableLayout layout) {
+    Table table = layout.table();
+    List<Integer> slices = plan.slicesOf(table);
+    String columns = "(" + new ShardView(table).columnDefinitions() + ")";
+    List<String> script = new ArrayList<>();
+    if (!isSliced(table)) {
+      script.add(
+          "CREATE FOREIGN TABLE "
+              + layout.versions()
+              + " "
+              + columns
+              + remote(layout, slices.get(0)));
+    } else {
+      String key =
+          Arrays.stream(PartitionHash.hashedColumns(table))
+              .mapToObj(position -> Sql.name(table.columns().get(position).name()))
+              .collect(Collectors.joining(", "));
+      script.add(
+          "CREATE TABLE %s %s PARTITION BY HASH (%s)".formatted(layout.versions(), columns, key));
+      for (int shard = 0; shard < site.shards(); shard++) {
+        script.add(
+            "CREATE FOREIGN TABLE %s PARTITION OF %s FOR VALUES WITH (MODULUS %d, REMAINDER %d)%s"
+                .formatted(
+                    layout.object("on" + shard),
+                    layout.versions(),
+                    site.shards(),
+                    shard,
+                    remote(layout, shard)));
+      }
+    }
+
+    return String.join(";\n", script);
+  }
+
+  private static String guard() {
+    return Sql.load(HeadLayout.class, "shard-guard.sql");
+  }
+
+  private String remote(TableLayout layout, int channel) {
+    return " SERVER %s OPTIONS (schema_name 'tidemark_data', table_name '%s')"
+        .formatted(
+            ForeignServer.nameOf(channel % site.shards()), new ShardView(layout.table()).name());
+  }
+}

@@ -1,0 +1,141 @@
+package tidemark.node.io.replica.head;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.ProblemException;
+import tidemark.core.ddl.CatalogSteps;
+import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.schema.Catalog;
+import tidemark.node.Json;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.ddl.LockBudget;
+import tidemark.node.io.replica.layout.CatalogDiff;
+import tidemark.node.io.replica.quarantine.ContainedChange;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
+
+/**
+ * Takes a head to a catalog, in the caller's transaction, and quarantines the relations that the
+ * head cannot create.
+ */
+final class HeadMigrator {
+  /** How far a head has got with a catalog, in ascending order. */
+  enum Reached {
+    /** The change is too large for one transaction, and goes on in the next. */
+    SOME_TABLES,
+    /** What is left fits into one transaction, unless it drops very many tables. */
+    ALL_BUT_LAST_STEP,
+    ALL_BUT_DROPS,
+    ALL
+  }
+
+  private record Stored(Catalog held, Catalog source, Lsn since) {}
+
+  private final Session session;
+  private final HeadLayout layout;
+  private final QuarantineTable quarantine;
+  private CatalogDiff attempted = new CatalogDiff(Catalog.EMPTY, Catalog.EMPTY, Set.of());
+
+  HeadMigrator(Session session, HeadLayout layout) {
+    this.session = session;
+    this.layout = layout;
+    quarantine = new QuarantineTable(session);
+  }
+
+  /** What the latest statements were about, and so whose readers may have been in their way. */
+  CatalogDiff attempted() {
+    return attempted;
+  }
+
+  /**
+   * A head that has a later catalog keeps that.
+   *
+   * @param goal at least {@link Reached#ALL_BUT_LAST_STEP}
+   * @param retry whether to try the quarantined relations again
+   */
+  Reached follow(CatalogVersions.Entry revision, Reached goal, boolean retry) throws SQLException {
+    Optional<Stored> older = storedUpTo(revision.since());
+    if (older.isEmpty()) {
+      if (retry) {
+        // A site that waits for the quarantined relations stays below the catalog that has them.
+        Stored later = storedUpTo(Lsn.MAX).orElseThrow();
+        follow(new CatalogVersions.Entry(0, later.since(), later.source()), Reached.ALL, true);
+      }
+      return Reached.ALL;
+    }
+    Stored stored = older.get();
+    if (!retry
+        && stored.since().equals(revision.since())
+        && stored.source().equals(revision.source())) {
+      return Reached.ALL;
+    }
+    Catalog target =
+        goal == Reached.ALL
+            ? revision.source()
+            : new CatalogSteps(stored.source(), revision.source()).keepingDropped();
+    CatalogSteps steps = new CatalogSteps(stored.source(), target);
+    List<Integer> independent = steps.independentTables(Set.of());
+    int most = LockBudget.tablesOnHead(session, layout.site().shards());
+    boolean last = independent.size() <= most;
+    if (last && goal == Reached.ALL_BUT_LAST_STEP && !retry) {
+      return goal;
+    }
+    Catalog next = last ? target : steps.advancing(independent.subList(0, most));
+    ReducedCatalog present =
+        ReducedCatalog.of(stored.source(), stored.held(), quarantine.inForce());
+    ReducedCatalog wanted = retry ? ReducedCatalog.of(next) : present.following(next);
+    ReducedCatalog made = make(stored.held(), wanted, revision.since());
+    quarantine.removeAllBut(made.reductions().keySet());
+    quarantine.addReductions(made, revision.since());
+    session.call(
+        "UPDATE tidemark_data.head SET since = ?, catalog = ?, source = ?",
+        (last ? revision.since() : stored.since()).bits(),
+        Json.write(made.held()),
+        made.source().equals(made.held()) ? "" : Json.write(made.source()));
+    if (!last) {
+      return Reached.SOME_TABLES;
+    }
+    return target.equals(revision.source()) ? Reached.ALL : Reached.ALL_BUT_DROPS;
+  }
+
+  /** For a promotion, which goes ahead only if the head can have every table that is open. */
+  void revertTo(Catalog catalog, Lsn lsn) throws SQLException {
+    Catalog held = storedUpTo(Lsn.MAX).orElseThrow().held();
+    ReducedCatalog made = make(held, ReducedCatalog.of(catalog), lsn);
+    for (var each : made.reductions().entrySet()) {
+      if (!catalog.isClosed(each.getKey())) {
+        throw new ProblemException(
+            "the head cannot create " + catalog.nameOf(each.getKey()),
+            each.getValue().error(),
+            "Fix this error on the head, and run \"tidemark promote\" again.");
+      }
+    }
+  }
+
+  private ReducedCatalog make(Catalog held, ReducedCatalog wanted, Lsn since) throws SQLException {
+    ContainedChange.Ddl ddl =
+        target -> {
+          attempted = new CatalogDiff(held, target.held(), Set.of());
+          layout.follow(session, attempted, since);
+        };
+    return new ContainedChange(session, ddl)
+        .make(wanted, held, () -> new CatalogDiff(held, wanted.held(), Set.of()).views());
+  }
+
+  private Optional<Stored> storedUpTo(Lsn lsn) throws SQLException {
+    return session.first(
+        "SELECT catalog, source, since FROM tidemark_data.head WHERE since <= ? FOR UPDATE",
+        row -> {
+          Catalog held = Json.read(row.getString(1), Catalog.class);
+          String source = row.getString(2);
+          return new Stored(
+              held,
+              source.isEmpty() ? held : Json.read(source, Catalog.class),
+              new Lsn(row.getLong(3)));
+        },
+        lsn.bits());
+  }
+}

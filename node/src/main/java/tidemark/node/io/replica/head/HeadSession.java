@@ -1,0 +1,308 @@
+package tidemark.node.io.replica.head;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.quarantine.ExponentialBackoff;
+import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.ReplicaSuitability;
+import tidemark.node.io.replica.SiteLocaleCheck;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.ddl.ReaderEviction;
+import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
+import tidemark.node.io.replica.head.HeadMigrator.Reached;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
+
+/** The gate's connection to one head. */
+public final class HeadSession {
+  private static final Duration SILENCE_WITH_A_SPARE = Duration.ofMillis(1500);
+  private static final Duration SILENCE = Duration.ofMinutes(1);
+
+  private final Session session;
+  private final HeadLayout layout;
+  private final Duration silence;
+  private final ReaderEviction eviction;
+
+  /** For each extent, the latest catalog that the head is known to have got that far with. */
+  private final Map<Reached, Lsn> reached = new EnumMap<>(Reached.class);
+
+  private List<QuarantinedRelation> quarantined = List.of();
+
+  /** A head holds no rows, so it opens a quarantined table as soon as it can create it. */
+  private ExponentialBackoff retries = newRetries();
+
+  /** What the head knows this session's gate by, once it has begun or resumed a turn. */
+  private long keeper;
+
+  /** Connects, and installs the head if its database is empty. */
+  public HeadSession(Scope scope, DatabaseUri uri, HeadLayout layout) throws SQLException {
+    this.layout = layout;
+    eviction = new ReaderEviction(new Database("head", uri), layout.evictAfter());
+    silence = layout.site().heads().size() > 1 ? SILENCE_WITH_A_SPARE : SILENCE;
+    Map<String, String> timeouts =
+        Map.of(
+            "socketTimeout", Long.toString(silence.plusMillis(999).toSeconds()),
+            "loginTimeout", Double.toString(silence.toMillis() / 1e3));
+    session = new Database("head", uri).open(scope, "head", timeouts);
+    session.execute(
+        "SET client_min_messages = error; BEGIN;"
+            // Any reader can hold this lock, so a head that has readers does without.
+            + " SELECT pg_advisory_xact_lock(hashtext('tidemark head')) WHERE to_regclass('tidemark_data.head') IS NULL");
+    if (!session.has("tidemark_data.head")
+        && new ReplicaSuitability(session).contents().isEmpty()) {
+      new SiteLocaleCheck(layout.site()).admit(uri, session);
+      session.withNetworkTimeout(SILENCE).execute(layout.install());
+    }
+    session.withNetworkTimeout(silence).execute("COMMIT");
+    PromotedCheck.refuse(session, uri, false);
+    // A gate that is lost in the middle of a transaction must not keep its successor waiting.
+    session.execute("SET idle_in_transaction_session_timeout = " + silence.toMillis());
+    if (!session.has("tidemark_data.head")
+        || !session.holds("SELECT replicator = ? FROM tidemark_data.head", layout.replicator())) {
+      throw new ProblemException(
+          "the head at " + uri + " is not empty",
+          "It is not a head of this replicator.",
+          "Give it a new database.");
+    }
+    Installation.requireReadable(session, "head");
+    // Queues that were rebuilt come with a new count of turns, as on the shards.
+    session.call(
+        "WITH rebuilt AS (UPDATE tidemark_data.head SET queues = ? WHERE queues <> ? RETURNING 1)"
+            + " UPDATE tidemark.consistent SET epoch = 0, keeper = 0 FROM rebuilt",
+        layout.queues(),
+        layout.queues());
+  }
+
+  /** Begins a turn as the active head, not yet serving. It shuts out the gates of earlier turns. */
+  public TimedLsn activate(long epoch) throws SQLException {
+    keeper = epoch;
+    session.execute("BEGIN");
+    TimedLsn consistent =
+        update(
+            "UPDATE tidemark.consistent SET epoch = ?, keeper = ? WHERE keeper < ?",
+            epoch,
+            epoch,
+            epoch);
+    session.execute(
+        "DELETE FROM tidemark.serving; ALTER DATABASE %s RESET default_transaction_read_only; COMMIT"
+            .formatted(Sql.name(session.text("SELECT current_database()"))));
+    return consistent;
+  }
+
+  /**
+   * Takes a turn over from earlier gates without a break for its readers. It is possible if the
+   * head has served in that turn, and has not been restarted since.
+   */
+  public Optional<TimedLsn> resume(long turn, long epoch) throws SQLException {
+    keeper = epoch;
+    return session.first(
+        "UPDATE tidemark.consistent SET keeper = ? WHERE keeper < ? AND epoch = ? AND epoch > 0"
+            + " AND EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time())"
+            + " RETURNING lsn, micros",
+        Session::moment,
+        epoch,
+        epoch,
+        turn);
+  }
+
+  /**
+   * Gives the head the tables of this catalog, unless it has a later one. They refuse readers until
+   * its LSN is published. Returns false if it has to be called again, because readers were in the
+   * way or the change is large.
+   */
+  public boolean follow(CatalogVersions.Entry revision) throws SQLException {
+    return followAndPublish(revision, Optional.empty());
+  }
+
+  /**
+   * The same, and the transaction that completes the change also publishes {@code next}, so that no
+   * name goes before its LSN has come. It does not if the head has a table in quarantine, for which
+   * its site may have to wait.
+   */
+  public boolean followAndPublish(CatalogVersions.Entry revision, Optional<TimedLsn> next)
+      throws SQLException {
+    return advance(revision, Reached.ALL, next);
+  }
+
+  /** Makes as much of a large change as will not fit into the transaction that publishes it. */
+  public boolean prepareAllButLastStep(CatalogVersions.Entry revision) throws SQLException {
+    return advance(revision, Reached.ALL_BUT_LAST_STEP, Optional.empty());
+  }
+
+  /**
+   * The same, but the tables that the catalog drops keep their names. For as long as its LSN may
+   * not be published they still exist, and a head must not deny them.
+   */
+  public boolean prepare(CatalogVersions.Entry revision) throws SQLException {
+    return advance(revision, Reached.ALL_BUT_DROPS, Optional.empty());
+  }
+
+  private boolean advance(CatalogVersions.Entry revision, Reached goal, Optional<TimedLsn> next)
+      throws SQLException {
+    boolean retry = !quarantined.isEmpty() && retries.isDue(System.nanoTime());
+    if (has(revision, goal) && !retry) {
+      return true;
+    }
+    long started = System.nanoTime();
+    try {
+      migrate(revision, goal, retry, next);
+      return has(revision, goal);
+    } finally {
+      if (quarantined.isEmpty()) {
+        retries = newRetries();
+      } else if (retry) {
+        retries.tried(started, System.nanoTime());
+      }
+    }
+  }
+
+  private void migrate(
+      CatalogVersions.Entry revision, Reached goal, boolean retry, Optional<TimedLsn> next)
+      throws SQLException {
+    session.withNetworkTimeout(SILENCE).execute("BEGIN; " + ReaderEviction.SHORT_SPELL);
+    HeadMigrator migrator = new HeadMigrator(session, layout);
+    Scope evicting = eviction.clearWayFor(session);
+    Reached now;
+    try (evicting) {
+      now = migrator.follow(revision, goal, retry);
+      quarantined = new QuarantineTable(session).inForce();
+    } catch (SQLException e) {
+      if (!Database.isLockWait(e)) {
+        throw Database.isAway(e) ? e : SchemaChangeBarriers.cannotFollow("on the head", e);
+      }
+      session.withNetworkTimeout(silence).execute("ROLLBACK");
+      eviction.blocked(session, migrator.attempted());
+      return;
+    }
+    session.withNetworkTimeout(silence);
+    if (now == Reached.ALL && quarantined.isEmpty() && next.isPresent()) {
+      publish(next.get());
+    }
+    session.execute("COMMIT");
+    if (now == Reached.ALL) {
+      eviction.succeeded();
+    }
+    reached.merge(now, revision.since(), Lsn::max);
+  }
+
+  private boolean has(CatalogVersions.Entry revision, Reached goal) {
+    return Stream.of(Reached.values())
+        .filter(extent -> extent.compareTo(goal) >= 0)
+        .filter(reached::containsKey)
+        .anyMatch(extent -> reached.get(extent).covers(revision.since()));
+  }
+
+  /** The tables and parents that the head could not create, as of the last {@link #follow}. */
+  public List<QuarantinedRelation> quarantined() {
+    return quarantined;
+  }
+
+  private static ExponentialBackoff newRetries() {
+    return new ExponentialBackoff(Duration.ofSeconds(1), Duration.ofSeconds(15), System.nanoTime());
+  }
+
+  public void ping() throws SQLException {
+    session.ping();
+  }
+
+  public void standBy(long activeEpoch) throws SQLException {
+    session.call("SELECT tidemark_data.stand_by(?)", activeEpoch);
+  }
+
+  /** The copies that new reads are sent to. */
+  public List<Copy> copiesRead() throws SQLException {
+    Map<String, Map<String, String>> servers = ForeignServer.allOptions(session);
+    return layout.site().copies().stream()
+        .filter(
+            copy ->
+                ForeignServer.pointsAt(copy, servers.getOrDefault(server(copy).name(), Map.of())))
+        .toList();
+  }
+
+  /**
+   * Sends new reads of the copy's shard to it. Any copy is safe: one that is behind refuses.
+   *
+   * @param marker what the copy must have from now on; if empty, the same as before
+   */
+  public void readFrom(Copy copy, Optional<SchemaMarker> marker) throws SQLException {
+    session.execute("BEGIN");
+    update("UPDATE tidemark.consistent SET keeper = keeper WHERE keeper = ?", keeper);
+    server(copy).pointAt(copy);
+    if (marker.isPresent()) {
+      server(copy).require(marker.get());
+    }
+    session.execute("COMMIT");
+  }
+
+  /**
+   * Ends the readers that may be waiting for a copy of this shard: they wait for some shard, use
+   * this one, and began between these two times of our clock.
+   */
+  public void endHungReaders(int shard, long fromNanos, long toNanos) throws SQLException {
+    session.call(
+        """
+        SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+        WHERE datname = current_database() AND state = 'active'
+          AND extract(epoch FROM now() - xact_start) BETWEEN ? AND ?
+          AND (wait_event_type = 'Extension' OR wait_event = 'AppendReady')
+          AND pid IN (SELECT pid FROM pg_locks JOIN pg_foreign_table ON ftrelid = relation
+                      JOIN pg_foreign_server s ON s.oid = ftserver WHERE srvname = ?)
+        """,
+        (double) (System.nanoTime() - toNanos) / 1e9,
+        (double) (System.nanoTime() - fromNanos) / 1e9,
+        ForeignServer.nameOf(shard));
+  }
+
+  public TimedLsn publish(TimedLsn next) throws SQLException {
+    return update(
+        "UPDATE tidemark.consistent SET lsn = greatest(lsn, ?), micros = greatest(micros, ?) WHERE keeper = ?",
+        next.lsn().bits(),
+        next.micros(),
+        keeper);
+  }
+
+  /** Lets readers in, until the server next starts. */
+  public void serve() throws SQLException {
+    session.call("SELECT tidemark_data.serve(?, 'Infinity')", keeper);
+  }
+
+  /** Refuses new snapshots until it is told to serve again. The turn goes on. */
+  public void refuseReaders() throws SQLException {
+    session.call("SELECT tidemark_data.serve(?, '-Infinity')", keeper);
+  }
+
+  /**
+   * Lets readers in until this time on our clock. It is counted from a time that the head has
+   * already told us: a request that lay in a paused head's socket must not open it when it wakes.
+   */
+  public void serveUntil(long nanos) throws SQLException {
+    double then = session.first("SELECT tidemark.uptime()", row -> row.getDouble(1)).orElseThrow();
+    double until = then + (double) (nanos - System.nanoTime()) / 1e9;
+    session.call("SELECT tidemark_data.serve(?, ?)", keeper, until);
+  }
+
+  private ForeignServer server(Copy copy) {
+    return new ForeignServer(session, ForeignServer.nameOf(copy.shard().number()));
+  }
+
+  private TimedLsn update(String statement, Object... parameters) throws SQLException {
+    return session
+        .first(statement + " RETURNING lsn, micros", Session::moment, parameters)
+        .orElseThrow(() -> new SQLException("another gate has taken this head over", "40001"));
+  }
+}

@@ -1,0 +1,45 @@
+package tidemark.node.io.replica.head;
+
+import java.sql.SQLException;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+
+/**
+ * Asks a copy through a head, so by the way that readers take and the gate otherwise never does.
+ */
+public final class ProbeSession {
+  private final Session session;
+  private final String question;
+
+  /** {@code number} tells the copy from the others of its site. */
+  public ProbeSession(Scope scope, DatabaseUri head, Copy copy, int number) throws SQLException {
+    String name = "tidemark_probe_" + number;
+    question = "SELECT fence FROM tidemark_data." + name;
+    session = new Database("head", head).open(scope, "probe");
+    // A question that hangs would hold a snapshot, and the head's one busy row would bloat.
+    session.execute(
+        "SET client_min_messages = error; SET statement_timeout = '5s'; BEGIN; "
+            + ForeignServer.create(name, false)
+            + (" CREATE FOREIGN TABLE IF NOT EXISTS tidemark_data.%1$s (fence int8) SERVER %1$s"
+                    + " OPTIONS (schema_name 'tidemark_data', table_name 'shard')")
+                .formatted(name));
+    new ForeignServer(session, name).pointAt(copy);
+    session.execute("COMMIT");
+  }
+
+  /** Returns whether the copy has answered. It waits for as long as a reader would. */
+  public boolean ask() throws SQLException {
+    try {
+      session.call(question);
+      return true;
+    } catch (SQLException e) {
+      if (session.connection().isClosed()) {
+        throw e;
+      }
+      return false;
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package tidemark.node.io.replica.layout;
+
+import com.google.common.collect.Sets;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.Table;
+
+/** What a server has to do again to get from one catalog to another. It is worked out once. */
+public final class CatalogDiff {
+  private final Catalog before;
+  private final Catalog after;
+  private final Set<Integer> renewed;
+  private final Set<Integer> brokenTypes;
+  private final Set<Integer> tables;
+  private final Set<Integer> views;
+
+  /** {@code renewed} names the relations that are to be made anew, even if they look the same. */
+  public CatalogDiff(Catalog before, Catalog after, Set<Integer> renewed) {
+    this.before = before;
+    this.after = after;
+    this.renewed = renewed;
+    brokenTypes = before.typesBrokenIn(after);
+    tables = changedTables();
+    views = changedViews();
+  }
+
+  public Catalog before() {
+    return before;
+  }
+
+  public Catalog after() {
+    return after;
+  }
+
+  public Set<Integer> renewed() {
+    return renewed;
+  }
+
+  public Set<Integer> brokenTypes() {
+    return brokenTypes;
+  }
+
+  /** The tables that are new or gone, or whose readers have to be told something else. */
+  public Set<Integer> tables() {
+    return tables;
+  }
+
+  /** Those tables, and the parents that have changed or have one of them as a member. */
+  public Set<Integer> views() {
+    return views;
+  }
+
+  private Set<Integer> changedTables() {
+    Map<Integer, Table> gone = new HashMap<>(before.tablesById());
+    Set<Integer> changed = new TreeSet<>();
+    for (Table table : after.tables()) {
+      Table earlier = gone.remove(table.id());
+      if (earlier == null
+          || !(earlier.equals(table)
+              || new TableLayout(earlier).shape().equals(new TableLayout(table).shape()))
+          || before.closed().containsKey(table.id()) != after.closed().containsKey(table.id())
+          || renewed.contains(table.id())
+          || (!brokenTypes.isEmpty() && earlier.uses(brokenTypes))) {
+        changed.add(table.id());
+      }
+    }
+    changed.addAll(gone.keySet());
+    return Collections.unmodifiableSet(changed);
+  }
+
+  private Set<Integer> changedViews() {
+    Set<Integer> changed = new TreeSet<>(tables);
+    Set<ParentTable> old = Set.copyOf(before.parents());
+    Sets.symmetricDifference(old, Set.copyOf(after.parents()))
+        .forEach(parent -> changed.add(parent.id()));
+    for (ParentTable parent : old) {
+      // A head may skip the catalogs in which the parent was closed for its type.
+      if (renewed.contains(parent.id())
+          || (!brokenTypes.isEmpty() && parent.asTable().uses(brokenTypes))
+          || before.closed().containsKey(parent.id()) != after.closed().containsKey(parent.id())
+          || parent.members().stream().anyMatch(this::changesItsParents)) {
+        changed.add(parent.id());
+      }
+    }
+    return Collections.unmodifiableSet(changed);
+  }
+
+  private boolean changesItsParents(int member) {
+    return tables.contains(member)
+        || before.closed().containsKey(member) != after.closed().containsKey(member);
+  }
+}

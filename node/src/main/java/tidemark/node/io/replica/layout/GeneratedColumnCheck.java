@@ -1,0 +1,55 @@
+package tidemark.node.io.replica.layout;
+
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.DatabaseLocale;
+import tidemark.node.base.postgres.OwnFunctions;
+import tidemark.node.base.postgres.Sql;
+
+/**
+ * Statements that fail on a server that would not compute a table's generated columns as the source
+ * does. They change nothing, and run before a server gets such a column.
+ */
+public record GeneratedColumnCheck(Table table) {
+
+  /** For all the generated columns that the WAL leaves out; empty if there are none. */
+  public String ofAll() {
+    return table.computed().stream().map(each -> of(each) + ";\n").collect(Collectors.joining());
+  }
+
+  public String of(Table.Computed computed) {
+    String create =
+        "CREATE TABLE pg_temp.trial (%s)"
+            .formatted(
+                Sql.list(
+                    new TableLayout(table).carriedDefinitions(), TableLayout.generated(computed)));
+    String textColumns =
+        IntStream.range(0, table.columns().size())
+            .filter(position -> table.columns().get(position).isKeptAsText())
+            .mapToObj(position -> Integer.toString(position + 1))
+            .collect(Collectors.joining(", ", "ARRAY[", "]::int[]"));
+    Map<String, String> values =
+        Map.of(
+            "name",
+            Sql.literal(computed.name() + " of " + table.qualifiedName()),
+            "create",
+            Sql.literal(create),
+            "text_columns",
+            textColumns,
+            "is_kept_as_text",
+            Boolean.toString(computed.asColumn().isKeptAsText()),
+            "stand_ins",
+            StandInTypes.QUERY,
+            "own_functions",
+            OwnFunctions.QUERY,
+            "source_functions",
+            Sql.literal(computed.functions()),
+            "own_locale",
+            DatabaseLocale.QUERY,
+            "source_locale",
+            Sql.literal(computed.locale()));
+    return "DO " + Sql.literal(Sql.template(getClass(), "check-generated.sql", values));
+  }
+}

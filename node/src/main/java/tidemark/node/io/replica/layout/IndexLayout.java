@@ -1,0 +1,65 @@
+package tidemark.node.io.replica.layout;
+
+import java.util.UUID;
+import java.util.stream.Collectors;
+import tidemark.core.schema.Table;
+
+/** The SQL for a table's indexes: those of its key, and the source's others. */
+public record IndexLayout(TableLayout layout) {
+  private static final int MOST_INDEX_COLUMNS = 32;
+
+  /**
+   * The key is the only thing kept unique: any other constraint would order rows across channels.
+   */
+  public String key() {
+    Table table = layout.table();
+    if (table.isKeyless()) {
+      return "CREATE INDEX %s ON %s (%s)"
+          .formatted(layout.name("digest"), layout.current(), layout.keyMatch().digest(""));
+    }
+    String key =
+        table.key().stream()
+            .map(c -> layout.column(c.position()))
+            .collect(Collectors.joining(", "));
+    // Any other key may already be as long as an index allows.
+    boolean hasRoom =
+        table.key().size() + 2 <= MOST_INDEX_COLUMNS
+            && table.key().stream().allMatch(c -> layout.hasFixedLength(c.position()));
+    // Undo's many versions of a busy row would make the key look far from unique, and joins large.
+    String unique =
+        table.key().size() > 1
+            ? ""
+            : "; ALTER TABLE ONLY %s ALTER %s SET (n_distinct_inherited = -1)"
+                .formatted(layout.versions(), key);
+    return "CREATE UNIQUE INDEX key_%s ON %s (%s); CREATE INDEX key_%s ON %s (%s)%s"
+        .formatted(
+            newName(),
+            layout.current(),
+            key,
+            newName(),
+            layout.undo(),
+            hasRoom ? key + ", _tm_to, _tm_from" : key,
+            unique);
+  }
+
+  /** One of the source's indexes, on the current rows and on those in undo. */
+  public String onBoth(String definition) {
+    return on("", layout.current(), definition) + "; " + on("", layout.undo(), definition);
+  }
+
+  /**
+   * The name sets it apart from the key's indexes. {@code how} is empty or {@code CONCURRENTLY}.
+   */
+  String on(String how, String storage, String definition) {
+    return "CREATE INDEX %s %s ON %s USING %s".formatted(how, newName(), storage, definition);
+  }
+
+  /**
+   * A name that PostgreSQL chooses is cut to 63 bytes, which can lose the table's id. Two tables
+   * whose indexes are built at the same time could then be given the same one.
+   */
+  private String newName() {
+    return "index_%s_%s"
+        .formatted(UUID.randomUUID().toString().substring(0, 8), layout.table().oid());
+  }
+}

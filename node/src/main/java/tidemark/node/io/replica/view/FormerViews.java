@@ -1,0 +1,102 @@
+package tidemark.node.io.replica.view;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import tidemark.node.Json;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+
+/**
+ * Views that a schema change has replaced, kept for what users have built on them.
+ *
+ * <p>PostgreSQL cannot drop or retype a column of a view, and cannot drop a view that has
+ * dependents. So the old view moves to a schema that no reader can name, where its dependents still
+ * find it by OID. It then selects the unchanged columns from its successor. Each other column
+ * raises an error, but only in a query that uses it. Users' own SQL is never parsed again, which
+ * could run their code as Tidemark's role.
+ */
+final class FormerViews {
+  /** Dropping a view takes four locks. The rest, which nothing can reach, go at later changes. */
+  private static final int MOST_DROPPED_AT_ONCE = 300;
+
+  /** The view that now has a relation's name, and its column names by their source numbers. */
+  record Successor(String view, Map<Integer, String> columns) {}
+
+  /** What a former view showed. It is stored as the view's comment. */
+  record Origin(int relation, String name, List<Integer> columns) {}
+
+  private record Former(String view, Origin origin, boolean used) {}
+
+  private final Session session;
+
+  FormerViews(Session session) {
+    this.session = session;
+  }
+
+  /** Statements that free a view's name. {@code columns} are the source's numbers for them. */
+  static String setAside(int relation, String schema, String name, List<Integer> columns) {
+    String former =
+        "former_%s_%s"
+            .formatted(
+                Integer.toUnsignedString(relation), UUID.randomUUID().toString().substring(0, 8));
+    Origin origin = new Origin(relation, schema + "." + name, columns);
+    return "SELECT tidemark_data.set_view_aside(%s, %s, %s)"
+        .formatted(
+            Sql.literal(Sql.name(schema) + "." + Sql.name(name)),
+            Sql.literal(former),
+            Sql.literal(Json.write(origin)));
+  }
+
+  /**
+   * Points the former views of these relations at their successors, and drops those that nothing
+   * depends on. A relation without a successor is no longer replicated.
+   */
+  void reattach(Set<Integer> relations, Map<Integer, Successor> successors) throws SQLException {
+    List<Former> formers = list();
+    List<String> script = new ArrayList<>();
+    for (Former former : formers) {
+      if (former.used() && relations.contains(former.origin().relation())) {
+        script.add(redefinition(former, successors));
+      }
+    }
+    if (!script.isEmpty()) {
+      session.execute(String.join(";\n", script));
+      formers = list(); // One may have been used only by an earlier one.
+    }
+    List<String> unused =
+        formers.stream()
+            .filter(former -> !former.used())
+            .map(Former::view)
+            .limit(MOST_DROPPED_AT_ONCE)
+            .toList();
+    if (!unused.isEmpty()) {
+      session.execute("DROP VIEW " + String.join(", ", unused));
+    }
+  }
+
+  private List<Former> list() throws SQLException {
+    return session.list(
+        Sql.load(FormerViews.class, "former-views.sql"),
+        row ->
+            new Former(
+                row.getString(1), Json.read(row.getString(2), Origin.class), row.getBoolean(3)));
+  }
+
+  private String redefinition(Former former, Map<Integer, Successor> successors)
+      throws SQLException {
+    Successor successor =
+        successors.getOrDefault(former.origin().relation(), new Successor("", Map.of()));
+    return session.text(
+        Sql.load(FormerViews.class, "former-definition.sql"),
+        former.view(),
+        former.origin().name(),
+        successor.view(),
+        former.origin().columns().stream()
+            .map(number -> successor.columns().getOrDefault(number, ""))
+            .toArray(String[]::new));
+  }
+}

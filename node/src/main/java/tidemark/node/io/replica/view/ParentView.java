@@ -1,0 +1,58 @@
+package tidemark.node.io.replica.view;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.layout.TableLayout;
+
+/** The SQL for a parent on the replica: one view over the versions of all its members. */
+record ParentView(ParentTable parent, Catalog catalog) {
+  private static final List<String> BOUNDS = List.of("_tm_from", "_tm_to");
+  private static final List<String> BOUNDS_AND_GUARD =
+      List.of("_tm_from", "_tm_to", "_tm_lowest", "_tm_highest", "_tm_fence", "_tm_refuse");
+
+  /**
+   * Comes after the tables' views, since it replaces that of a parent with rows of its own. The
+   * union is of bare tables and is filtered as a whole: only then can a join use their indexes.
+   */
+  String view(String readable, String shardGuard) {
+    List<String> names = parent.columns().stream().map(Table.Column::name).toList();
+    List<String> selected = new ArrayList<>(names);
+    selected.addAll(shardGuard.isEmpty() ? BOUNDS : BOUNDS_AND_GUARD);
+    // The columns of a closed member need not fit.
+    Set<Integer> members = catalog.isClosed(parent.id()) ? Set.of() : Set.copyOf(parent.members());
+    String union =
+        catalog.tables().stream()
+            .filter(table -> members.contains(table.id()))
+            .map(TableLayout::new)
+            .map(member -> "SELECT " + member.shown(selected) + " FROM " + member.versions())
+            .collect(Collectors.joining(" UNION ALL "));
+    return Sql.template(
+        ParentView.class,
+        "view.sql",
+        Map.of(
+            "schema",
+            Sql.name(parent.schema()),
+            "view",
+            Sql.name(parent),
+            "columns",
+            names.stream().map(Sql::name).collect(Collectors.joining(", ")),
+            "versions",
+            "(" + (union.isEmpty() ? neverCurrent() : union) + ") versions",
+            "shard_guard",
+            readable + (union.isEmpty() ? "" : shardGuard)));
+  }
+
+  /** Stands in for the members of a parent that has none, so that the view's guard still runs. */
+  private String neverCurrent() {
+    return parent.columns().stream()
+        .map(column -> "NULL::" + column.type() + " AS " + Sql.name(column.name()) + ", ")
+        .collect(Collectors.joining("", "SELECT ", "0 AS _tm_from, 0 AS _tm_to OFFSET 0"));
+  }
+}

@@ -1,0 +1,34 @@
+package tidemark.node.io.replica.view;
+
+import java.util.Map;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
+
+/** What readers find in the schema {@code tidemark}, on a copy and on a head alike. */
+public final class ReaderSchema {
+  private ReaderSchema() {}
+
+  /**
+   * The functions by which a view refuses to answer, those of former views, {@code safe-drop.sql}
+   * and {@code fan-out.sql}.
+   */
+  public static String functions(boolean onHead) {
+    return QuarantineTable.installScript()
+        + Sql.load(ReaderSchema.class, "readable.sql")
+        + Sql.load(ReaderSchema.class, "former-install.sql")
+        + Sql.load(ReaderSchema.class, "safe-drop.sql")
+        + Sql.template(
+            ReaderSchema.class, "fan-out.sql", Map.of("operator_cost", onHead ? "1" : "0.0025"));
+  }
+
+  /** {@code tidemark.status} and its sister views. */
+  public static String statusViews(boolean onHead) {
+    String leased = onHead ? " AND until > tidemark.uptime()" : "";
+    return Sql.template(ReaderSchema.class, "status.sql", Map.of("leased", leased));
+  }
+
+  /** How a reader waits for an LSN. */
+  public static String waiting() {
+    return Sql.load(ReaderSchema.class, "wait.sql");
+  }
+}

@@ -1,0 +1,376 @@
+package tidemark.node.io.replica.view;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.Table;
+import tidemark.core.schema.UserType;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.layout.CatalogDiff;
+
+/**
+ * The views that readers use, on a lone server or a head, across one change of catalog. Those that
+ * only gain or rename columns are changed in place. The others are made anew, with the privileges
+ * that they had, and {@link FormerViews} keeps alive what users have built on them.
+ */
+public final class ReaderViews {
+  /** What a view is set aside under if its table is gone, and was known only by its name. */
+  private static final int NO_RELATION = 0;
+
+  private static final String IN_PLACE_OR_ANEW =
+      "BEGIN EXECUTE %s; EXCEPTION WHEN invalid_table_definition THEN EXECUTE %s; END";
+
+  /** A row of {@code old-views.sql}. */
+  private record Existing(
+      String view,
+      String schema,
+      String name,
+      List<String> columns,
+      boolean returns,
+      boolean used) {}
+
+  /** A column. Its number stays the same when it is renamed or retyped. */
+  private record Shown(int number, String type, int typeOid, String name) {
+    boolean isSameAs(Shown other) {
+      return number == other.number && type.equals(other.type);
+    }
+  }
+
+  private record View(
+      String schema, String name, List<Shown> columns, BinaryOperator<String> create) {
+    String qualified() {
+      return Sql.name(schema) + "." + Sql.name(name);
+    }
+  }
+
+  private final CatalogDiff diff;
+  private final Set<Integer> changed;
+  private final Map<Integer, View> before;
+  private final Map<Integer, View> after;
+  private final List<String> grants = new ArrayList<>();
+
+  /** These wait for {@link #create}: until then a type that is on its way out may have the name. */
+  private final List<String> claimingNames = new ArrayList<>();
+
+  public ReaderViews(CatalogDiff diff) {
+    this.diff = diff;
+    changed = diff.views();
+    before = viewsOf(diff.before(), changed);
+    after = viewsOf(diff.after(), changed);
+  }
+
+  /**
+   * Whether a type is about to be made under the name of a view, whose table the same transaction
+   * has dropped or renamed. The views then cannot wait for that transaction's end.
+   */
+  public static boolean holdsNameOfNewType(Session session, CatalogDiff diff) throws SQLException {
+    List<UserType> added = new ArrayList<>(diff.after().types());
+    added.removeAll(Set.copyOf(diff.before().types()));
+    return !added.isEmpty()
+        && session.holds(
+            "SELECT EXISTS (SELECT FROM unnest(?::text[]) name JOIN pg_class ON oid = to_regclass(name) WHERE relkind = 'v')",
+            (Object)
+                added.stream().filter(UserType::own).map(UserType::name).toArray(String[]::new));
+  }
+
+  /**
+   * Has the views of these relations refuse all readers, under their names and with their columns.
+   *
+   * @param shown the catalog that the views were made for
+   */
+  public static void suspend(Session session, Catalog shown, Set<Integer> relations)
+      throws SQLException {
+    List<String> names = viewsOf(shown, relations).values().stream().map(View::qualified).toList();
+    if (!names.isEmpty()) {
+      session.execute(String.join(";\n", suspensions(session, names)));
+    }
+  }
+
+  /**
+   * For a database that is filled anew, where a view is known only by its name. Statements that
+   * have the views whose names return refuse their readers until {@link #replace}, and remove the
+   * others.
+   */
+  public List<String> clear(Session session) throws SQLException {
+    List<String> script = new ArrayList<>();
+    for (Existing old : existing(session)) {
+      if (!old.returns() && !old.used()) {
+        script.add("DROP VIEW " + old.view());
+      } else {
+        String aside = FormerViews.setAside(NO_RELATION, old.schema(), old.name(), List.of());
+        script.add(
+            suspensions(session, List.of(old.view())).get(0)
+                + (old.returns() ? "" : ";\n" + aside));
+      }
+    }
+    return script;
+  }
+
+  /**
+   * One transaction for each view, which leaves no moment in which its name is unknown, and keeps
+   * its privileges and what users have built on it. {@link #reattachAfterReplacing} has to follow.
+   */
+  public Map<Integer, String> replace(Session session, Lsn since) throws SQLException {
+    Map<List<String>, Existing> existing = new HashMap<>();
+    existing(session).forEach(old -> existing.put(List.of(old.schema(), old.name()), old));
+    Map<Integer, String> scripts = new LinkedHashMap<>();
+    for (Map.Entry<Integer, View> each : after.entrySet()) {
+      View view = each.getValue();
+      Existing old = existing.get(List.of(view.schema(), view.name()));
+      String create = create(each.getKey(), since, "");
+      if (old != null) {
+        Map<String, Integer> numbers =
+            view.columns().stream().collect(Collectors.toMap(Shown::name, Shown::number));
+        List<Integer> columns =
+            old.columns().stream().map(name -> numbers.getOrDefault(name, 0)).toList();
+        List<String> anew =
+            new ArrayList<>(
+                List.of(
+                    FormerViews.setAside(each.getKey(), old.schema(), old.name(), columns),
+                    create));
+        anew.addAll(privileges(session, old.view(), view));
+        create =
+            "DO "
+                + Sql.literal(
+                    IN_PLACE_OR_ANEW.formatted(
+                        Sql.literal(create), Sql.literal(String.join(";\n", anew))));
+      }
+      scripts.put(each.getKey(), create);
+    }
+    return scripts;
+  }
+
+  public void reattachAfterReplacing(Session session) throws SQLException {
+    Set<Integer> relations = new HashSet<>(changed);
+    relations.add(NO_RELATION);
+    new FormerViews(session).reattach(relations, successors());
+  }
+
+  private List<Existing> existing(Session session) throws SQLException {
+    return session.list(
+        Sql.load(ReaderViews.class, "old-views.sql"),
+        row ->
+            new Existing(
+                row.getString(1),
+                row.getString(2),
+                row.getString(3),
+                List.of((String[]) row.getArray(4).getArray()),
+                row.getBoolean(5),
+                row.getBoolean(6)),
+        (Object) after.values().stream().map(View::qualified).toArray(String[]::new));
+  }
+
+  /** Statements that give the next view the privileges that the old one has now. */
+  private static List<String> privileges(Session session, String old, View next)
+      throws SQLException {
+    return session.texts(
+        Sql.load(ReaderViews.class, "privileges.sql"),
+        next.qualified(),
+        next.columns().stream().map(Shown::name).toArray(String[]::new),
+        old);
+  }
+
+  private static List<String> suspensions(Session session, List<String> views) throws SQLException {
+    return session.texts(
+        Sql.load(ReaderViews.class, "suspend.sql"), (Object) views.toArray(String[]::new));
+  }
+
+  /** Frees the old names, and the columns that are about to change. */
+  public void vacate(Session session) throws SQLException {
+    Set<Integer> broken = diff.brokenTypes();
+    List<String> aside = new ArrayList<>();
+    List<String> inPlace = new ArrayList<>();
+    for (Map.Entry<Integer, View> each : before.entrySet()) {
+      View old = each.getValue();
+      Optional<View> next = Optional.ofNullable(after.get(each.getKey()));
+      if (next.isPresent() && isExtendedBy(old, next.get(), broken)) {
+        rename(each.getKey(), old, next.get(), aside, inPlace);
+        continue;
+      }
+      if (next.isPresent()) {
+        grants.addAll(privileges(session, old.qualified(), next.get()));
+      }
+      List<Integer> numbers = old.columns().stream().map(Shown::number).toList();
+      aside.add(FormerViews.setAside(each.getKey(), old.schema(), old.name(), numbers));
+    }
+    // Or else a user's own view of that name would be replaced.
+    after.forEach(
+        (id, view) -> {
+          if (!before.containsKey(id) || !before.get(id).qualified().equals(view.qualified())) {
+            claimingNames.add(
+                "SELECT tidemark_data.require_free(" + Sql.literal(view.qualified()) + ")");
+          }
+        });
+    claimingNames.addAll(inPlace);
+    session.execute(String.join(";\n", aside));
+  }
+
+  /** Follows {@link #create}: leads users' own views from the views set aside to the new ones. */
+  public void reattachDependents(Session session) throws SQLException {
+    if (!changed.isEmpty()) {
+      new FormerViews(session).reattach(changed, successors());
+    }
+  }
+
+  private Map<Integer, FormerViews.Successor> successors() {
+    Map<Integer, FormerViews.Successor> successors = new HashMap<>();
+    after.forEach(
+        (id, view) ->
+            successors.put(
+                id,
+                new FormerViews.Successor(
+                    view.qualified(),
+                    view.columns().stream()
+                        .collect(Collectors.toMap(Shown::number, Shown::name)))));
+    return successors;
+  }
+
+  /**
+   * Each view refuses a snapshot from before {@code since}, and any while it is closed.
+   *
+   * @param shardGuard a head's condition for its shards; empty on a lone server
+   */
+  public List<String> create(Lsn since, String shardGuard) {
+    return create(id -> since, shardGuard);
+  }
+
+  /** The same with an LSN for each relation. */
+  public List<String> create(IntFunction<Lsn> since, String shardGuard) {
+    List<String> script = new ArrayList<>(claimingNames);
+    after.keySet().forEach(id -> script.add(create(id, since.apply(id), shardGuard)));
+    script.addAll(grants);
+    return script;
+  }
+
+  private String create(int id, Lsn since, String shardGuard) {
+    View view = after.get(id);
+    String create = view.create().apply(readable(id, since, shardGuard), shardGuard);
+    // A head sends row locks on to its shards, which refuse them.
+    return shardGuard.isEmpty()
+        ? create + "SELECT tidemark_data.forbid_row_locks(" + Sql.literal(view.qualified()) + ")"
+        : create;
+  }
+
+  /** The conditions by which a view refuses a snapshot from before its table's change. */
+  private String readable(int id, Lsn since, String shardGuard) {
+    return readableFrom(id, diff.after().isClosed(id) ? Lsn.MAX : since, shardGuard);
+  }
+
+  /** The same for a table's own rows on a head, whatever becomes of the tables that inherit it. */
+  public String portionReadable(int id, Lsn since, String shardGuard) {
+    return readableFrom(id, diff.after().closed().containsKey(id) ? Lsn.MAX : since, shardGuard);
+  }
+
+  private String readableFrom(int id, Lsn floor, String shardGuard) {
+    View view = after.get(id);
+    String arguments =
+        "(%s, %d)".formatted(Sql.literal(view.schema() + "." + view.name()), floor.bits());
+    String readable = shardGuard.isEmpty() ? unquarantined(id, view) : "";
+    if (!floor.equals(Lsn.ZERO)) {
+      readable += "AND (SELECT tidemark.readable" + arguments + ")\n";
+      readable += shardGuard.isEmpty() ? "" : "AND tidemark.readable_planning" + arguments + "\n";
+    }
+    return readable;
+  }
+
+  /** Behind a head, the shards' views see to this. */
+  private String unquarantined(int id, View view) {
+    Set<Integer> relations = new TreeSet<>(Set.of(id));
+    diff.after().parents().stream()
+        .filter(parent -> parent.id() == id)
+        .forEach(parent -> relations.addAll(parent.members()));
+    return "AND (SELECT tidemark.complete(%s, '{%s}'))\n"
+        .formatted(
+            Sql.literal(view.schema() + "." + view.name()),
+            relations.stream().map(String::valueOf).collect(Collectors.joining(",")));
+  }
+
+  private static boolean isExtendedBy(View old, View next, Set<Integer> brokenTypes) {
+    return old.columns().size() <= next.columns().size()
+        && IntStream.range(0, old.columns().size())
+            .allMatch(
+                i ->
+                    old.columns().get(i).isSameAs(next.columns().get(i))
+                        && !brokenTypes.contains(old.columns().get(i).typeOid()));
+  }
+
+  /** In two steps, since a head may skip revisions, and so see two names swapped. */
+  private static void rename(
+      int id, View old, View next, List<String> aside, List<String> inPlace) {
+    String moving = "_tm_moving_" + Integer.toUnsignedString(id);
+    if (!old.qualified().equals(next.qualified())) {
+      aside.add("ALTER VIEW %s RENAME TO %s".formatted(old.qualified(), moving));
+      inPlace.add(
+          "CREATE SCHEMA IF NOT EXISTS %2$s; ALTER VIEW %1$s.%3$s SET SCHEMA %2$s; ALTER VIEW %2$s.%3$s RENAME TO %4$s"
+              .formatted(
+                  Sql.name(old.schema()), Sql.name(next.schema()), moving, Sql.name(next.name())));
+    }
+    String rename = "ALTER VIEW " + next.qualified() + " RENAME ";
+    List<String> second = new ArrayList<>();
+    for (int i = 0; i < old.columns().size(); i++) {
+      String from = Sql.name(old.columns().get(i).name());
+      String to = Sql.name(next.columns().get(i).name());
+      if (!from.equals(to)) {
+        inPlace.add(rename + from + " TO _tm_moving_" + i);
+        second.add(rename + "_tm_moving_" + i + " TO " + to);
+      }
+    }
+    inPlace.addAll(second);
+  }
+
+  /** A table that others inherit from is shown by its parent's view. */
+  private static Map<Integer, View> viewsOf(Catalog catalog, Set<Integer> changed) {
+    Map<Integer, View> views = new LinkedHashMap<>();
+    for (Table table : catalog.tables()) {
+      if (changed.contains(table.id())) {
+        List<Shown> columns = new ArrayList<>(shown(table.columns()));
+        for (Table.Computed each : table.computed()) {
+          columns.add(
+              each.place(),
+              new Shown(
+                  each.number(), each.type() + each.collationOid(), each.typeOid(), each.name()));
+        }
+        views.put(
+            table.id(),
+            new View(
+                table.schema(),
+                table.name(),
+                columns,
+                (readable, shardGuard) -> new TableView(table).create(readable + shardGuard)));
+      }
+    }
+    for (ParentTable parent : catalog.parents()) {
+      if (changed.contains(parent.id())) {
+        ParentView layout = new ParentView(parent, catalog);
+        views.put(
+            parent.id(),
+            new View(parent.schema(), parent.name(), shown(parent.columns()), layout::view));
+      }
+    }
+    return views;
+  }
+
+  private static List<Shown> shown(List<Table.Column> columns) {
+    return columns.stream()
+        .map(
+            each ->
+                new Shown(
+                    each.number(), each.type() + each.collationOid(), each.typeOid(), each.name()))
+        .toList();
+  }
+}

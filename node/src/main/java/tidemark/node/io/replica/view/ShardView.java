@@ -1,0 +1,134 @@
+package tidemark.node.io.replica.view;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidemark.core.log.Lsn;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.layout.TableLayout;
+
+/** The view of a table on a shard, which a head's foreign table reads. */
+public record ShardView(Table table) {
+  /** What it has beside the table's own columns. A head passes its LSN by conditions on them. */
+  private static final String GUARD_COLUMNS =
+      "_tm_from int8, _tm_to int8, _tm_lowest int8, _tm_highest int8, _tm_fence int8, _tm_refuse bool";
+
+  /** PostgreSQL's limit, less those. No head has a wider table. */
+  private static final int MOST_COLUMNS = 1600 - 6;
+
+  /**
+   * The name has the table's shape in it, so that a head with an older catalog asks for another
+   * view.
+   */
+  public String name() {
+    return "shard_%s_%s"
+        .formatted(
+            Hashing.sha256()
+                .hashString(new TableLayout(table).definitions(), UTF_8)
+                .toString()
+                .substring(0, 16),
+            table.oid());
+  }
+
+  /**
+   * It refuses heads that read below {@code since}, and all while the table itself is closed. A
+   * closed child is not its concern: the head's view of the parent refuses for that.
+   */
+  public String create(Catalog catalog, Lsn since) {
+    return Sql.template(
+        ShardView.class,
+        "shard-view.sql",
+        Map.of(
+            "shard",
+            "tidemark_data." + name(),
+            "name",
+            Sql.literal(table.qualifiedName()),
+            "relation",
+            "'" + table.id() + "'::int4",
+            "versions",
+            new TableLayout(table).versions(),
+            "columns",
+            storedNames(),
+            "since",
+            Long.toString((catalog.closed().containsKey(table.id()) ? Lsn.MAX : since).bits())));
+  }
+
+  /** Takes the shard view's place, so that a head that still asks for it is told to try again. */
+  public String refusing(Lsn since) {
+    return ("DROP VIEW IF EXISTS %1$s; CREATE VIEW %1$s AS SELECT * FROM tidemark_data.refusal() AS (%2$s);"
+            + " COMMENT ON VIEW %1$s IS 'retired at %3$d'")
+        .formatted("tidemark_data." + name(), columnDefinitions(), since.bits());
+  }
+
+  /** Its columns, as a head's foreign table declares them. */
+  public String columnDefinitions() {
+    return Sql.list(new TableLayout(table).definitions(), GUARD_COLUMNS);
+  }
+
+  /**
+   * A head knows a table as the source describes it. If the shard holds it in another shape or not
+   * at all, it needs a view of the name that the head asks for, to refuse with.
+   */
+  public static String createStandIns(ReducedCatalog before, ReducedCatalog after) {
+    Map<String, Table> needed = standIns(after);
+    needed.keySet().removeAll(standIns(before).keySet());
+    StringBuilder script = new StringBuilder();
+    needed.forEach(
+        (name, table) ->
+            script.append(
+                "DROP VIEW IF EXISTS %1$s; CREATE VIEW %1$s AS SELECT * FROM tidemark_data.refuse_rows(%2$s, '%3$d') AS (%4$s, %5$s);"
+                    .formatted(
+                        "tidemark_data." + name,
+                        Sql.literal(table.qualifiedName()),
+                        table.id(),
+                        new TableLayout(ReducedCatalog.plain(table)).definitions(),
+                        GUARD_COLUMNS)));
+    return script.toString();
+  }
+
+  /** Marks those that are no longer needed, to be swept like any other retired view. */
+  public static String retireStandIns(ReducedCatalog before, ReducedCatalog after, Lsn since) {
+    Set<String> unneeded = standIns(before).keySet();
+    unneeded.removeAll(standIns(after).keySet());
+    return unneeded.stream()
+        .map(
+            name ->
+                "COMMENT ON VIEW tidemark_data.%s IS 'retired at %d';"
+                    .formatted(name, since.bits()))
+        .collect(Collectors.joining());
+  }
+
+  private static Map<String, Table> standIns(ReducedCatalog catalog) {
+    Map<String, Table> byName = new HashMap<>();
+    Set<Integer> reduced = catalog.reductions().keySet();
+    if (reduced.isEmpty()) {
+      return byName;
+    }
+    for (Table table : catalog.source().tables()) {
+      if (reduced.contains(table.id()) && table.visibleColumns().size() <= MOST_COLUMNS) {
+        byName.put(new ShardView(table).name(), table);
+      }
+    }
+    catalog.held().tables().stream()
+        .filter(table -> reduced.contains(table.id()))
+        .forEach(table -> byName.remove(new ShardView(table).name()));
+    return byName;
+  }
+
+  private String storedNames() {
+    return Sql.list(
+        Sql.columns(table),
+        table.computed().stream()
+            .filter(Table.Computed::stored)
+            .map(computed -> Sql.name(computed.name()))
+            .collect(Collectors.joining(", ")),
+        "_tm_from, _tm_to");
+  }
+}

@@ -1,0 +1,54 @@
+package tidemark.node.io.replica.view;
+
+import java.util.Map;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.replica.layout.SafeDrop;
+import tidemark.node.io.replica.layout.TableLayout;
+
+/** The view under a table's own name, which shows its rows as they were at the consistent LSN. */
+public record TableView(TableLayout layout) {
+  private static final String PORTIONS = "tidemark_portions";
+
+  public TableView(Table table) {
+    this(new TableLayout(table));
+  }
+
+  /** What readers use, on a lone server or a head. A head adds a condition for its shards. */
+  String create(String shardGuard) {
+    Table table = layout.table();
+    return view(Sql.name(table.schema()), Sql.name(table), layout.versions(), shardGuard);
+  }
+
+  /** On a head: the same for the rows behind one foreign table, under its name. */
+  public String portion(String remote, String shardGuard) {
+    String name = PORTIONS + "." + layout.name(remote);
+    String permitted =
+        "AND tidemark.permitted_planning(%1$s) AND (SELECT tidemark.permitted(%1$s))\n"
+            .formatted(Sql.literal(Sql.name(layout.table())));
+    return view(PORTIONS, name, layout.object(remote), permitted + shardGuard)
+        + "GRANT SELECT ON %s TO PUBLIC".formatted(name);
+  }
+
+  public String dropPortion(String remote) {
+    return SafeDrop.of("VIEW", PORTIONS + "." + layout.name(remote));
+  }
+
+  private String view(String schema, String name, String versions, String shardGuard) {
+
+    return Sql.template(
+        TableView.class,
+        "view.sql",
+        Map.of(
+            "schema",
+            schema,
+            "view",
+            name,
+            "columns",
+            layout.shown(layout.table().visibleColumns()),
+            "versions",
+            versions,
+            "shard_guard",
+            shardGuard));
+  }
+}

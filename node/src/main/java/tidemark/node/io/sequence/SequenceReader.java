@@ -1,0 +1,138 @@
+package tidemark.node.io.sequence;
+
+import com.google.common.collect.Lists;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.postgres.RestrictedTableReader;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.io.sequence.SequenceReading.Value;
+
+/**
+ * Reads the source's sequences, without running another role's code.
+ *
+ * <p>Whoever owns a sequence can put a view in its place just before we select from its name. So
+ * those of other roles are read by OID. That tells nothing of one that has not been called since it
+ * was made or restarted. Such a one is read once, through a view that binds it by OID.
+ */
+public final class SequenceReader {
+  private static final String LIST = Sql.load(SequenceReader.class, "sequences.sql");
+  private static final int SEQUENCES_PER_QUERY = 200;
+
+  private static final String BOUND =
+      """
+      SELECT DISTINCT refobjid::int4 FROM pg_rewrite w JOIN pg_depend ON (classid, objid) = (w.tableoid, w.oid)
+      WHERE ev_class = 'pg_temp.tidemark_sequences'::regclass AND refclassid = 'pg_class'::regclass AND refobjid <> ev_class
+      """;
+
+  /**
+   * One sequence.
+   *
+   * @param file changes when it is restarted
+   * @param trusted whether its owner, and its schema's, have our rights anyway
+   * @param locked whether a transaction is altering it
+   */
+  private record Listed(int id, String name, long file, boolean trusted, boolean locked) {
+    String byName() {
+      return "SELECT %d, last_value, is_called FROM %s".formatted(id, name);
+    }
+
+    String byOid() {
+      return "SELECT %1$d, v, true FROM pg_sequence_last_value((%1$d)::oid) v WHERE v IS NOT NULL"
+          .formatted(id);
+    }
+  }
+
+  private final Session source;
+  private SequenceReading latest = SequenceReading.NONE;
+
+  /** The file that each uncalled sequence had when it was read. */
+  private final Map<Integer, Long> uncalledFiles = new HashMap<>();
+
+  public SequenceReader(Session source) {
+    this.source = source;
+  }
+
+  /** A sequence that is being altered keeps its value from the reading before. */
+  public SequenceReading next() throws SQLException {
+    Lsn now = source.lsn("SELECT pg_current_wal_lsn()::text");
+    List<Listed> all =
+        source.list(
+            LIST,
+            row ->
+                new Listed(
+                    row.getInt(1),
+                    row.getString(2),
+                    row.getLong(3),
+                    row.getBoolean(4),
+                    row.getBoolean(5)));
+    Map<Integer, Value> values = new TreeMap<>();
+    List<String> queries =
+        all.stream()
+            .filter(each -> !each.locked())
+            .map(each -> each.trusted() ? each.byName() : each.byOid())
+            .toList();
+    for (List<String> some : Lists.partition(queries, SEQUENCES_PER_QUERY)) {
+      read(String.join(" UNION ALL ", some), values);
+    }
+    List<Listed> unknown = new ArrayList<>();
+    Map<Integer, Long> known = Map.copyOf(uncalledFiles);
+    uncalledFiles.clear();
+    for (Listed each : all) {
+      if (values.containsKey(each.id())) {
+        continue;
+      }
+      Optional<Value> before = latest.of(each.id());
+      before.ifPresent(value -> values.put(each.id(), value));
+      if (!each.locked()) {
+        uncalledFiles.put(each.id(), each.file());
+        if (before.map(Value::called).orElse(true)
+            || known.getOrDefault(each.id(), 0L) != each.file()) {
+          unknown.add(each);
+        }
+      }
+    }
+    for (List<Listed> some : Lists.partition(unknown, SEQUENCES_PER_QUERY)) {
+      readThroughView(some, values);
+    }
+    latest = new SequenceReading(now, values);
+    return latest;
+  }
+
+  /** Creating a view plans nothing, and the view is never committed. */
+  private void readThroughView(List<Listed> sequences, Map<Integer, Value> values)
+      throws SQLException {
+    source.execute(
+        "BEGIN; %s CREATE TEMP VIEW tidemark_sequences AS %s"
+            .formatted(
+                RestrictedTableReader.SILENCE_EVENT_TRIGGERS,
+                sequences.stream().map(Listed::byName).collect(Collectors.joining(" UNION ALL "))));
+    if (!sequences.stream()
+        .map(Listed::id)
+        .toList()
+        .containsAll(source.list(BOUND, row -> row.getInt(1)))) {
+      source.execute("ROLLBACK");
+      throw new SQLException("a sequence was replaced while it was being read", "40001");
+    }
+    read("TABLE pg_temp.tidemark_sequences", values);
+    source.execute("ROLLBACK");
+  }
+
+  private void read(String query, Map<Integer, Value> values) throws SQLException {
+    source.list(
+        query,
+        row -> {
+          long last = row.getLong(2);
+          double before = latest.of(row.getInt(1)).map(Value::last).orElse(last);
+          return values.put(
+              row.getInt(1), new Value(last, row.getBoolean(3), Math.abs(last - before)));
+        });
+  }
+}

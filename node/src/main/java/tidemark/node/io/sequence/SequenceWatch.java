@@ -1,0 +1,98 @@
+package tidemark.node.io.sequence;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.log.Lsn;
+import tidemark.node.Json;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+
+/** Keeps a recent reading of the source's sequences on every copy, since the log has none. */
+public final class SequenceWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(SequenceWatch.class);
+  private static final long READ_MILLIS = 1000;
+  private static final long WRITE_MILLIS = 100;
+  private static final Duration SILENCE = Duration.ofSeconds(30);
+
+  private interface Work {
+    void run(Session session) throws SQLException, InterruptedException;
+  }
+
+  private record Values(Map<Integer, SequenceReading.Value> values) {}
+
+  private final long queues;
+  private volatile SequenceReading latest = SequenceReading.NONE;
+
+  private SequenceWatch(long queues) {
+    this.queues = queues;
+  }
+
+  /** Each server has a thread of its own, so that none waits for another. */
+  public static void start(Scope scope, Config config, long queues) {
+    if (config.source() instanceof DatabaseUri source) {
+      SequenceWatch watch = new SequenceWatch(queues);
+      scope.spawn("reading sequences", () -> keep(source, watch::read));
+      config
+          .copies()
+          .forEach(copy -> scope.spawn("sequences", () -> keep(copy.uri(), watch::write)));
+    }
+  }
+
+  public static SequenceReading stored(Session copy) throws SQLException {
+    return copy.first(
+            "SELECT lsn, body FROM tidemark_data.sequences",
+            row ->
+                new SequenceReading(
+                    new Lsn(row.getLong(1)), Json.read(row.getString(2), Values.class).values()))
+        .orElse(SequenceReading.NONE);
+  }
+
+  private static void keep(DatabaseUri uri, Work work) throws InterruptedException {
+    while (true) {
+      try (Scope scope = new Scope()) {
+        Session session =
+            new Database("database", uri).open(scope, "sequences").withNetworkTimeout(SILENCE);
+        // Too short to be part of a deadlock, which could make a statement on the source fail.
+        session.execute("SET lock_timeout = '100ms'; SET synchronous_commit = off");
+        work.run(session);
+      } catch (SQLException e) {
+        LOG.debug("cannot record the sequences", e); // Others report a server that is away.
+      }
+      Thread.sleep(READ_MILLIS);
+    }
+  }
+
+  private void read(Session source) throws SQLException, InterruptedException {
+    SequenceReader reader = new SequenceReader(source);
+    while (true) {
+      latest = reader.next();
+      Thread.sleep(READ_MILLIS);
+    }
+  }
+
+  private void write(Session copy) throws SQLException, InterruptedException {
+    for (SequenceReading written = SequenceReading.NONE; ; Thread.sleep(WRITE_MILLIS)) {
+      SequenceReading reading = latest;
+      if (!reading.equals(written) && !reading.values().isEmpty()) {
+        // An unchanged body is not written again.
+        copy.call(
+            """
+            INSERT INTO tidemark_data.sequences AS old SELECT true, ?, ? FROM tidemark_data.setup WHERE queues = ?
+            ON CONFLICT (one) DO UPDATE
+            SET lsn = excluded.lsn, body = CASE old.body WHEN excluded.body THEN old.body ELSE excluded.body END
+            WHERE excluded.lsn >= old.lsn
+            """,
+            reading.lsn().bits(),
+            Json.write(new Values(reading.values())),
+            queues);
+        written = reading;
+      }
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package tidemark.node.io.source;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+
+/**
+ * Decides when a backlog on the source is worth a {@link ParallelCatchUp}, and how to divide it.
+ */
+final class BacklogPlanner {
+  /** A walsender needs about a second for this much. */
+  private static final long LEAST_BYTES = 64 << 20;
+
+  /**
+   * Stretches begin short, so that the first comes soon. They grow, since for each the source has
+   * to read some log from before it.
+   */
+  private static final long FIRST_STRETCH_BYTES = 32 << 20;
+
+  private static final long LONGEST_STRETCH_BYTES = 256 << 20;
+
+  /** A stretch ends with the record that crosses its end, which has to be sendable too. */
+  private static final long MARGIN_BYTES = 1 << 20;
+
+  private static final int SLOTS_FOR_OTHERS = 2;
+  private static final String QUERY = Sql.load(BacklogPlanner.class, "backlog.sql");
+
+  record Stretch(Lsn from, Lsn to) {}
+
+  /** A backlog in stretches. No commit above {@code limit} may be taken in. */
+  record Division(List<Stretch> stretches, int decoders, Lsn limit) {
+    Lsn end() {
+      return stretches.get(stretches.size() - 1).to();
+    }
+  }
+
+  private record State(Lsn restart, Lsn limit, int freeSlots) {}
+
+  private final int mostDecoders;
+  private Lsn planned = Lsn.ZERO;
+  private Lsn shunned = Lsn.ZERO;
+  private long penaltyBytes = LONGEST_STRETCH_BYTES;
+
+  BacklogPlanner(int mostDecoders) {
+    this.mostDecoders = mostDecoders;
+  }
+
+  synchronized Optional<Division> plan(Session session, String slot, Lsn from) throws SQLException {
+    Optional<Division> plan = plan(session, slot, from, LEAST_BYTES);
+    planned = plan.map(Division::end).orElse(Lsn.ZERO);
+    return plan;
+  }
+
+  /** Whether a walsender that has come this far is so far behind that it should be given up. */
+  synchronized boolean outruns(Session session, String slot, Lsn read) throws SQLException {
+    return read.covers(planned) && plan(session, slot, read, LONGEST_STRETCH_BYTES).isPresent();
+  }
+
+  /** Decoders would find a large transaction there only after decoding all of it. */
+  synchronized void shunFrom(Lsn lsn) {
+    shunned = shunned.max(new Lsn(lsn.bits() + LONGEST_STRETCH_BYTES));
+  }
+
+  /**
+   * Leaves that stretch to the walsender, and after each failure more of the log behind it, so that
+   * failed tries never cost much.
+   */
+  synchronized void failedIn(Stretch stretch) {
+    shunned = new Lsn(stretch.to().bits() + penaltyBytes);
+    penaltyBytes = Math.min(2 * penaltyBytes, 64 * LONGEST_STRETCH_BYTES);
+  }
+
+  private Optional<Division> plan(Session session, String slot, Lsn from, long leastBytes)
+      throws SQLException {
+    if (mostDecoders == 0 || !from.covers(shunned)) {
+      return Optional.empty();
+    }
+    Session.RowReader<State> reader =
+        row -> new State(Lsn.parse(row.getString(1)), Lsn.parse(row.getString(2)), row.getInt(3));
+    return session.first(QUERY, reader, slot).flatMap(state -> plan(state, from, leastBytes));
+  }
+
+  private Optional<Division> plan(State state, Lsn from, long leastBytes) {
+    long end = state.limit().bits() - MARGIN_BYTES;
+    long runUpBytes = from.bits() - state.restart().bits();
+    int decoders = Math.min(mostDecoders, state.freeSlots() - SLOTS_FOR_OTHERS);
+    if (decoders < 1 || end - from.bits() < Math.max(leastBytes, runUpBytes / 2)) {
+      return Optional.empty();
+    }
+    List<Stretch> stretches = new ArrayList<>();
+    long bytes = FIRST_STRETCH_BYTES;
+    for (long at = from.bits(); at < end; bytes = Math.min(2 * bytes, LONGEST_STRETCH_BYTES)) {
+      stretches.add(new Stretch(new Lsn(at), new Lsn(Math.min(end, at + bytes))));
+      at += bytes;
+    }
+    return Optional.of(
+        new Division(stretches, Math.min(decoders, stretches.size()), state.limit()));
+  }
+}

@@ -1,0 +1,141 @@
+package tidemark.node.io.source;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.hash.Hasher;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ProblemException;
+import tidemark.core.source.PgOutput;
+import tidemark.node.RateLimitedLog;
+import tidemark.node.base.postgres.CopyDataReader;
+
+/**
+ * Reads a walsender's messages in bounded memory, although any user of the source can make it send
+ * one of 1 GB. A large logical message is dropped unless Tidemark has signed it. A change that is
+ * too large for the heap is replaced by a short message that closes its table.
+ */
+final class BoundedMessageReader {
+  private static final RateLimitedLog OVERSIZED =
+      new RateLimitedLog(LoggerFactory.getLogger(BoundedMessageReader.class));
+
+  /**
+   * A message up to this size is read whole, whatever it is. Larger ones are read in such pieces.
+   */
+  private static final int PIECE_BYTES = 256 << 10;
+
+  /** Enough for everything that precedes a row, or the content of one of Tidemark's notices. */
+  private static final int HEAD_BYTES = 256;
+
+  /** Decoding a notice makes several copies of it. */
+  private static final long LARGEST_NOTICE_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  /** Called between the pieces of a large message, which may take longer than the source waits. */
+  @FunctionalInterface
+  interface Heartbeat {
+    void beat() throws SQLException;
+  }
+
+  private final CopyDataReader in;
+  private final MessageSignature signature;
+  private final Heartbeat heartbeat;
+
+  /** The transaction that is being sent, and whether it is streamed before its commit. */
+  private int xid;
+
+  private boolean streamed;
+
+  BoundedMessageReader(CopyDataReader in, MessageSignature signature, Heartbeat heartbeat) {
+    this.in = in;
+    this.signature = signature;
+    this.heartbeat = heartbeat;
+  }
+
+  /** Empty when the source has ended the stream or sent an error. */
+  Optional<byte[]> next() throws SQLException {
+    for (OptionalInt next = in.nextLength(); next.isPresent(); next = in.nextLength()) {
+      int length = next.getAsInt();
+      Optional<byte[]> message =
+          length <= PIECE_BYTES ? Optional.of(readSmall(length)) : readLarge(length);
+      if (message.isPresent()) {
+        return message;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private byte[] readSmall(int length) throws SQLException {
+    byte[] message = in.read(length);
+    int tag = PgOutput.tagOf(message);
+    if (tag == 'B' || tag == 'S') {
+      streamed = tag == 'S';
+      // A Begin has the commit's LSN and time before the id.
+      xid = ByteBuffer.wrap(message).getInt(PgOutput.BODY_OFFSET + (streamed ? 0 : 16));
+    } else if (tag == 'E') {
+      streamed = false;
+    }
+    return message;
+  }
+
+  private Optional<byte[]> readLarge(int length) throws SQLException {
+    byte[] head = in.read(HEAD_BYTES);
+    int afterXid = PgOutput.BODY_OFFSET + (streamed ? Integer.BYTES : 0);
+    if (PgOutput.tagOf(head) == 'M') {
+      return readIfSigned(head, afterXid, length);
+    } else if (length <= CopyDataReader.LARGEST_ROW_BYTES) {
+      return Optional.of(readRest(head, length));
+    }
+    OVERSIZED.warn(CopyDataReader.describeTooLarge(length) + " Its table is being closed.");
+    passOver(length, Optional.empty());
+    // Only a change can be this large, and its table's OID comes first.
+    return Optional.of(PgOutput.oversizedChange(Arrays.copyOf(head, afterXid + Integer.BYTES)));
+  }
+
+  private Optional<byte[]> readIfSigned(byte[] head, int afterXid, int length) throws SQLException {
+    int prefixAt = afterXid + 1 + Long.BYTES; // After the flags and the LSN.
+    String prefix = new String(head, prefixAt, signature.prefixLength(), ISO_8859_1);
+    int contentAt = prefixAt + prefix.length() + 1 + Integer.BYTES;
+    if (!signature.isClaimedBy(prefix) || head[prefixAt + prefix.length()] != 0) {
+      passOver(length, Optional.empty());
+      return Optional.empty();
+    }
+    Hasher content = signature.begin(xid);
+    if (length <= LARGEST_NOTICE_BYTES) {
+      byte[] message = readRest(head, length);
+      content.putBytes(message, contentAt, length - contentAt);
+      return signature.matches(prefix, content) ? Optional.of(message) : Optional.empty();
+    }
+    passOver(length, Optional.of(content.putBytes(head, contentAt, HEAD_BYTES - contentAt)));
+    if (signature.matches(prefix, content)) {
+      throw new ProblemException(
+          "the description of a schema change does not fit in capture's heap",
+          "It takes %d MB, and an eighth of the heap is the limit.".formatted(length >> 20),
+          "Restart the capture node with a larger heap, as in TIDEMARK_OPTS=-Xmx2g.");
+    }
+    return Optional.empty();
+  }
+
+  private byte[] readRest(byte[] head, int length) throws SQLException {
+    byte[] message = Arrays.copyOf(head, length);
+    for (int at = HEAD_BYTES; at < length; at += PIECE_BYTES) {
+      in.read(message, at, Math.min(PIECE_BYTES, length - at));
+      heartbeat.beat();
+    }
+    return message;
+  }
+
+  /** Reads what follows the head, and keeps nothing but its hash. */
+  private void passOver(int length, Optional<Hasher> hasher) throws SQLException {
+    byte[] piece = new byte[PIECE_BYTES];
+    for (int at = HEAD_BYTES; at < length; at += PIECE_BYTES) {
+      int count = Math.min(PIECE_BYTES, length - at);
+      in.read(piece, 0, count);
+      hasher.ifPresent(hash -> hash.putBytes(piece, 0, count));
+      heartbeat.beat();
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package tidemark.node.io.source;
+
+import java.security.SecureRandom;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+
+/**
+ * A snapshot that other sessions can take on, with the LSN that it stands for. Only the making of a
+ * slot gives the two together. It lasts as long as the scope that it was taken in.
+ *
+ * @param holder is in a transaction with that snapshot, and must stay so
+ */
+public record ExportedSnapshot(Lsn lsn, String name, Session holder) {
+  static ExportedSnapshot ofNewSlot(Scope scope, Database database, String slot)
+      throws SQLException {
+    Session holder = database.open(scope, "snapshot");
+    // From 17 on, standbys can keep a copy of the slot, so that it outlives a failover.
+    boolean failover = holder.connection().getMetaData().getDatabaseMajorVersion() >= 17;
+    return of(
+        scope,
+        database,
+        holder,
+        slot + " LOGICAL pgoutput (SNAPSHOT 'export'" + (failover ? ", FAILOVER)" : ")"));
+  }
+
+  /** The slot is gone again at once, so that it keeps none of the source's log. */
+  public static ExportedSnapshot ofPresent(Scope scope, Database database) throws SQLException {
+    String slot = "tidemark_snapshot_" + Long.toHexString(new SecureRandom().nextLong());
+    Session holder = database.open(scope, "snapshot");
+    return of(scope, database, holder, slot + " TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')");
+  }
+
+  /**
+   * A snapshot that waits for no one. It stands for no LSN: it sees only commits up to the one that
+   * it is given, but perhaps not all of them.
+   */
+  static ExportedSnapshot plain(Scope scope, Database database) throws SQLException {
+    Session holder = database.open(scope, "snapshot");
+    holder.execute(Sql.BEGIN_SNAPSHOT);
+    String name = holder.text("SELECT pg_export_snapshot()");
+    return new ExportedSnapshot(holder.lsn("SELECT pg_current_wal_insert_lsn()"), name, holder);
+  }
+
+  private static ExportedSnapshot of(Scope scope, Database database, Session holder, String slot)
+      throws SQLException {
+    try (Scope making = scope.own(new Scope());
+        Statement statement =
+            database
+                .open(making, "snapshot", PostgresSource.REPLICATION)
+                .connection()
+                .createStatement();
+        ResultSet made = statement.executeQuery("CREATE_REPLICATION_SLOT " + slot)) {
+      made.next();
+      holder.execute(Sql.beginIn(made.getString("snapshot_name")));
+      Lsn lsn = Lsn.parse(made.getString("consistent_point"));
+      return new ExportedSnapshot(lsn, holder.text("SELECT pg_export_snapshot()"), holder);
+    }
+  }
+
+  /** Starts a transaction that sees the snapshot. */
+  public String begin() {
+    return Sql.beginIn(name);
+  }
+}

@@ -1,0 +1,90 @@
+package tidemark.node.io.source;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.source.WalEvent;
+
+/**
+ * Gives each commit a time by which a mark can later prove which commits lie below it.
+ *
+ * <p>That time is the commit's own, or a microsecond after the last if the clock has not moved on.
+ * So it changes with every commit, and comes out the same whenever the same log is read. Only
+ * commits with a change count: one without is sent only if the source happened to stream it early.
+ */
+public final class MonotonicCommitClock {
+  /** For each open transaction with a change, the oldest savepoint that has one. */
+  private final Map<Integer, Integer> changed = new HashMap<>();
+
+  private WalEvent.Context lastChange = new WalEvent.Context(0, -1);
+  private TimedLsn counted;
+  private Lsn after;
+  private volatile Optional<WalFingerprint.Landmark> latest = Optional.empty();
+  private volatile Optional<WalFingerprint.Landmark> latestPunctual = Optional.empty();
+
+  /** Commits up to {@code start} are repeats, and are not counted. */
+  public MonotonicCommitClock(TimedLsn start) {
+    counted = start;
+    after = start.lsn();
+  }
+
+  /**
+   * Returns the event as capture is to see it. For one thread only. It must not be a notice that
+   * the stream does not admit: such a one names no savepoint, so its rollback would go unseen.
+   */
+  public WalEvent see(WalEvent event) {
+    if (event instanceof WalEvent.Content content) {
+      WalEvent.Context context =
+          content instanceof WalEvent.Notice notice ? notice.origin() : content.context();
+      if (!context.equals(lastChange) && !(content instanceof WalEvent.Relation)) {
+        lastChange = context;
+        changed.merge(context.xid(), context.savepoint(), Math::min);
+      }
+    } else if (event instanceof WalEvent.Abort abort) {
+      lastChange = new WalEvent.Context(0, -1);
+      changed.computeIfPresent(
+          abort.context().xid(),
+          (xid, oldest) -> oldest < abort.context().savepoint() ? oldest : null);
+    } else if (event instanceof WalEvent.Commit commit) {
+      lastChange = new WalEvent.Context(0, -1);
+      return count(commit, changed.remove(commit.xid()) != null);
+    }
+    return event;
+  }
+
+  private WalEvent count(WalEvent.Commit event, boolean counts) {
+    TimedLsn commit = event.commit();
+    if (after.covers(commit.lsn())) {
+      return event;
+    }
+    boolean punctual = counts && commit.micros() > counted.micros();
+    if (counts) {
+      counted = punctual ? commit : new TimedLsn(commit.lsn(), counted.micros() + 1);
+      latest = Optional.of(new WalFingerprint.Landmark(after, counted, commit.micros()));
+      latestPunctual = punctual ? latest : latestPunctual;
+    }
+    after = commit.lsn();
+    return punctual
+        ? event
+        : new WalEvent.Commit(event.xid(), new TimedLsn(after, counted.micros()));
+  }
+
+  /** Whether a new stream would have to send no change a second time. */
+  public boolean isBetweenTransactions() {
+    return changed.isEmpty();
+  }
+
+  public Optional<WalFingerprint.Landmark> latest() {
+    return latest;
+  }
+
+  /**
+   * The last commit that kept its own time. The times of all later ones can be worked out from it
+   * alone.
+   */
+  public Optional<WalFingerprint.Landmark> latestPunctual() {
+    return latestPunctual;
+  }
+}

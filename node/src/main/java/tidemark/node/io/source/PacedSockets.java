@@ -1,0 +1,119 @@
+package tidemark.node.io.source;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.Socket;
+import java.net.SocketAddress;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.locks.LockSupport;
+import tidemark.core.source.PgOutput;
+import tidemark.node.base.postgres.AbortableSockets;
+
+/**
+ * Sockets that read a busy walsender on the same machine in bulk.
+ *
+ * <p>A walsender sends each message by itself. While the TCP window is open each becomes a packet,
+ * and on loopback the walsender pays for receiving it too: two thirds of its time. Behind a shut
+ * window its messages are merely appended to a buffer. So the window is small, and the reader stays
+ * a few milliseconds behind the sender, which keeps it shut. Across a network a small window would
+ * cap the rate instead.
+ *
+ * <p>Public because the driver makes it by name.
+ */
+public final class PacedSockets extends AbortableSockets {
+  private static final int WINDOW_BYTES = 12 << 10;
+
+  /**
+   * The window shrinks to less than half at times. If it no longer holds a segment, TCP sticks: it
+   * sends only when its probe timer fires, five times a second.
+   */
+  private static final int SEGMENT_BYTES = 4000;
+
+  /** Somewhat longer than a busy walsender takes to fill the window. */
+  private static final long BEHIND_MICROS = 7000;
+
+  private static final long STEP_MICROS = 1000;
+
+  /** A stream is read at once below 4 MB/s, about 30,000 rows: the walsender has time to spare. */
+  private static final long BUSY_BYTES = 40_000;
+
+  private static final long PERIOD_MICROS = 10_000;
+
+  /** The driver keeps the socket to itself, but reads it on the thread that takes the messages. */
+  private static final ThreadLocal<long[]> LAST_SENT = ThreadLocal.withInitial(() -> new long[1]);
+
+  /** To be told of each message, by the thread that has read it. */
+  public static void arrived(byte[] message) {
+    LAST_SENT.get()[0] = PgOutput.sentMicros(message);
+  }
+
+  @Override
+  public Socket createSocket() {
+    return new Abortable() {
+      private boolean paced;
+
+      /** Only before connecting are the two sizes bounds. */
+      @Override
+      public void connect(SocketAddress address, int timeout) throws IOException {
+        paced =
+            address instanceof InetSocketAddress inet
+                && !inet.isUnresolved()
+                && isLocal(inet.getAddress())
+                && SegmentLimit.set(this, SEGMENT_BYTES);
+        if (paced) {
+          setReceiveBufferSize(WINDOW_BYTES);
+        }
+        super.connect(address, timeout);
+      }
+
+      @Override
+      public InputStream getInputStream() throws IOException {
+        return paced ? new Paced(super.getInputStream()) : super.getInputStream();
+      }
+    };
+  }
+
+  private static boolean isLocal(InetAddress address) throws IOException {
+    return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
+  }
+
+  private static long nowMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
+  private static final class Paced extends FilterInputStream {
+    private long periodMicros;
+    private long periodBytes;
+    private boolean busy;
+
+    Paced(InputStream in) {
+      super(in);
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      long age = nowMicros() - LAST_SENT.get()[0];
+      if (busy && age >= 0 && age < BEHIND_MICROS) {
+        LockSupport.parkNanos(1000 * (BEHIND_MICROS - age + STEP_MICROS));
+      }
+      int read = in.read(buffer, offset, length);
+      count(read, nowMicros());
+      return read;
+    }
+
+    private void count(int bytes, long now) {
+      periodBytes += bytes;
+      long elapsed = Math.abs(now - periodMicros);
+      if (elapsed >= PERIOD_MICROS) {
+        busy = periodBytes * PERIOD_MICROS / elapsed > BUSY_BYTES;
+        periodMicros = now;
+        periodBytes = 0;
+      }
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package tidemark.node.io.source;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import tidemark.core.log.Lsn;
+import tidemark.core.source.PgOutput;
+import tidemark.core.source.WalEvent;
+import tidemark.node.base.task.Scope;
+
+/**
+ * Reads a backlog from several {@link SqlDecoder}s, stretch by stretch, and then goes on with a
+ * walsender that was started at its end. That walsender holds the slot all the while.
+ *
+ * <p>A stretch has the commits whose records begin in it, and perhaps the one after. So nothing
+ * falls between two of them, and a repeat is dropped like any other.
+ */
+final class ParallelCatchUp implements Source.Stream {
+  /** The reader has to show the walsender now and then that it is alive. */
+  private static final Duration PATIENCE = Duration.ofMillis(200);
+
+  private final BacklogPlanner backlogPlanner;
+  private final List<BacklogPlanner.Stretch> stretches;
+  private final List<SqlDecoder> decoders;
+  private final Source.Stream ahead;
+  private Iterator<byte[]> messages = Collections.emptyIterator();
+  private int current;
+
+  ParallelCatchUp(
+      Scope scope,
+      BacklogPlanner backlogPlanner,
+      BacklogPlanner.Division plan,
+      List<SqlDecoder> decoders,
+      Source.Stream ahead) {
+    this.backlogPlanner = backlogPlanner;
+    stretches = plan.stretches();
+    this.decoders = decoders;
+    this.ahead = ahead;
+    for (int i = 0; i < decoders.size(); i++) {
+      SqlDecoder decoder = decoders.get(i);
+      List<BacklogPlanner.Stretch> share =
+          IntStream.iterate(i, n -> n < stretches.size(), n -> n + decoders.size())
+              .mapToObj(stretches::get)
+              .toList();
+      scope.spawn("decoder-" + i, () -> decoder.run(share, plan.limit()));
+    }
+  }
+
+  @Override
+  public byte[] next() throws IOException, SQLException {
+    while (!messages.hasNext()) {
+      if (current == stretches.size()) {
+        messages = Collections.emptyIterator();
+        return ahead.next();
+      }
+      BacklogPlanner.Stretch stretch = stretches.get(current);
+      Optional<SqlDecoder.Yield> next = await(decoders.get(current % decoders.size()));
+      if (next.isEmpty()) {
+        return PgOutput.keepalive(stretch.from());
+      } else if (next.get() instanceof SqlDecoder.Messages batch) {
+        messages = batch.messages().iterator();
+      } else if (next.get() instanceof SqlDecoder.Failure failure) {
+        backlogPlanner.failedIn(stretch);
+        throw new Source.StartAgain("one walsender takes over the backlog: " + failure.reason());
+      } else {
+        current++;
+        return PgOutput.keepalive(stretch.to());
+      }
+    }
+    return messages.next();
+  }
+
+  private static Optional<SqlDecoder.Yield> await(SqlDecoder decoder)
+      throws InterruptedIOException {
+    try {
+      return decoder.next(PATIENCE);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  @Override
+  public boolean admits(WalEvent event) {
+    return ahead.admits(event);
+  }
+
+  @Override
+  public void release(Lsn lsn) throws IOException, SQLException {
+    ahead.release(lsn);
+  }
+}

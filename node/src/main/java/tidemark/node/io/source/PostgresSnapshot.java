@@ -1,0 +1,349 @@
+package tidemark.node.io.source;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.PageRanges;
+import tidemark.node.base.postgres.RestrictedTableReader;
+import tidemark.node.base.postgres.RowMemoryBudget;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.postgres.TableAccess;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.definitions.DefinitionReader;
+import tidemark.node.io.definitions.DefinitionReading;
+import tidemark.node.io.source.objects.SourceCatalog;
+
+/** The tables as an {@link ExportedSnapshot} shows them. */
+final class PostgresSnapshot implements Source.Snapshot {
+  static final String STAMP = Sql.load(PostgresSnapshot.class, "stamp.sql");
+
+  /** Rows carry 32 bits of their transaction's id, which orders those less than 2^31 apart. */
+  private static final long COMPARABLE_TRANSACTIONS = 1L << 30;
+
+  private static final String WAITERS = Sql.load(PostgresSnapshot.class, "snapshot-waiters.sql");
+
+  private record Storage(PageRanges pages, String stamp) {}
+
+  /** Its sessions end with this, and so does the snapshot. */
+  private final Scope sessions = new Scope();
+
+  private final Database database;
+  private final Source.Slot slot;
+
+  private final ExportedSnapshot export;
+  private final Catalog catalog;
+  private final long horizon;
+  private final long nextTransaction;
+  private final Session present;
+  private final SnapshotWatchdog watchdog;
+  private final Duration lockTimeout;
+  private final Set<Integer> readers = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Storage> storage = new HashMap<>();
+  private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
+
+  PostgresSnapshot(Scope scope, Database database, Source.Slot slot, ExportedSnapshot export)
+      throws SQLException {
+    this.database = database;
+    this.slot = slot;
+    this.export = export;
+    lockTimeout = Duration.ZERO;
+    present = database.open(scope.own(sessions), "check");
+    watchdog = new SnapshotWatchdog(scope, export, present);
+    Session session = reader();
+    session.execute(export.begin());
+    horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
+    nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())");
+    Catalog described = new SourceCatalog(slot.name()).read(session);
+    catalog =
+        ObjectNames.compare(session, described)
+            .applyTo(described)
+            .catalog()
+            .committedAt(
+                new TimedLsn(
+                    export.lsn(),
+                    session.number("SELECT (extract(epoch FROM now()) * 1e6)::int8")));
+    for (Table table : catalog.tables()) {
+      storage.put(table.id(), storage(session, table));
+    }
+    end(session);
+  }
+
+  /**
+   * Of one table that is known to be published. It fails unless the table still has the stamp that
+   * it had before it was described.
+   */
+  PostgresSnapshot(
+      Scope scope,
+      Database database,
+      Source.Slot slot,
+      ExportedSnapshot export,
+      Table table,
+      String stamp,
+      Duration lockTimeout)
+      throws SQLException {
+    this.database = database;
+    this.slot = slot;
+    this.export = export;
+    this.lockTimeout = lockTimeout;
+    present = database.open(scope.own(sessions), "check");
+    watchdog = new SnapshotWatchdog(scope, export, present);
+    Session session = reader();
+    session.execute(export.begin());
+    horizon = session.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
+    nextTransaction = session.number("SELECT pg_snapshot_xmax(pg_current_snapshot())");
+    catalog = Catalog.of(List.of(table));
+    if (!session.texts(STAMP, table.oid()).contains(stamp)
+        || !session.holds("SELECT to_regclass(?) = ?::oid", Sql.name(table), table.oid())) {
+      throw new TableAlteredException(table);
+    }
+    storage.put(table.id(), new Storage(PageRanges.of(session, table.oid()), stamp));
+    end(session);
+  }
+
+  boolean isWaitedFor() throws SQLException {
+    IntStream holder = IntStream.of(export.holder().backendPid());
+    int[] pids = IntStream.concat(holder, readers.stream().mapToInt(Integer::intValue)).toArray();
+    synchronized (present) {
+      return present.holds(WAITERS, (Object) pids);
+    }
+  }
+
+  @Override
+  public void release() throws SQLException {
+    synchronized (present) {
+      watchdog.stop();
+      sessions.close();
+    }
+  }
+
+  private Storage storage(Session session, Table table) throws SQLException {
+    String oid = table.oid();
+    return new Storage(PageRanges.of(session, oid), session.text(STAMP, oid));
+  }
+
+  @Override
+  public Source.Slot slot() {
+    return slot;
+  }
+
+  @Override
+  public Lsn lsn() {
+    return export.lsn();
+  }
+
+  @Override
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  @Override
+  public Optional<DefinitionReading> definitions() throws SQLException {
+    try (Scope reading = new Scope()) {
+      return new DefinitionReader(database.open(reading, "definitions")).tryRead();
+    }
+  }
+
+  @Override
+  public int pieces(Table table) {
+    return pages(table).pieces();
+  }
+
+  @Override
+  public long size(Table table, int piece) {
+    return pages(table).bytes(piece);
+  }
+
+  @Override
+  public String stamp(Table table) {
+    return storage.get(table.id()).stamp() + "/" + pages(table).perPiece();
+  }
+
+  /** Every transaction with a lower id had ended. */
+  @Override
+  public long horizon() {
+    return horizon;
+  }
+
+  @Override
+  public boolean follows(long earlier) {
+    return earlier <= horizon && nextTransaction - earlier < COMPARABLE_TRANSACTIONS;
+  }
+
+  @Override
+  public BitSet unchanged(Table table, int piece, long since) throws IOException, SQLException {
+    PageRanges pages = pages(table);
+    BitSet places = new BitSet();
+    inParts(
+        table,
+        pages.range(piece),
+        (session, tableReader, condition) -> {
+          String query =
+              "SELECT coalesce(string_agg(tidsend(ctid), ''), '') FROM ONLY %s WHERE %s AND NOT %s"
+                  .formatted(tableReader.relation(), condition, writtenSince(since));
+          ByteBuffer rows =
+              ByteBuffer.wrap(
+                  tableReader.run(
+                      query,
+                      List.of("bytea"),
+                      sql -> session.first(sql, row -> row.getBytes(1)).orElseThrow()));
+          while (rows.hasRemaining()) {
+            places.set(pages.place(Integer.toUnsignedLong(rows.getInt()), rows.getShort()));
+          }
+        });
+    return places;
+  }
+
+  @Override
+  public void read(Table table, int piece, long since, Source.Rows rows)
+      throws IOException, SQLException {
+    PageRanges pages = pages(table);
+    List<String> columns =
+        new ArrayList<>(table.columns().stream().map(Table.Column::name).toList());
+    columns.add("ctid");
+    BitSet passedOn = new BitSet();
+    Source.Rows once =
+        (place, bytes, from, to) -> {
+          if (!passedOn.get(place)) {
+            passedOn.set(place);
+            rows.take(place, bytes, from, to);
+          }
+        };
+    inParts(
+        table,
+        pages.range(piece),
+        (session, tableReader, condition) -> {
+          String query =
+              "SELECT %s FROM ONLY %s WHERE %s AND %s"
+                  .formatted(
+                      Sql.list(Sql.columns(table), "ctid"),
+                      tableReader.relation(),
+                      condition,
+                      writtenSince(since));
+          StoredValueCheck.require(session, tableReader, table, condition);
+          RowMemoryBudget room =
+              RowMemoryBudget.reserve(session, tableReader, Sql.name(table), condition);
+          try (room) {
+            tableReader.run(
+                query,
+                tableReader.typesOf(columns),
+                sql -> {
+                  session.copyOut("COPY (" + sql + ") TO STDOUT", row -> passOn(row, pages, once));
+                  return true;
+                });
+          }
+        });
+  }
+
+  /** A row ends in "(page,item)" and a newline, after a tab if it has any columns. */
+  private static void passOn(byte[] row, PageRanges pages, Source.Rows rows) throws IOException {
+    int at = row.length - 3;
+    int item = 0;
+    for (int unit = 1; row[at] != ','; unit *= 10) {
+      item += (row[at--] - '0') * unit;
+    }
+    long page = 0;
+    for (long unit = 1; row[--at] != '('; unit *= 10) {
+      page += (row[at] - '0') * unit;
+    }
+    rows.take(pages.place(page, item), row, 0, Math.max(0, at - 1));
+  }
+
+  /**
+   * A version that an older transaction made, and that is still there, has stayed where it was. Ids
+   * wrap around, so a very old row may be taken for a new one; never the other way.
+   */
+  private String writtenSince(long since) {
+    return since == NO_HORIZON
+        ? "true"
+        : "(age(xmin) BETWEEN age(xid('%d'::xid8)) AND age(xid('%d'::xid8)))"
+            .formatted(nextTransaction, since);
+  }
+
+  /** Reads the rows that meet the condition. It may be asked for the same rows again. */
+  private interface Reading {
+    void from(Session session, RestrictedTableReader tableReader, String condition)
+        throws IOException, SQLException;
+  }
+
+  /**
+   * The {@link SnapshotWatchdog} ends a session whose lock is in someone's way. The pages are then
+   * read again in halves, so that even a table that is locked all the time is copied in the end.
+   */
+  private void inParts(Table table, PageRanges.Range range, Reading reading)
+      throws IOException, SQLException {
+    Session session = reader();
+    try {
+      session.execute(export.begin() + "; LOCK ONLY " + Sql.name(table) + " IN ACCESS SHARE MODE");
+      checkUnaltered(table); // Another's table may have taken the name.
+      RestrictedTableReader tableReader = RestrictedTableReader.enter(session, access(table));
+      reading.from(session, tableReader, range.condition());
+      checkUnaltered(table);
+      tableReader.endTransaction();
+      idle.add(session);
+    } catch (IOException | SQLException e) {
+      session.connection().abort(Runnable::run);
+      checkUnaltered(table);
+      if (!(e instanceof SQLException lost && Database.isAway(lost) && range.canBeHalved())) {
+        throw e;
+      }
+      for (PageRanges.Range half : range.halves()) {
+        inParts(table, half, reading);
+      }
+    }
+  }
+
+  private TableAccess access(Table table) throws SQLException {
+    synchronized (present) {
+      return TableAccess.of(present, Sql.name(table));
+    }
+  }
+
+  /**
+   * Rows are read by the names and the file that the table has now, whatever the snapshot. So they
+   * count only if those are still the same, as seen from outside it while the lock is held.
+   */
+  private void checkUnaltered(Table table) throws SQLException {
+    synchronized (present) {
+      if (!present.texts(STAMP, table.oid()).contains(storage.get(table.id()).stamp())) {
+        throw new TableAlteredException(table);
+      }
+    }
+  }
+
+  private PageRanges pages(Table table) {
+    return storage.get(table.id()).pages();
+  }
+
+  private Session reader() throws SQLException {
+    Session session = idle.poll();
+    if (session == null) {
+      session = database.open(sessions, "copy");
+      session.execute("SET lock_timeout = " + lockTimeout.toMillis());
+      watchdog.watch(session);
+      readers.add(session.backendPid());
+    }
+    return session;
+  }
+
+  private void end(Session session) throws SQLException {
+    session.execute("COMMIT");
+    idle.add(session);
+  }
+}

@@ -1,0 +1,175 @@
+package tidemark.node.io.source;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.Problem;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.TableSelection;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.postgres.TableAccess;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.objects.SourceCatalog;
+import tidemark.node.io.source.objects.SourceObjects;
+import tidemark.node.io.source.objects.SourceRights;
+
+/** A PostgreSQL database, read through one logical slot. */
+final class PostgresSource implements Source {
+  static final Duration SILENCE = Duration.ofSeconds(30);
+
+  /** What the driver needs to speak the replication protocol. */
+  static final Map<String, String> REPLICATION =
+      Map.of("replication", "database", "preferQueryMode", "simple");
+
+  private final Database database;
+  private final TableSelection selection;
+  private final SourceCatalog catalog;
+  private final DatabaseUri replica;
+  private final BacklogPlanner backlogPlanner;
+
+  PostgresSource(DatabaseUri uri, Config config) {
+    database = Database.source(uri);
+    selection = config.selection();
+    catalog = new SourceCatalog(selection);
+    replica = config.replica();
+    backlogPlanner = new BacklogPlanner(config.decoders());
+  }
+
+  @Override
+  public Inspection inspect(Scope scope, boolean mayHaveSlot) throws SQLException {
+    Session session = database.open(scope, "check");
+    List<Problem> problems =
+        new ArrayList<>(session.problems(Sql.load(getClass(), "check-server.sql"), mayHaveSlot));
+    problems.addAll(SourceRights.missing(session, catalog));
+    if (problems.isEmpty()) {
+      database.open(scope, "check", REPLICATION);
+    }
+    SchemaChange.Ddl described = catalog.describeAllSteadily(session);
+    Catalog found = described.applyTo(Catalog.EMPTY).catalog();
+    for (Table table : problems.isEmpty() ? found.tables() : List.<Table>of()) {
+      TableAccess.find(session, Sql.name(table))
+          .flatMap(TableAccess::refusal)
+          .ifPresent(problems::add);
+    }
+    return new Inspection(
+        found,
+        session.text("SHOW server_encoding"),
+        problems,
+        catalog.unknownTables(session),
+        SourceCatalog.unfitTables(described));
+  }
+
+  @Override
+  public List<Problem> advice(Scope scope) throws SQLException {
+    return catalog.advice(database.open(scope, "check"));
+  }
+
+  @Override
+  public Optional<String> script(Scope scope, String replicator) throws SQLException {
+    Session session = database.open(scope, "plan");
+    return Optional.of(
+        SourceObjects.preview(session, SourceObjects.name(replicator, 1), selection, replica));
+  }
+
+  @Override
+  public boolean remembers(Scope scope, String slot, Lsn snapshot) throws SQLException {
+    return SourceObjects.reaches(database.open(scope, "check"), slot, snapshot);
+  }
+
+  @Override
+  public Snapshot snapshot(Scope scope, String replicator, int attempt) throws SQLException {
+    Session session = database.open(scope, "setup");
+    SourceObjects.removeEarlier(session, replicator, attempt);
+    String name = SourceObjects.name(replicator, attempt);
+    SourceObjects.install(session, name, selection, replica);
+    ExportedSnapshot export = ExportedSnapshot.ofNewSlot(scope, database, name);
+    Slot slot = new Slot(system(session), name);
+    return new PostgresSnapshot(scope, database, slot, export);
+  }
+
+  @Override
+  public void removeEarlierAttempts(Scope scope, String replicator, Slot slot) throws SQLException {
+    Session session = database.open(scope, "setup").withNetworkTimeout(SILENCE);
+    if (slot.system().equals(system(session))) {
+      SourceObjects.removeEarlier(session, replicator, slot.attempt());
+    }
+  }
+
+  @Override
+  public Snapshot snapshot(Scope scope, Slot slot) throws SQLException {
+    released(scope, slot);
+    return new PostgresSnapshot(scope, database, slot, ExportedSnapshot.ofPresent(scope, database));
+  }
+
+  @Override
+  public Lsn released(Scope scope, Slot slot) throws SQLException {
+    try (Scope checking = scope.own(new Scope())) {
+      return released(database.open(checking, "check").withNetworkTimeout(SILENCE), slot);
+    }
+  }
+
+  static Lsn released(Session session, Slot slot) throws SQLException {
+    SlotProblems.checkSystem(slot, system(session));
+    // From 17 on a slot can be invalid for other reasons than lost log, in a column of its own.
+    Lsn released =
+        session
+            .first(
+                "SELECT confirmed_flush_lsn::text FROM pg_replication_slots s WHERE slot_name = ?"
+                    + " AND wal_status IS DISTINCT FROM 'lost' AND to_jsonb(s) ->> 'invalidation_reason' IS NULL",
+                row -> Lsn.parse(row.getString(1)),
+                slot.name())
+            .orElseThrow(() -> SlotProblems.slotLost(slot));
+    if (!SourceObjects.isIntact(session, slot.name())) {
+      throw SlotProblems.lost("an event trigger or a publication of " + slot.name());
+    }
+    return released;
+  }
+
+  @Override
+  public Log log(Scope scope, Slot slot) throws SQLException {
+    return new PostgresWal(scope, database, slot, backlogPlanner);
+  }
+
+  @Override
+  public Watch watch(Scope scope, Slot slot) {
+    return scope.own(new SourceHealthWatch(database, slot, backlogPlanner));
+  }
+
+  @Override
+  public WalPositionProbe gauge(Scope scope, String replicator) throws SQLException {
+    return new PostgresWalPositionProbe(
+        database.open(scope, "gauge").withNetworkTimeout(SILENCE), replicator);
+  }
+
+  @Override
+  public Optional<TableResyncSource> recopying(Scope scope, Slot slot) throws SQLException {
+    return Optional.of(new TableResyncSource(scope, database, slot));
+  }
+
+  @Override
+  public Optional<SchemaProbe> schemaProbe(Scope scope, Slot slot) throws SQLException {
+    return Optional.of(new SchemaProbe(scope, database, slot));
+  }
+
+  @Override
+  public Problem cannotUse(Exception failure) {
+    return database.cannotUse(
+        failure instanceof SQLException known ? known : new SQLException(failure));
+  }
+
+  static String system(Session session) throws SQLException {
+    return session.text(
+        "SELECT system_identifier || '/' || oid FROM pg_control_system(), pg_database"
+            + " WHERE datname = current_database()");
+  }
+}

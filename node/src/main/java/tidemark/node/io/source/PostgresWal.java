@@ -1,0 +1,195 @@
+package tidemark.node.io.source;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.log.Lsn;
+import tidemark.core.source.SourceEncoding;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.UnconvertedText;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.objects.SourceObjects;
+
+/**
+ * A PostgreSQL server's log. The next connection to the same address may reach another server, or
+ * this one set back. So the connection that examined it has to outlive the making of all others.
+ */
+final class PostgresWal implements Source.Log {
+  private static final Logger LOG = LoggerFactory.getLogger(PostgresWal.class);
+  private static final String STARTED = "SELECT pg_postmaster_start_time()::text";
+
+  private record Position(int timeline, Lsn flushed) {}
+
+  private final Scope scope;
+  private final Database database;
+  private final Source.Slot slot;
+  private final BacklogPlanner backlogPlanner;
+  private final Scope examining;
+  private final Session session;
+  private final Lsn flushed;
+  private final TimelineHistory timelines;
+  private final Source.Incarnation incarnation;
+  private final SourceEncoding encoding;
+  private Optional<WalRereader> reread = Optional.empty();
+
+  PostgresWal(Scope scope, Database database, Source.Slot slot, BacklogPlanner backlogPlanner)
+      throws SQLException {
+    this.backlogPlanner = backlogPlanner;
+    this.scope = scope;
+    this.database = database;
+    this.slot = slot;
+    examining = scope.own(new Scope());
+    session =
+        database
+            .open(examining, "check", PostgresSource.REPLICATION)
+            .withNetworkTimeout(PostgresSource.SILENCE);
+    SlotProblems.checkSystemWhileRunning(slot, PostgresSource.system(session));
+    if (session.holds("SELECT pg_is_in_recovery()")) {
+      throw SlotProblems.standby();
+    }
+    Position now =
+        session
+            .first(
+                "IDENTIFY_SYSTEM", row -> new Position(row.getInt(2), Lsn.parse(row.getString(3))))
+            .orElseThrow();
+    flushed = now.flushed();
+    encoding = UnconvertedText.encodingOf(session);
+    timelines = TimelineHistory.read(session, now.timeline());
+    incarnation =
+        new Source.Incarnation(session.text(STARTED), now.timeline(), timelines.current().begin());
+  }
+
+  @Override
+  public Source.Incarnation incarnation() {
+    return incarnation;
+  }
+
+  @Override
+  public SourceEncoding encoding() {
+    return encoding;
+  }
+
+  @Override
+  public void checkContinues(WalFingerprint fingerprint, Lsn resume, Path dataDir)
+      throws IOException, SQLException {
+    TimelineHistory.Branch read =
+        fingerprint.incarnation().isPresent()
+            ? branchOf(fingerprint.incarnation().get())
+            : timelines.at(PostgresSource.released(session, slot));
+    if (!read.end().covers(fingerprint.furthest())) {
+      throw SlotProblems.forked(read, fingerprint.furthest());
+    }
+    checkReaches(fingerprint.furthest());
+    if (fingerprint.amidLargeTransaction()) {
+      backlogPlanner.shunFrom(resume);
+    }
+    // Up to where we have released it, this slot has been read by us, and so has this log.
+    Lsn released = PostgresSource.released(session, slot);
+    if (!released.covers(fingerprint.copies().born())) {
+      throw SlotProblems.restored("Its slot begins before the snapshot that was copied.");
+    }
+    if (!released.max(fingerprint.noted().after()).covers(fingerprint.lastWitness())) {
+      reread(fingerprint, released.max(fingerprint.noted().after().min(resume)), resume, dataDir);
+    }
+  }
+
+  private void reread(WalFingerprint fingerprint, Lsn from, Lsn resume, Path dataDir)
+      throws IOException, SQLException {
+    Scope rereading = scope.own(new Scope());
+    Source.Stream stream = start(rereading, from);
+    // The slot's last holder may have moved it meanwhile.
+    WalRereader again =
+        new WalRereader(
+            rereading, stream, from.max(PostgresSource.released(session, slot)), dataDir);
+    again.check(fingerprint);
+    if (again.rewindTo(resume)) {
+      reread = Optional.of(again);
+    } else {
+      rereading.close();
+    }
+  }
+
+  private TimelineHistory.Branch branchOf(Source.Incarnation read) {
+    return timelines.branches().stream()
+        .filter(each -> each.timeline() == read.timeline() && each.begin().equals(read.branched()))
+        .findAny()
+        .orElseThrow(() -> SlotProblems.otherBranch(read, incarnation));
+  }
+
+  private void checkReaches(Lsn read) {
+    if (!flushed.covers(read)) {
+      throw SlotProblems.restored("Its log ends below %s, which had been read.".formatted(read));
+    }
+  }
+
+  @Override
+  public Source.Stream from(Lsn lsn) throws SQLException {
+    checkReaches(lsn);
+    PostgresSource.released(session, slot);
+    Source.Stream stream = reread.isPresent() ? reread.get() : start(scope, lsn);
+    // Checked while we hold the slot: PostgreSQL would silently start later than asked.
+    SlotProblems.checkNotAhead(PostgresSource.released(session, slot), lsn);
+    examining.close();
+    return stream;
+  }
+
+  /** The caller has to ask {@code session} something afterwards, to see that it is still alive. */
+  private Source.Stream start(Scope owner, Lsn from) throws SQLException {
+    SourceObjects.evict(session, slot.name());
+    Optional<BacklogPlanner.Division> plan = backlogPlanner.plan(session, slot.name(), from);
+    List<SqlDecoder> decoders = plan.isPresent() ? decoders(owner, plan.get()) : List.of();
+    Session sender = same(Walsender.connect(owner, database));
+    if (decoders.isEmpty()) {
+      return follow(owner, sender, from);
+    }
+    Lsn end = plan.get().end();
+    LOG.info(
+        "decoding a backlog of {} MB in {} sessions",
+        (end.bits() - from.bits()) >> 20,
+        decoders.size());
+    return new ParallelCatchUp(
+        owner, backlogPlanner, plan.get(), decoders, follow(owner, sender, end));
+  }
+
+  private Source.Stream follow(Scope owner, Session sender, Lsn from) throws SQLException {
+    return new SilentRollbackDetector(
+        owner,
+        Walsender.start(sender, slot.name(), from),
+        asking ->
+            same(database.open(asking, "savepoints").withNetworkTimeout(PostgresSource.SILENCE)));
+  }
+
+  /** The source may have fewer connections or slots to spare than it seemed. */
+  private List<SqlDecoder> decoders(Scope owner, BacklogPlanner.Division plan) {
+    List<SqlDecoder> decoders = new ArrayList<>();
+    while (decoders.size() < plan.decoders()) {
+      Scope own = owner.own(new Scope());
+      try {
+        Session each =
+            same(
+                database
+                    .open(own, "decoder", UnconvertedText.DRIVER_SETTINGS)
+                    .withNetworkTimeout(PostgresSource.SILENCE));
+        decoders.add(new SqlDecoder(each, slot.name()));
+      } catch (SQLException e) {
+        LOG.info("going on with {} decoders: {}", decoders.size(), e.getMessage());
+        own.close();
+        break;
+      }
+    }
+    return decoders;
+  }
+
+  private Session same(Session another) throws SQLException {
+    if (!another.text(STARTED).equals(incarnation.started())) {
+      throw new SQLException("the source has just restarted", "08006");
+    }
+    return another;
+  }
+}

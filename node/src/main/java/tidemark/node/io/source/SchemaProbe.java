@@ -1,0 +1,123 @@
+package tidemark.node.io.source;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.ddl.SourceMessage;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.ObjectKind;
+import tidemark.node.RateLimitedLog;
+import tidemark.node.base.config.TableSelection;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.objects.SourceCatalog;
+import tidemark.node.io.source.objects.SourceObjects;
+
+/** A connection on which capture looks at the source's schema by itself, and looks after it. */
+public final class SchemaProbe {
+  private static final RateLimitedLog FAILURES =
+      new RateLimitedLog(LoggerFactory.getLogger(SchemaProbe.class));
+
+  private final Database database;
+  private final Session session;
+  private final String footprint;
+  private final SourceCatalog catalog;
+
+  SchemaProbe(Scope scope, Database database, Source.Slot slot) throws SQLException {
+    session = database.open(scope, "schema").withNetworkTimeout(PostgresSource.SILENCE);
+    SlotProblems.checkSystemWhileRunning(slot, PostgresSource.system(session));
+    // Printing an index's expression locks its table, behind which others would queue.
+    session.execute(
+        "SET lock_timeout = '50ms'; SET plan_cache_mode = force_generic_plan; SET synchronous_commit = local");
+    this.database = database;
+    footprint = slot.name();
+    catalog = new SourceCatalog(footprint);
+  }
+
+  /** Returns whether the source had another selection. */
+  public boolean select(TableSelection selection) throws SQLException {
+    return SourceObjects.select(session, footprint, selection);
+  }
+
+  /** See {@link SourceCatalog#versions}. */
+  public Map<Integer, Long> versions(Collection<Integer> types) throws SQLException {
+    return catalog.versions(session, types);
+  }
+
+  /** See {@link SourceCatalog#describeUnlocked}. */
+  public SchemaChange.Ddl describe(Collection<Integer> relations, Collection<Integer> types)
+      throws SQLException {
+    return catalog.describeUnlocked(session, relations, types);
+  }
+
+  /** What has to be announced about the names that the catalog's tables print; mostly nothing. */
+  public List<SchemaChange> compareNames(Catalog known) throws SQLException {
+    SchemaChange.NamesCompared names = ObjectNames.compare(session, known);
+    List<SchemaChange> news = new ArrayList<>();
+    if (!Objects.equals(names.present().get(ObjectKind.ROLE), names.earlier().get(ObjectKind.ROLE))
+        && !names.changed().contains(ObjectKind.ROLE)) {
+      List<Integer> tables = ObjectNames.tablesWithNewRoles(database, session, known);
+      if (!tables.isEmpty()) {
+        news.add(new SchemaChange.Close(tables, ClosureReason.Cause.NAMES_CHANGED, ""));
+      }
+    }
+    if (!names.present().equals(names.earlier())) {
+      news.add(names);
+    }
+    return news;
+  }
+
+  /**
+   * Unpublishes those of the tables that are no longer replicated, and gives an identity to those
+   * that lack one. Returns those for which that has to be tried again.
+   */
+  public Set<Integer> tidy(Collection<Integer> tables) throws SQLException {
+    Set<Integer> failed = new HashSet<>();
+    for (int table : tables) {
+      try {
+        SourceObjects.prepare(session, footprint, table, false);
+      } catch (SQLException e) {
+        skip(e);
+        failed.add(table);
+      }
+    }
+    return failed;
+  }
+
+  /** See {@link SourceCatalog#unpublishRequested}. */
+  public void serveRequests() throws SQLException {
+    try {
+      catalog.unpublishRequested(session);
+    } catch (SQLException e) {
+      skip(e);
+    }
+  }
+
+  private static void skip(SQLException failure) throws SQLException {
+    if (Database.isAway(failure)) {
+      throw failure;
+    } else if (!Database.isLockWait(failure)) {
+      FAILURES.warn("cannot change a table's publication: " + Database.firstLine(failure));
+    }
+  }
+
+  /** Returns an LSN above every commit so far, which the walsender is sure to report. */
+  public Lsn flush() throws SQLException {
+    session.call("SELECT pg_logical_emit_message(true, ?, '')", footprint);
+    return session.lsn("SELECT pg_current_wal_flush_lsn()");
+  }
+
+  public Lsn announce(SourceMessage message) throws SQLException {
+    return SourceObjects.announce(session, footprint, message);
+  }
+}

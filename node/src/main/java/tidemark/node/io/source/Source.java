@@ -1,0 +1,228 @@
+package tidemark.node.io.source;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.Problem;
+import tidemark.core.log.Lsn;
+import tidemark.core.routing.CapturePartition;
+import tidemark.core.routing.RoutingPlan;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.core.source.SourceEncoding;
+import tidemark.core.source.WalEvent;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.SourceUri;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.definitions.DefinitionReading;
+
+/** A log with rows behind it. Connections belong to the scope that is passed in. */
+public interface Source {
+  /**
+   * What a first start would replicate.
+   *
+   * @param problems what stands in the way of any copy
+   * @param unknownTables names in the selection that match no table
+   * @param unfitTables those that would be closed from the start
+   */
+  record Inspection(
+      Catalog catalog,
+      String encoding,
+      List<Problem> problems,
+      List<Problem> unknownTables,
+      List<Problem> unfitTables) {}
+
+  /**
+   * The source's promise to keep its log for us.
+   *
+   * @param system tells this source from any other at the same address
+   * @param name of the replication slot, and of all else that Tidemark made on the source
+   */
+  record Slot(String system, String name) {
+    /** The number of the attempt at copying that made it. */
+    public int attempt() {
+      return Integer.parseInt(name.substring(name.lastIndexOf('_') + 1));
+    }
+  }
+
+  /**
+   * The rows at an LSN. Every transaction that was open when it was asked for has ended by then.
+   */
+  interface Snapshot {
+    /** Stands for a time before all rows. */
+    long NO_HORIZON = 0;
+
+    Slot slot();
+
+    Lsn lsn();
+
+    Catalog catalog();
+
+    /** What only a promotion needs, as the source has it now. Not every source has any. */
+    default Optional<DefinitionReading> definitions() throws SQLException {
+      return Optional.empty();
+    }
+
+    /** Into how many pieces the table is worth splitting. Any later piece is empty. */
+    int pieces(Table table);
+
+    /** Roughly what there is to read in a piece, in any unit common to all. */
+    long size(Table table, int piece);
+
+    /**
+     * While this is the same in two snapshots, a row that was not written between them has the same
+     * piece, place and spelling in both.
+     */
+    String stamp(Table table);
+
+    /** What a later snapshot needs, to tell the rows that may have been written since this one. */
+    long horizon();
+
+    /** Whether this snapshot can tell that, for a horizon from one with the same stamp. */
+    boolean follows(long horizon);
+
+    /** The places of the rows that are sure not to have been written since the horizon. */
+    BitSet unchanged(Table table, int piece, long horizon) throws IOException, SQLException;
+
+    /** Reads all other rows of the piece. Several threads may do so at once. */
+    void read(Table table, int piece, long horizon, Rows rows) throws IOException, SQLException;
+
+    /** No more rows will be read, so the source need not keep them. */
+    default void release() throws SQLException {}
+  }
+
+  /**
+   * One run of one server, as far as it knows: it may have been set back along with its memory.
+   *
+   * @param branched where its timeline begins; two promoted standbys can choose the same number
+   */
+  record Incarnation(String started, int timeline, Lsn branched) {}
+
+  /** The log of the server that answers at the source's address now. */
+  interface Log {
+    Incarnation incarnation();
+
+    /** That of the names and values in its stream. */
+    default SourceEncoding encoding() {
+      return new SourceEncoding.Utf8();
+    }
+
+    /**
+     * Fails unless this log goes on from the one that was read, and is to be from {@code resume}.
+     * What it has to read for that may be kept in {@code dataDir}.
+     */
+    void checkContinues(WalFingerprint fingerprint, Lsn resume, Path dataDir)
+        throws IOException, SQLException;
+
+    /** Takes the slot from whoever holds it. Fails if it has been released beyond {@code lsn}. */
+    Stream from(Lsn lsn) throws IOException, SQLException;
+  }
+
+  /** Looks at a source that is being read, again and again. */
+  interface Watch {
+    /** Returns a warning, if one is due. Fails if reading must not go on. */
+    Optional<Problem> look() throws SQLException;
+
+    /** Whether a stream that has come this far is so far behind that a new one would be faster. */
+    default boolean outruns(Lsn read) throws SQLException {
+      return false;
+    }
+  }
+
+  /** Nothing is wrong, but the log is better read in another way, which takes a new stream. */
+  final class StartAgain extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public StartAgain(String reason) {
+      super(reason);
+    }
+  }
+
+  /** Takes the rows of a snapshot. */
+  @FunctionalInterface
+  interface Rows {
+    /** The bytes are a line of {@code COPY} text format without its end, and are only lent. */
+    void take(int place, byte[] bytes, int from, int to) throws IOException;
+  }
+
+  /** The log from some LSN on. For one thread only. */
+  interface Stream {
+    /** Waits for the next replication message. A live source sends one every few seconds. */
+    byte[] next() throws IOException, SQLException;
+
+    /** False for a notice that Tidemark's own functions did not write. Anyone can write one. */
+    default boolean admits(WalEvent event) {
+      return !(event instanceof WalEvent.Notice);
+    }
+
+    /** Lets the source drop its log up to here, and shows that the reader is alive. */
+    void release(Lsn lsn) throws IOException, SQLException;
+  }
+
+  /**
+   * Looks without changing anything. A source that {@code mayHaveSlot} for us needs no free one.
+   */
+  Inspection inspect(Scope scope, boolean mayHaveSlot) throws IOException, SQLException;
+
+  /** What does not stand in the way, but an operator should know. */
+  default List<Problem> advice(Scope scope) throws SQLException {
+    return List.of();
+  }
+
+  /** What a first start would run there, if anything. */
+  default Optional<String> script(Scope scope, String replicator) throws SQLException {
+    return Optional.empty();
+  }
+
+  /** Whether it still has the past that an earlier attempt saw, with this slot, at this LSN. */
+  boolean remembers(Scope scope, String slot, Lsn snapshot) throws SQLException;
+
+  /** Makes a slot for this attempt at copying, and removes those of earlier ones. */
+  Snapshot snapshot(Scope scope, String replicator, int attempt) throws IOException, SQLException;
+
+  /** Removes what attempts before the one that made this slot have left on the source. */
+  default void removeEarlierAttempts(Scope scope, String replicator, Slot slot)
+      throws SQLException {}
+
+  /** The present rows of the source that has this slot. The slot stays where it is. */
+  Snapshot snapshot(Scope scope, Slot slot) throws IOException, SQLException, InterruptedException;
+
+  /** Where the slot stands. Fails if it is gone, or if this is not the source that it was on. */
+  Lsn released(Scope scope, Slot slot) throws IOException, SQLException;
+
+  /** Fails if this is not the source that the slot was on. */
+  Log log(Scope scope, Slot slot) throws IOException, SQLException;
+
+  Watch watch(Scope scope, Slot slot);
+
+  /** An empty {@code replicator} stands for any Tidemark that reads this source. */
+  WalPositionProbe gauge(Scope scope, String replicator) throws SQLException;
+
+  /** The same source, whose log may leave out the rows that are not on the share's channels. */
+  default Source limitedTo(RoutingPlan plan, CapturePartition partition) {
+    return this;
+  }
+
+  /** Nothing, if the schema of this source never changes. */
+  default Optional<TableResyncSource> recopying(Scope scope, Slot slot) throws SQLException {
+    return Optional.empty();
+  }
+
+  /** Nothing, if the schema of this source never changes. */
+  default Optional<SchemaProbe> schemaProbe(Scope scope, Slot slot) throws SQLException {
+    return Optional.empty();
+  }
+
+  /** Explains a failure to reach or read the source. */
+  Problem cannotUse(Exception failure);
+
+  static Source of(Config config) {
+    return config.source() instanceof SourceUri.Generator generator
+        ? new GeneratorSource(generator)
+        : new PostgresSource((DatabaseUri) config.source(), config);
+  }
+}

@@ -1,0 +1,112 @@
+package tidemark.node.io.source;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+
+/**
+ * Notices what the log does not show: a disabled event trigger, a slot at risk, and a shutdown. A
+ * source that is shutting down waits until its log has been read, so a throttled reader must go.
+ */
+final class SourceHealthWatch implements Source.Watch, AutoCloseable {
+  /** A "smart" shutdown waits for every session to end, so this one is not kept for ever. */
+  private static final long KEEP_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private static final String RISKS = Sql.load(SourceHealthWatch.class, "check-slot.sql");
+
+  private static final String NUDGE = Sql.load(SourceHealthWatch.class, "nudge.sql");
+
+  private final Database database;
+  private final Source.Slot slot;
+  private final BacklogPlanner backlogPlanner;
+  private volatile Scope connection = new Scope();
+  private volatile boolean closed;
+  private Optional<Session> kept = Optional.empty();
+  private long openedNanos;
+
+  /** Where the log ended at the last look; nothing if this session has failed to {@link #nudge}. */
+  private Optional<Lsn> logEnd = Optional.empty();
+
+  SourceHealthWatch(Database database, Source.Slot slot, BacklogPlanner backlogPlanner) {
+    this.backlogPlanner = backlogPlanner;
+    this.database = database;
+    this.slot = slot;
+  }
+
+  @Override
+  public Optional<Problem> look() throws SQLException {
+    if (kept.isPresent() && System.nanoTime() - openedNanos < KEEP_NANOS) {
+      try {
+        return look(kept.get());
+      } catch (SQLException e) {
+        // It may be only this session that was ended.
+      }
+    }
+    kept = Optional.empty();
+    connection.close();
+    connection = new Scope();
+    if (closed) {
+      close(); // Its owner has closed the earlier scope, not this one.
+    }
+    try {
+      kept =
+          Optional.of(
+              database.open(connection, "watch").withNetworkTimeout(PostgresSource.SILENCE));
+      openedNanos = System.nanoTime();
+      logEnd = Optional.of(Lsn.ZERO);
+      return look(kept.get());
+    } catch (SQLException e) {
+      if (Database.isAway(e) || Thread.currentThread().isInterrupted()) {
+        throw e;
+      }
+      return Optional.of(database.cannotUse(e));
+    }
+  }
+
+  private Optional<Problem> look(Session session) throws SQLException {
+    try {
+      PostgresSource.released(session, slot);
+    } catch (ConfigException e) {
+      throw new ProblemException(e.problems());
+    }
+    nudge(session);
+    return session.problems(RISKS, slot.name()).stream().findFirst();
+  }
+
+  /**
+   * Someone may be waiting for the LSN at which the log ends. On an idle source that can lie in a
+   * record which nothing flushes, or just past a page's header, so that it would not be sent.
+   */
+  private void nudge(Session session) throws SQLException {
+    try {
+      if (logEnd.isPresent()) {
+        logEnd = Optional.of(session.lsn(NUDGE, logEnd.get().toString()));
+      }
+    } catch (SQLException e) {
+      if (Database.isAway(e)) {
+        throw e;
+      }
+      // It is a standby, or our role may not write messages. The next commit will do as well.
+      logEnd = Optional.empty();
+    }
+  }
+
+  @Override
+  public boolean outruns(Lsn read) throws SQLException {
+    return kept.isPresent() && backlogPlanner.outruns(kept.get(), slot.name(), read);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    connection.close();
+  }
+}

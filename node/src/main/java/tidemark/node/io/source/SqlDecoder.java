@@ -1,0 +1,124 @@
+package tidemark.node.io.source;
+
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.postgresql.copy.CopyOut;
+import tidemark.core.log.Lsn;
+import tidemark.core.source.PgOutput;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.UnconvertedText;
+import tidemark.node.io.source.objects.SourceObjects;
+
+/**
+ * Has the source decode stretches of its log in SQL, on a temporary copy of the slot, and gives the
+ * result the form of a walsender's messages. The source keeps each stretch in a temporary file.
+ */
+final class SqlDecoder {
+  /** A session that nobody reads from holds back the source's vacuum, so the source ends it. */
+  private static final String SETTINGS =
+      """
+      SET logical_decoding_work_mem = '16MB'; SET tcp_user_timeout = '30s';
+      DO $$ BEGIN SET client_connection_check_interval = '1s'; EXCEPTION WHEN invalid_parameter_value THEN END $$
+      """;
+
+  private static final String ADVANCE =
+      "SELECT pg_replication_slot_advance(slot_name, ?::pg_lsn) FROM pg_replication_slots"
+          + " WHERE slot_name = ? AND confirmed_flush_lsn < ?::pg_lsn";
+
+  /** A large row comes as null: several of them at once might not fit in memory. */
+  private static final String CHANGES =
+      """
+      COPY (SELECT lsn, CASE WHEN length(data) < 2000000 THEN data END
+            FROM pg_logical_slot_get_binary_changes('%s', '%s', NULL, 'proto_version', '2', 'streaming', 'on',
+                                                    'messages', 'true', 'publication_names', '%s'))
+      TO STDOUT (FORMAT binary)""";
+
+  private static final int COPY_HEADER_BYTES = 19;
+  private static final int BATCH_BYTES = 128 << 10;
+  private static final int BATCHES = 8;
+
+  /** What comes next in a stretch. */
+  sealed interface Yield {}
+
+  record Messages(List<byte[]> messages) implements Yield {}
+
+  record End() implements Yield {}
+
+  record Failure(String reason) implements Yield {}
+
+  private final Session session;
+  private final String slot;
+  private final String copy;
+  private final BlockingQueue<Yield> yields = new ArrayBlockingQueue<>(BATCHES);
+
+  SqlDecoder(Session session, String slot) throws SQLException {
+    this.session = session;
+    this.slot = slot;
+    copy = slot + "_decoder_" + session.backendPid();
+    session.execute(SETTINGS);
+    UnconvertedText.request(session);
+    session.call("SELECT pg_copy_logical_replication_slot(?::name, ?::name, true)", slot, copy);
+    session.withNetworkTimeout(
+        Duration.ZERO); // A stretch is silent until all of it has been decoded.
+  }
+
+  /** Decodes each as soon as the one before has been taken, and then gives the slot back. */
+  void run(List<BacklogPlanner.Stretch> stretches, Lsn limit) throws InterruptedException {
+    try {
+      for (BacklogPlanner.Stretch stretch : stretches) {
+        session.call(ADVANCE, stretch.from().toString(), copy, stretch.from().toString());
+        read(
+            session
+                .copy()
+                .copyOut(
+                    CHANGES.formatted(
+                        copy, stretch.to(), String.join(",", SourceObjects.publications(slot)))),
+            limit);
+        yields.put(new End());
+      }
+      session.connection().close();
+    } catch (SQLException e) {
+      yields.put(new Failure(String.valueOf(e.getMessage())));
+    }
+  }
+
+  Optional<Yield> next(Duration patience) throws InterruptedException {
+    return Optional.ofNullable(yields.poll(patience.toNanos(), TimeUnit.NANOSECONDS));
+  }
+
+  private void read(CopyOut rows, Lsn limit) throws SQLException, InterruptedException {
+    List<byte[]> batch = new ArrayList<>();
+    int bytes = 0;
+    int skip = COPY_HEADER_BYTES;
+    for (byte[] row = rows.readFromCopy(); row != null; row = rows.readFromCopy(), skip = 0) {
+      ByteBuffer fields = ByteBuffer.wrap(row, skip, row.length - skip);
+      if (fields.getShort() > 0) {
+        batch.add(message(fields, limit));
+        bytes += row.length;
+      }
+      if (bytes > BATCH_BYTES) {
+        yields.put(new Messages(batch));
+        batch = new ArrayList<>(batch.size() * 9 / 8);
+        bytes = 0;
+      }
+    }
+    yields.put(new Messages(batch));
+  }
+
+  /** A streamed transaction would begin anew in each stretch, so it is left to the walsender. */
+  private static byte[] message(ByteBuffer fields, Lsn limit) throws SQLException {
+    fields.getInt();
+    long lsn = fields.getLong();
+    if (fields.getInt() < 0 || fields.get(fields.position()) == 'S' || lsn > limit.bits()) {
+      throw new SQLException("there is a large transaction");
+    }
+    return PgOutput.asSent(lsn, fields);
+  }
+}

@@ -1,0 +1,130 @@
+package tidemark.node.io.source;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.ddl.SourceMessage;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.objects.SourceCatalog;
+import tidemark.node.io.source.objects.SourceObjects;
+
+/** What capture asks of a source whose schema can change. Each request is a commit in its log. */
+public final class TableResyncSource {
+  private static final String WRITERS = Sql.load(TableResyncSource.class, "writers.sql");
+
+  private static final String BELOW =
+      "WITH RECURSIVE below(oid) AS (%s UNION SELECT inhrelid FROM below JOIN pg_inherits ON inhparent = oid)";
+
+  /** A table's size, and its {@link Source.Snapshot#stamp}. */
+  public record Storage(long bytes, String stamp) {}
+
+  private final Database database;
+  private final Source.Slot slot;
+  private final Session session;
+  private final String footprint;
+  private final SourceCatalog catalog;
+
+  TableResyncSource(Scope scope, Database database, Source.Slot slot) throws SQLException {
+    session = database.open(scope, "resync").withNetworkTimeout(PostgresSource.SILENCE);
+    this.database = database;
+    this.slot = slot;
+    SlotProblems.checkSystemWhileRunning(slot, PostgresSource.system(session));
+    footprint = slot.name();
+    catalog = new SourceCatalog(footprint);
+    session.execute("SET plan_cache_mode = force_generic_plan");
+  }
+
+  /**
+   * Publishes the closed relation if need be, has it described afresh with all below it, and has
+   * its changes deferred under the token. That last part fails silently if other DDL comes in
+   * between.
+   */
+  public Lsn begin(int relation, long token) throws SQLException {
+    SourceObjects.prepare(session, footprint, relation, true);
+    session.call("SELECT " + footprint + ".grant_reading(?::int4::oid)", relation);
+    List<Integer> relations =
+        session.list(
+            BELOW.formatted("SELECT ?::int4::oid") + " SELECT oid::int4 FROM below",
+            row -> row.getInt(1),
+            relation);
+    session.execute("SET lock_timeout = '50ms'");
+    try {
+      SchemaChange.Ddl present =
+          catalog.describe(session, SchemaChange.Origin.COMPARISON, relations, List.of());
+      return announce(present.beginningCopy(relation, token));
+    } finally {
+      session.execute("SET lock_timeout = 0");
+    }
+  }
+
+  /** Before a copy: lets the comparison notice any later change to a name that the table prints. */
+  public void recordNames(Catalog known, int relation) throws SQLException {
+    Optional<Table> table = known.table(relation);
+    if (table.isPresent()) {
+      SchemaChange.NamesCompared names = ObjectNames.missingFor(session, known, table.get());
+      if (!names.present().isEmpty()) {
+        announce(names);
+      }
+    }
+  }
+
+  /** Empty if the relation is gone. Fails rather than wait long for its lock. */
+  public Optional<Storage> storageOf(int relation) throws SQLException {
+    String oid = Integer.toUnsignedString(relation);
+    session.execute("SET lock_timeout = '50ms'");
+    try {
+      long bytes = session.number("SELECT coalesce(pg_table_size(?::oid), 0)", oid);
+      return session.first(
+          PostgresSnapshot.STAMP, row -> new Storage(bytes, row.getString(1)), oid);
+    } finally {
+      session.execute("SET lock_timeout = 0");
+    }
+  }
+
+  /** For each of these tables that has any, the transactions that hold a write lock on it. */
+  public Map<Integer, Set<WriterWait.Writer>> writers(List<Integer> tables) throws SQLException {
+    Map<Integer, Set<WriterWait.Writer>> writers = new HashMap<>();
+    session.list(
+        WRITERS,
+        row ->
+            writers
+                .computeIfAbsent(row.getInt(1), table -> new HashSet<>())
+                .add(new WriterWait.Writer(row.getString(2), row.getInt(3))),
+        (Object) tables.stream().mapToInt(Integer::intValue).toArray());
+    return writers;
+  }
+
+  /** {@code stamp} is the one that the table had before {@link #begin} described it. */
+  public TableSnapshot snapshot(Scope scope, Table table, String stamp, Duration lockTimeout)
+      throws SQLException {
+    return new TableSnapshot(scope, database, slot, table, stamp, lockTimeout);
+  }
+
+  public Lsn announce(SourceMessage message) throws SQLException {
+    return SourceObjects.announce(session, footprint, message);
+  }
+
+  /** The table of this name, and all below it. Empty if there is none. */
+  public List<Integer> tablesUnder(String name) throws SQLException {
+    return session.list(
+        BELOW.formatted(
+                "SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
+                    + " WHERE ? IN (nspname || '.' || relname, c.oid::regclass::text, CASE nspname WHEN 'public' THEN relname END)")
+            + " SELECT oid::int4 FROM below JOIN pg_class USING (oid) WHERE relkind = 'r' AND relpersistence = 'p' AND %s.is_selected(oid)"
+                .formatted(footprint),
+        row -> row.getInt(1),
+        name);
+  }
+}

@@ -1,0 +1,28 @@
+package tidemark.node.io.source;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.Optional;
+import tidemark.core.Problem;
+import tidemark.core.log.Lsn;
+
+/** Asks a source where its log ends, and how much of it is kept for our sake. */
+@FunctionalInterface
+public interface WalPositionProbe {
+  /**
+   * One answer.
+   *
+   * @param sendable what a reader that keeps up is sure to be sent
+   * @param retainedBytes absent without a slot, or once the source has given it up
+   * @param limitBytes {@code max_slot_wal_keep_size}, if it is set
+   * @param walsenderWait the lock that keeps the source from decoding, if there is one
+   */
+  record Reading(
+      Lsn flushed,
+      Lsn sendable,
+      Optional<Long> retainedBytes,
+      Optional<Long> limitBytes,
+      Optional<Problem> walsenderWait) {}
+
+  Reading read() throws IOException, SQLException;
+}

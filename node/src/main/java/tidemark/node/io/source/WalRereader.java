@@ -1,0 +1,112 @@
+package tidemark.node.io.source;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.source.PgOutput;
+import tidemark.core.source.WalEvent;
+import tidemark.node.base.task.Scope;
+
+/**
+ * Reads again what was read but not yet released. A server that was set back to an image keeps its
+ * timeline and its slot, and soon has all our LSNs again; only the commits there give it away.
+ *
+ * <p>Starting a stream is dear, since the source decodes from well before it. So the messages are
+ * kept, and once they have passed, capture goes on with this very stream.
+ */
+final class WalRereader implements Source.Stream {
+  private static final long KEPT_IN_MEMORY_BYTES = 16 << 20;
+
+  /** Room for a batch of some ten million rows, which would take a minute to decode again. */
+  private static final long KEPT_BYTES = 2L << 30;
+
+  private final Source.Stream stream;
+  private final Lsn from;
+  private final MessageSpool kept;
+
+  WalRereader(Scope scope, Source.Stream stream, Lsn from, Path dataDir) {
+    this.stream = stream;
+    this.from = from;
+    kept =
+        scope.own(
+            new MessageSpool(new MessageSpool.Limits(KEPT_IN_MEMORY_BYTES, KEPT_BYTES, dataDir)));
+  }
+
+  /** Fails unless the commits are those that the trail tells of. */
+  void check(WalFingerprint fingerprint) throws IOException, SQLException {
+    TimedLsn noted = fingerprint.noted().commit();
+    TimedLsn copied = fingerprint.copies().lastCommit();
+    boolean hasNoted = from.covers(noted.lsn()) || fingerprint.noted().after().equals(noted.lsn());
+    boolean hasCopied = from.max(fingerprint.queued().lsn()).covers(copied.lsn());
+    TimedLsn counted = noted;
+    MonotonicCommitClock commitClock = new MonotonicCommitClock(noted);
+    PgOutput decoder = new PgOutput();
+    for (Lsn at = from; !at.covers(fingerprint.lastWitness()); ) {
+      Optional<WalEvent> event = decoder.decode(readAndKeep()).filter(stream::admits);
+      Optional<WalEvent> seen = event.map(commitClock::see);
+      if (event.orElse(null) instanceof WalEvent.Commit each) {
+        TimedLsn commit = each.commit();
+        at = commit.lsn();
+        hasNoted |= at.equals(noted.lsn()) && commit.micros() == fingerprint.noted().micros();
+        hasCopied |= at.equals(copied.lsn()) && commit.micros() <= copied.micros();
+        if (fingerprint.queued().covers(commit) && !noted.covers(commit)) {
+          counted = ((WalEvent.Commit) seen.orElseThrow()).commit();
+        }
+      } else if (event.orElse(null) instanceof WalEvent.Keepalive keepalive) {
+        at = keepalive.lsn();
+      }
+    }
+    if (!hasNoted || !hasCopied) {
+      throw SlotProblems.restored(
+          "The commit at %s is no longer in it.".formatted(hasNoted ? copied : noted));
+    } else if (!from.max(noted.lsn()).covers(fingerprint.queued().lsn())) {
+      checkSame(fingerprint.queued(), counted);
+    }
+  }
+
+  private static void checkSame(TimedLsn queued, TimedLsn counted) {
+    if (counted.micros() > queued.micros()) {
+      throw SlotProblems.restored(
+          "It has a commit at %s that was not there when that was read.".formatted(counted));
+    } else if (counted.micros() < queued.micros()) {
+      throw SlotProblems.restored(
+          "The commit of %s is no longer in it."
+              .formatted(Instant.EPOCH.plus(queued.micros(), ChronoUnit.MICROS)));
+    }
+  }
+
+  private byte[] readAndKeep() throws IOException, SQLException {
+    byte[] message = stream.next();
+    kept.add(message);
+    if (message[0] == 'k') {
+      stream.release(Lsn.ZERO);
+    }
+    return message;
+  }
+
+  /** Ends the check. Returns whether this can serve as the stream from there on. */
+  boolean rewindTo(Lsn lsn) {
+    return lsn.covers(from) && kept.rewind();
+  }
+
+  @Override
+  public byte[] next() throws IOException, SQLException {
+    Optional<byte[]> message = kept.take();
+    return message.isPresent() ? message.get() : stream.next();
+  }
+
+  @Override
+  public boolean admits(WalEvent event) {
+    return stream.admits(event);
+  }
+
+  @Override
+  public void release(Lsn lsn) throws IOException, SQLException {
+    stream.release(lsn);
+  }
+}

@@ -1,0 +1,119 @@
+package tidemark.node.io.source;
+
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.postgresql.copy.CopyDual;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.Lsn;
+import tidemark.core.source.PgOutput;
+import tidemark.core.source.WalEvent;
+import tidemark.node.base.postgres.CopyDataReader;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.UnconvertedText;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.objects.SourceObjects;
+
+/** A replication connection. The driver's own stream class hides keepalives, which we need. */
+final class Walsender implements Source.Stream {
+  /**
+   * The timeout makes an idle source ask for our position every five seconds. Little decoding
+   * memory makes it stream a large transaction in short bursts, which other commits queue behind.
+   */
+  private static final String SETTINGS =
+      "SET wal_sender_timeout = '10s'; SET logical_decoding_work_mem = '4MB'";
+
+  private static final long HEARTBEAT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final CopyDual copy;
+  private final MessageSignature signature;
+  private final BoundedMessageReader messages;
+  private Lsn released = Lsn.ZERO;
+  private long reportedNanos = System.nanoTime();
+
+  /** The LSN of a keepalive that has not been answered yet; zero if there is none. */
+  private long asked;
+
+  private Walsender(MessageSignature signature, CopyDataReader in, CopyDual copy) {
+    this.signature = signature;
+    this.copy = copy;
+    messages = new BoundedMessageReader(in, signature, this::heartbeat);
+  }
+
+  /** A connection that takes SQL and replication commands until it is {@link #start}ed. */
+  static Session connect(Scope scope, Database database) throws SQLException {
+    Map<String, String> settings = new HashMap<>(PostgresSource.REPLICATION);
+    settings.putAll(UnconvertedText.DRIVER_SETTINGS);
+    settings.put("socketFactory", PacedSockets.class.getName());
+    Session session =
+        database.open(scope, "capture", settings).withNetworkTimeout(PostgresSource.SILENCE);
+    session.execute(SETTINGS);
+    UnconvertedText.request(session);
+    return session;
+  }
+
+  static Walsender start(Session session, String slot, Lsn from) throws SQLException {
+    return new Walsender(
+        MessageSignature.read(session, slot),
+        new CopyDataReader(session),
+        session
+            .copy()
+            .copyDual(
+                ("START_REPLICATION SLOT %1$s LOGICAL %2$s (proto_version '2', streaming 'on',"
+                        + " messages 'true', publication_names '%3$s')")
+                    .formatted(slot, from, String.join(",", SourceObjects.publications(slot)))));
+  }
+
+  @Override
+  public byte[] next() throws SQLException {
+    Optional<byte[]> next = messages.next();
+    if (next.isEmpty()) {
+      copy.readFromCopy(); // Throws the source's error, if it sent one.
+      throw new SQLException("the source ended the stream", "08006");
+    }
+    byte[] message = next.get();
+    if (PgOutput.wantsReply(message)) {
+      asked = ByteBuffer.wrap(message).getLong(1);
+    }
+    PacedSockets.arrived(message);
+    return message;
+  }
+
+  @Override
+  public boolean admits(WalEvent event) {
+    return !(event instanceof WalEvent.Notice notice) || signature.isOn(notice);
+  }
+
+  @Override
+  public void release(Lsn lsn) throws SQLException {
+    // Written and flushed alike: the source sends keepalives only while these trail it.
+    report(lsn.bits(), lsn.bits());
+    if (asked > lsn.bits()) {
+      // A source that is shutting down waits until all that it has sent is confirmed, which would
+      // be for ever while the replica is away. With nothing reported as flushed it goes by what was
+      // received, and the slot does not move.
+      report(asked, 0);
+    }
+    asked = 0;
+    copy.flushCopy();
+    released = lsn;
+    reportedNanos = System.nanoTime();
+  }
+
+  private void heartbeat() throws SQLException {
+    if (System.nanoTime() - reportedNanos > HEARTBEAT_NANOS) {
+      release(released);
+    }
+  }
+
+  private void report(long received, long flushed) throws SQLException {
+    long now = System.currentTimeMillis() * 1000 - PgOutput.EPOCH_MICROS;
+    ByteWriter status = new ByteWriter(34).int8('r');
+    status.int64(received).int64(flushed).int64(flushed).int64(now).flag(false);
+    copy.writeToCopy(status.toArray(), 0, status.size());
+  }
+}

@@ -1,0 +1,263 @@
+package tidemark.node.io.source.objects;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tidemark.core.Problem;
+import tidemark.core.ddl.RelationState;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.UserType;
+import tidemark.node.Json;
+import tidemark.node.base.config.TableSelection;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.DatabaseLocale;
+import tidemark.node.base.postgres.OwnFunctions;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.postgres.UnconvertedText;
+
+/**
+ * Reads the source's system catalogs from Tidemark's own connections, by the same SQL as the event
+ * trigger does inside users' transactions.
+ */
+public final class SourceCatalog {
+  /** The key under which {@link #versions} gives one version for all types and schemas. */
+  public static final int TYPES_AND_SCHEMAS = 0;
+
+  /** The first key of the advisory lock that asks for a table to be unpublished: "tm" in ASCII. */
+  private static final int REQUEST_LOCK = 0x746d;
+
+  private static final int MOST_READINGS = 10;
+
+  private final Map<String, String> values =
+      new HashMap<>(
+          Map.of(
+              "locale",
+              DatabaseLocale.QUERY,
+              "own_functions",
+              OwnFunctions.QUERY,
+              "thorough",
+              "true"));
+
+  /** For a source on which nothing is installed yet. Every table counts as published. */
+  public SourceCatalog(TableSelection selection) {
+    values.put("included", array(TableSelection.asLike(selection.include())));
+    values.put("excluded", array(TableSelection.asLike(selection.exclude())));
+    values.put("named", array(selection.names()));
+    values.put("relation", "c.oid");
+    values.put("published_as", "1");
+    values.put("transaction", "0");
+  }
+
+  /** For a source with this footprint, whose own selection of tables applies. */
+  public SourceCatalog(String footprint) {
+    values.put("name", footprint);
+    values.put("is_selected", footprint + ".is_selected(c.oid)");
+    values.put("transaction", "pg_current_xact_id()::text::int8");
+    values.put("publications", Integer.toString(SourceObjects.publications(footprint).size()));
+    values.put("publication_names", array(SourceObjects.publications(footprint)));
+    values.put("request_lock", Integer.toString(REQUEST_LOCK));
+  }
+
+  static String array(List<String> texts) {
+    return texts.stream()
+        .map(Sql::literal)
+        .collect(Collectors.joining(", ", "ARRAY[", "]::text[]"));
+  }
+
+  /**
+   * Fills a template. A placeholder without a value stands for the file of its name, so that {@code
+   * {published_as}} is {@code published-as.sql}, filled likewise and without its opening comment.
+   */
+  String query(String resource, Map<String, String> more) {
+    return fill(Sql.load(SourceCatalog.class, resource), more);
+  }
+
+  private String fill(String template, Map<String, String> more) {
+    return Sql.fill(
+        template,
+        name -> {
+          String value = more.getOrDefault(name, values.get(name));
+          if (value != null) {
+            return value;
+          }
+          String file = Sql.load(SourceCatalog.class, name.replace('_', '-') + ".sql");
+          return fill(file.replaceFirst("^(--.*\\n)+", ""), more).strip();
+        });
+  }
+
+  private String query(String resource) {
+    return query(resource, Map.of());
+  }
+
+  /** The body of a function by which the event trigger describes relations. */
+  String describingInTrigger(boolean thorough) {
+    return query(
+        "describe-all.sql",
+        Map.of(
+            "among", "$1",
+            "locked_exclusively", "$2",
+            "thorough", Boolean.toString(thorough),
+            "in_trigger", "true",
+            "if_absent", "'INVISIBLE'",
+            "writes", "0"));
+  }
+
+  /**
+   * The present state of these relations, and of their types and the given ones, all in one
+   * snapshot. Within a transaction, the result holds only once that has committed.
+   */
+  public SchemaChange.Ddl describe(
+      Session session,
+      SchemaChange.Origin origin,
+      Collection<Integer> relations,
+      Collection<Integer> types)
+      throws SQLException {
+    String query =
+        query(
+            "read-catalog.sql",
+            Map.of(
+                "among", "(SELECT relations FROM given)",
+                "locked_exclusively", "'{}'::oid[]",
+                "in_trigger", "false",
+                "if_absent", "'NOT_REPLICATED'",
+                "writes",
+                    "pg_stat_get_tuples_inserted(id) + pg_stat_get_tuples_updated(id) + pg_stat_get_tuples_deleted(id)",
+                "roots",
+                    "SELECT unnest(types) FROM relation_states UNION SELECT unnest(types) FROM given"));
+    return Json.read(
+        UnconvertedText.readJson(session, query, origin.name(), ints(relations), ints(types)),
+        SchemaChange.Ddl.class);
+  }
+
+  /**
+   * The same for a comparison, in a session with a lock timeout. If some relation is locked
+   * exclusively, it is reported as invisible, and the others are described all the same.
+   */
+  public SchemaChange.Ddl describeUnlocked(
+      Session session, Collection<Integer> relations, Collection<Integer> types)
+      throws SQLException {
+    try {
+      return describe(session, SchemaChange.Origin.COMPARISON, relations, types);
+    } catch (SQLException e) {
+      if (!Database.isLockWait(e)) {
+        throw e;
+      }
+      List<Integer> locked =
+          session.list(
+              "SELECT relation::int4 FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND relation::int4 = ANY (?)",
+              row -> row.getInt(1),
+              (Object) ints(relations));
+      List<Integer> others = relations.stream().filter(id -> !locked.contains(id)).toList();
+      return describe(session, SchemaChange.Origin.COMPARISON, others, types).withInvisible(locked);
+    }
+  }
+
+  /** A query for the relations that "include" and "exclude" select, as in {@code selected.sql}. */
+  public String selectedRelations() {
+    return query("selected.sql");
+  }
+
+  /** Every replicated relation. The session must be in a transaction with one snapshot. */
+  public SchemaChange.Ddl describeAll(Session session) throws SQLException {
+    List<Integer> all =
+        session.list(
+            "SELECT oid::int4 FROM (%s) c ORDER BY nspname, relname"
+                .formatted(query("selected.sql")),
+            row -> row.getInt(1));
+    return describe(session, SchemaChange.Origin.FIRST_SNAPSHOT, all, List.of());
+  }
+
+  /**
+   * The same outside a transaction. Names and definitions are printed as they are now, whatever the
+   * snapshot, so under concurrent DDL it reads until two readings agree on the types.
+   */
+  public SchemaChange.Ddl describeAllSteadily(Session session) throws SQLException {
+    Optional<List<UserType>> earlier = Optional.empty();
+    for (int reading = 1; ; reading++) {
+      try {
+        SchemaChange.Ddl now = describeAll(session);
+        if (reading == MOST_READINGS || earlier.orElse(List.of()).equals(now.types())) {
+          return now;
+        }
+        earlier = Optional.of(now.types());
+      } catch (SQLException e) {
+        if (reading == MOST_READINGS || Database.isAway(e)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** As {@link #describeAll}. The tables that are unsupported or not published are closed in it. */
+  public Catalog read(Session session) throws SQLException {
+    return describeAll(session).applyTo(Catalog.EMPTY).catalog();
+  }
+
+  /**
+   * A cheap look at everything: for each relation that is replicated or published, a number that
+   * changes whenever its description may have.
+   */
+  public Map<Integer, Long> versions(Session session, Collection<Integer> types)
+      throws SQLException {
+    Map<Integer, Long> versions = new HashMap<>();
+    session.list(
+        query("versions.sql"),
+        row -> versions.put(row.getInt(1), row.getLong(2)),
+        (Object) ints(types));
+    return versions;
+  }
+
+  /** See {@code release-requested.sql}. */
+  public void unpublishRequested(Session session) throws SQLException {
+    session.call(query("release-requested.sql"));
+  }
+
+  /** The tables that cannot be replicated as they are, given the result of {@link #describeAll}. */
+  public static List<Problem> unfitTables(SchemaChange.Ddl all) {
+    List<Problem> problems = new ArrayList<>();
+    Map<Integer, ClosureReason> closed = all.applyTo(Catalog.EMPTY).catalog().closed();
+    for (RelationState relation : all.relations()) {
+      ClosureReason closure = closed.get(relation.id());
+      if (closure != null && closure.cause() == ClosureReason.Cause.UNSUPPORTED) {
+        String name = all.schemas().get(relation.schemaId()) + "." + relation.name();
+        problems.add(
+            new Problem(
+                "cannot replicate table " + name,
+                closure.detail(),
+                "Do that, or leave it out with exclude = [\"%s\"] in the configuration."
+                    .formatted(name)));
+      }
+    }
+    return problems;
+  }
+
+  /** The names in "include" and "exclude" that match no table. */
+  public List<Problem> unknownTables(Session session) throws SQLException {
+    return session.problems(query("check-tables.sql"));
+  }
+
+  /** What does not stand in the way, but an operator should know. */
+  public List<Problem> advice(Session session) throws SQLException {
+    return session.problems(query("check-advice.sql"));
+  }
+
+  /** The OIDs of the tables that can be published. */
+  List<Integer> publishable(Session session) throws SQLException {
+    return session.list(
+        "SELECT oid::int4 FROM (%s) t WHERE publishable".formatted(query("tables.sql")),
+        row -> row.getInt(1));
+  }
+
+  private static int[] ints(Collection<Integer> ids) {
+    return ids.stream().flatMapToInt(IntStream::of).toArray();
+  }
+}

@@ -1,0 +1,90 @@
+package tidemark.node.io.source.objects;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import tidemark.core.ProblemException;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.source.objects.SourceObjects.Found;
+
+/**
+ * What {@code destroy} takes off a source: one replicator's footprints, and with the last the
+ * grants.
+ */
+public final class SourceCleanup {
+  /** A walsender outlives its reader for a moment. */
+  private static final int LOOKS = 20;
+
+  private static final long LOOK_MILLIS = 100;
+
+  private final Session session;
+  private final List<Found> ours;
+  private final List<Found> others;
+  private final List<String> delegations;
+
+  private SourceCleanup(Session session, Predicate<Found> chosen, boolean keepGrants)
+      throws SQLException {
+    this.session = session;
+    List<Found> all = SourceObjects.find(session);
+    ours = all.stream().filter(chosen).toList();
+    others = all.stream().filter(chosen.negate()).toList();
+    delegations = keepGrants || !others.isEmpty() ? List.of() : DelegatedInstall.usable(session);
+  }
+
+  /**
+   * Changes nothing. Fails unless the chosen footprints are of one replicator, which has stopped.
+   */
+  public static SourceCleanup plan(Session session, Predicate<Found> chosen, boolean keepGrants)
+      throws SQLException, InterruptedException {
+    for (int look = 1; ; look++) {
+      SourceCleanup cleanup = new SourceCleanup(session, chosen, keepGrants);
+      if (cleanup.ours.stream().map(Found::replicator).distinct().count() > 1) {
+        throw new ConfigException(
+            "the source has several replicators that could be meant",
+            String.join("; ", describe(cleanup.ours)) + ".",
+            "Name one with --slot.");
+      }
+      List<Found> inUse = cleanup.ours.stream().filter(Found::inUse).toList();
+      if (inUse.isEmpty()) {
+        return cleanup;
+      } else if (look == LOOKS) {
+        throw new ProblemException(
+            "Tidemark is running",
+            "Something is reading slot " + inUse.get(0).name() + ".",
+            "Stop it first.");
+      }
+      Thread.sleep(LOOK_MILLIS);
+    }
+  }
+
+  /** All that will go, in words. */
+  public List<String> objects() {
+    List<String> objects = new ArrayList<>();
+    ours.forEach(found -> objects.addAll(found.objects()));
+    delegations.forEach(
+        schema -> objects.add("schema " + schema + ", with the functions of \"tidemark grants\""));
+    return objects;
+  }
+
+  /** The footprints that will stay. */
+  public List<String> others() {
+    return describe(others);
+  }
+
+  public void carryOut() throws SQLException {
+    for (Found found : ours) {
+      SourceObjects.remove(session, found.name());
+    }
+    for (String schema : delegations) {
+      DelegatedInstall.resign(session, schema);
+    }
+  }
+
+  private static List<String> describe(List<Found> footprints) {
+    return footprints.stream()
+        .map(found -> found.name() + (found.replica().isEmpty() ? "" : ", for " + found.replica()))
+        .toList();
+  }
+}

@@ -1,0 +1,344 @@
+package tidemark.node.io.source.objects;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ddl.SourceMessage;
+import tidemark.core.log.Lsn;
+import tidemark.node.Json;
+import tidemark.node.RateLimitedLog;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.TableSelection;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+
+/**
+ * All that Tidemark puts on a source: a slot, a pool of publications, and a schema with the
+ * functions of three event triggers; and the replica identity of tables that had none. They share
+ * one name, which holds the number of the attempt at copying, so that a deposed attempt can never
+ * remove what its successor made.
+ */
+public final class SourceObjects {
+  private static final Pattern NAME = Pattern.compile("tidemark_([0-9a-f]{12})_(\\d+)");
+
+  private static final RateLimitedLog BUSY =
+      new RateLimitedLog(LoggerFactory.getLogger(SourceObjects.class));
+
+  /** So many open transactions can each create tables that are replicated from their first row. */
+  private static final int POOLED_PUBLICATIONS = 32;
+
+  /** A table that stays locked for so many tries at the first start is closed until it is free. */
+  private static final int PUBLISHING_ROUNDS = 5;
+
+  /** Those of {@code install.sql} whose bodies are files of their own. */
+  private static final List<String> FUNCTIONS =
+      List.of(
+          "before_ddl",
+          "after_ddl",
+          "not_yet_reported",
+          "prepare",
+          "unpublish",
+          "suspend_publishing",
+          "resume_publishing",
+          "report_objects",
+          "set_identity",
+          "restore_identity",
+          "lock_briefly",
+          "run_own_ddl",
+          "select_tables",
+          "withdraw");
+
+  private static final String PURPOSE = "Tidemark's watch on schema changes, for ";
+
+  /**
+   * A footprint as it is now.
+   *
+   * @param replica the address that it was made for; empty if that is no longer known
+   * @param objects what it consists of, in words
+   */
+  public record Found(
+      String name, String replicator, String replica, boolean inUse, List<String> objects) {
+    public boolean isFor(DatabaseUri uri) {
+      return replica.equals(place(uri));
+    }
+  }
+
+  private SourceObjects() {}
+
+  public static String name(String replicator, int attempt) {
+    return "tidemark_" + replicator + "_" + attempt;
+  }
+
+  /**
+   * The first is for Tidemark's own connection, and the others for users' transactions; see {@code
+   * prepare.sql}.
+   */
+  public static List<String> publications(String name) {
+    return IntStream.rangeClosed(0, POOLED_PUBLICATIONS)
+        .mapToObj(number -> number == 0 ? name : name + "_" + number)
+        .toList();
+  }
+
+  /** Installs all but the slot, which must come last so that its snapshot sees the rest. */
+  public static void install(
+      Session session, String name, TableSelection selection, DatabaseUri replica)
+      throws SQLException {
+    Optional<DelegatedInstall> delegation = DelegatedInstall.find(session);
+    if (delegation.isPresent()) {
+      delegation.get().install(session, name, purpose(replica));
+    } else {
+      session.execute("BEGIN;\n" + script(name, purpose(replica)) + "\nCOMMIT");
+    }
+    select(session, name, selection);
+    publishAll(session, name);
+  }
+
+  /** Each table has a transaction of its own, so that none can deadlock with the application's. */
+  private static void publishAll(Session session, String name) throws SQLException {
+    List<Integer> tables = new SourceCatalog(name).publishable(session);
+    session.execute("SET synchronous_commit = off");
+    for (int round = 0; round < PUBLISHING_ROUNDS && !tables.isEmpty(); round++) {
+      List<Integer> locked = new ArrayList<>();
+      for (int table : tables) {
+        try {
+          prepare(session, name, table, true);
+        } catch (SQLException e) {
+          if (Database.isAway(e)) {
+            throw e;
+          } else if (Database.isLockWait(e)) {
+            BUSY.warn("waiting for a table on the source to be free, to publish it");
+            locked.add(table);
+          }
+          // Any other failure recurs when the closed table is to be copied, and is reported then.
+        }
+      }
+      tables = locked;
+      session.call("SELECT pg_sleep(?)", tables.isEmpty() ? 0 : 1);
+    }
+    session.execute("SET synchronous_commit = on");
+  }
+
+  /** Calls {@code prepare.sql} for a table. */
+  public static void prepare(Session session, String name, int table, boolean publish)
+      throws SQLException {
+    session.call("SELECT " + name + ".prepare(?::int4::oid, ?, true)", table, publish);
+  }
+
+  /** Makes the source go by this selection of tables. Returns whether it had another. */
+  public static boolean select(Session session, String name, TableSelection selection)
+      throws SQLException {
+    return session.holds(selecting(name, selection));
+  }
+
+  private static String selecting(String name, TableSelection selection) {
+    return "SELECT %s.select_tables(%s, %s)"
+        .formatted(
+            name,
+            SourceCatalog.array(TableSelection.asLike(selection.include())),
+            SourceCatalog.array(TableSelection.asLike(selection.exclude())));
+  }
+
+  /** Writes a notice into the WAL, and returns an LSN that its commit lies at or below. */
+  public static Lsn announce(Session session, String name, SourceMessage message)
+      throws SQLException {
+    session.call(
+        "SELECT " + name + ".announce(?, ?::json)",
+        message.getClass().getSimpleName(),
+        Json.write(message));
+    return session.lsn("SELECT pg_current_wal_flush_lsn()");
+  }
+
+  /** What {@link #install} and the making of the slot come to, for an operator to read. */
+  public static String preview(
+      Session session, String name, TableSelection selection, DatabaseUri replica)
+      throws SQLException {
+    StringBuilder script = new StringBuilder("BEGIN;\n");
+    script.append(script(name, purpose(replica))).append("COMMIT;\n\n");
+    script.append(selecting(name, selection)).append(";\n");
+    for (int table : new SourceCatalog(selection).publishable(session)) {
+      String shown = session.text("SELECT ?::int4::oid::regclass", table);
+      script.append(
+          "SELECT %s.prepare(%s::regclass, true, true); -- Publishes it, with a replica identity.\n"
+              .formatted(name, Sql.literal(shown)));
+    }
+    return script
+        + "SELECT pg_create_logical_replication_slot('%s', 'pgoutput');\n".formatted(name);
+  }
+
+  /**
+   * Runs a function that gives up on a table's lock rather than hold up the source, until it can.
+   */
+  private static boolean persist(Session session, String query) throws SQLException {
+    while (true) {
+      try {
+        return session.holds(query);
+      } catch (SQLException e) {
+        if (!Database.isLockWait(e)) {
+          throw e;
+        }
+        BUSY.warn("waiting for a table on the source to be free, to change its replica identity");
+        session.execute("SELECT pg_sleep(1)");
+      }
+    }
+  }
+
+  /** It does not depend on the selection of tables. */
+  static String script(String name, String purpose) {
+    SourceCatalog catalog = new SourceCatalog(name);
+    Map<String, String> values = new HashMap<>();
+    values.put("spelling", Database.SPELLING_CLAUSES);
+    values.put("purpose", Sql.literal(purpose));
+    values.put(
+        "settings",
+        "SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on"
+            + " SET quote_all_identifiers = off SET lock_timeout = '200ms' SET jit = off"
+            + " SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off");
+    values.put(
+        "described",
+        "OUT _complete boolean, OUT _relations json, OUT _roots oid[], OUT _row_types oid[], OUT _unprepared oid[]");
+    values.put("describe_common", Sql.literal(catalog.describingInTrigger(false)));
+    values.put("describe_thoroughly", Sql.literal(catalog.describingInTrigger(true)));
+    String types = catalog.query("types.sql", Map.of("roots", "SELECT unnest($1)"));
+    values.put(
+        "describe_types",
+        Sql.literal(
+            "BEGIN RETURN (SELECT json_agg(each_type) FROM (%s) all_types(each_type)); END"
+                .formatted(types)));
+    String selected =
+        catalog.query(
+            "is-selected.sql",
+            Map.of("relation", "$1", "included", "%1$L::text[]", "excluded", "%2$L::text[]"));
+    Map<String, String> parts =
+        Map.of(
+            "is_selected_format",
+            Sql.literal(selected),
+            "silence",
+            Sql.literal(Sql.load(SourceObjects.class, "silence-triggers.sql")));
+    for (String function : FUNCTIONS) {
+      values.put(function, Sql.literal(catalog.query(function.replace('_', '-') + ".sql", parts)));
+    }
+    return catalog.query("install.sql", values);
+  }
+
+  /**
+   * Whether the event triggers and the publications are all there. The triggers may be disabled.
+   */
+  public static boolean isIntact(Session session, String name) throws SQLException {
+    return session.holds(new SourceCatalog(name).query("is-intact.sql", Map.of()));
+  }
+
+  /** All footprints in the database, whoever made them, and however little is left of them. */
+  public static List<Found> find(Session session) throws SQLException {
+    String query = Sql.load(SourceObjects.class, "footprint.sql");
+    List<Found> found = new ArrayList<>();
+    for (Matcher name : all(session)) {
+      found.addAll(
+          session.list(
+              query,
+              row ->
+                  new Found(
+                      name.group(),
+                      name.group(1),
+                      row.getString(1).replaceFirst("^" + PURPOSE, ""),
+                      row.getBoolean(2),
+                      List.of((String[]) row.getArray(3).getArray())),
+              name.group()));
+    }
+    return found;
+  }
+
+  /**
+   * Whether the slot that was made at this LSN is here, or the footprint of a later attempt, which
+   * asked this before it began. An image from before the slot was finished has neither.
+   */
+  public static boolean reaches(Session session, String slot, Lsn lsn) throws SQLException {
+    Matcher made = NAME.matcher(slot);
+    if (!made.matches()) {
+      return false;
+    }
+    return all(session).stream()
+            .filter(name -> name.group(1).equals(made.group(1)))
+            .anyMatch(name -> Integer.parseInt(name.group(2)) > Integer.parseInt(made.group(2)))
+        || session.holds(
+            "SELECT confirmed_flush_lsn = ?::pg_lsn FROM pg_replication_slots WHERE slot_name = ?",
+            lsn.toString(),
+            slot);
+  }
+
+  public static void removeEarlier(Session session, String replicator, int attempt)
+      throws SQLException {
+    for (Matcher name : all(session)) {
+      if (name.group(1).equals(replicator) && Integer.parseInt(name.group(2)) < attempt) {
+        evict(session, name.group());
+        remove(session, name.group());
+      }
+    }
+  }
+
+  /** Fails, having changed nothing, if the slot is in use. */
+  public static void remove(Session session, String name) throws SQLException {
+    session.call(
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
+        name);
+    // Anyone could make a schema of this name, so we call it only if the owner is a member of our
+    // role.
+    boolean more =
+        session.holds(
+            "SELECT pg_has_role(proowner, current_user, 'MEMBER') FROM pg_proc f"
+                + " JOIN pg_namespace n ON n.oid = pronamespace AND nspowner = proowner"
+                + " WHERE nspname = ? AND proname = 'withdraw' AND has_function_privilege(f.oid, 'EXECUTE')",
+            name);
+    while (more) {
+      more = persist(session, "SELECT " + name + ".withdraw()");
+    }
+    if (!DelegatedInstall.remove(session, name)) {
+      session.execute(
+          "BEGIN; %s DROP SCHEMA IF EXISTS %s CASCADE; DROP PUBLICATION IF EXISTS %s; COMMIT"
+              .formatted(
+                  Sql.load(SourceObjects.class, "silence-triggers.sql"),
+                  name,
+                  String.join(", ", publications(name))));
+    }
+  }
+
+  /**
+   * Ends the walsender that holds the slot: a dead or paused reader's would linger. One whose
+   * socket is full hangs while it sends its last error, until it is told a second time.
+   */
+  public static void evict(Session session, String name) throws SQLException {
+    for (int patienceMillis : new int[] {200, 5000}) {
+      session.call(
+          "SELECT pg_terminate_backend(active_pid, ?) FROM pg_replication_slots"
+              + " WHERE slot_name = ? AND active",
+          patienceMillis,
+          name);
+    }
+  }
+
+  private static List<Matcher> all(Session session) throws SQLException {
+    return session
+        .texts(
+            "SELECT nspname FROM pg_namespace UNION SELECT pubname FROM pg_publication UNION"
+                + " SELECT slot_name FROM pg_replication_slots WHERE database = current_database()")
+        .stream()
+        .map(NAME::matcher)
+        .filter(Matcher::matches)
+        .toList();
+  }
+
+  private static String purpose(DatabaseUri replica) {
+    return PURPOSE + place(replica);
+  }
+
+  private static String place(DatabaseUri replica) {
+    return replica.address() + "/" + replica.database();
+  }
+}

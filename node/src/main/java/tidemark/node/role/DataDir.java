@@ -1,0 +1,165 @@
+package tidemark.node.role;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import org.apache.commons.io.file.PathUtils;
+import tidemark.core.log.VersionedFormat;
+import tidemark.node.Json;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.ConfigFile;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.config.SourceUri;
+import tidemark.node.base.config.TableSelection;
+import tidemark.node.base.security.AtomicFileWriter;
+import tidemark.node.base.task.Scope;
+
+/** A node's folder, held by one process at a time. */
+public final class DataDir implements AutoCloseable {
+  public static final String DEFAULT = "tidemark-data";
+  private static final String LOCK = "lock";
+  private static final String FORMAT = "format";
+  private static final String RUN = "run.json";
+  private static final List<String> OURS =
+      List.of("coordination", "queue", RUN, RUN + ".new", FORMAT, LOCK);
+
+  /** What {@code run} leaves for the other commands, so that they can find it and its databases. */
+  private record Run(
+      DatabaseUri sourceDatabase,
+      SourceUri.Generator sourceGenerator,
+      List<Site> sites,
+      TableSelection selection,
+      int port,
+      String tls) {}
+
+  private final Path path;
+  private final FileChannel lock;
+
+  /** Creates the folder if need be, for its owner's eyes only, and locks it. */
+  public DataDir(Path path) {
+    this.path = path;
+    try {
+      if (!Files.isDirectory(path)) {
+        Files.setPosixFilePermissions(
+            Files.createDirectories(path), PosixFilePermissions.fromString("rwx------"));
+      }
+      lock =
+          FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      if (lock.tryLock() == null) {
+        throw new ConfigException(
+            "the data directory %s is in use".formatted(path),
+            "Another Tidemark process is running there.",
+            "Stop that one first, or choose another --data-dir.");
+      }
+      if (!hasReadableFormat(path)) {
+        Files.writeString(path.resolve(FORMAT), VersionedFormat.FOLDER.written() + "\n");
+      }
+    } catch (IOException e) {
+      throw new ConfigException(
+          "cannot use the data directory " + path,
+          e.toString(),
+          "Choose a folder that this user may write to.");
+    }
+  }
+
+  /** False if it does not say: it is new, or a crash came just after it was made. */
+  private static boolean hasReadableFormat(Path path) throws IOException {
+    Path file = path.resolve(FORMAT);
+    String version = Files.exists(file) ? Files.readString(file).strip() : "";
+    if (!version.matches("\\d{1,9}")) {
+      return false;
+    }
+    ConfigException.requireReadable(
+        VersionedFormat.FOLDER, "the data directory " + path, Integer.parseInt(version));
+    return true;
+  }
+
+  /** Whether a {@code run} has got past its checks there before. */
+  public static boolean wasUsed(Path path) {
+    return Files.exists(path.resolve(RUN));
+  }
+
+  /** The lone member that {@code run} is. */
+  public static NodeConfig member(Path path, int port) {
+    return new NodeConfig(
+        "tidemark",
+        PortBlock.LOOPBACK,
+        port,
+        Optional.empty(),
+        Optional.empty(),
+        EnumSet.allOf(NodeConfig.Role.class),
+        path);
+  }
+
+  /**
+   * Gives a {@code run} in this folder ports that stay its own until the scope ends, and records
+   * them for the other commands. Its last ones may belong to anyone by now.
+   */
+  public Config assignPorts(Scope scope, Config given) throws IOException {
+    Config config = given.withMembers(List.of(member(path, scope.own(PortBlock.claim()).first())));
+    remember(config);
+    return config;
+  }
+
+  private void remember(Config config) throws IOException {
+    Run run =
+        new Run(
+            config.source() instanceof DatabaseUri database ? database : null,
+            config.source() instanceof SourceUri.Generator generator ? generator : null,
+            config.sites(),
+            config.selection(),
+            config.members().get(0).port(),
+            config.tls().map(Path::toString).orElse(null));
+    AtomicFileWriter.write(
+        path.resolve(RUN), AtomicFileWriter.SECRET, Json.write(run)); // It may hold passwords.
+  }
+
+  /** The addresses and tables of the last {@code run} there, with default settings otherwise. */
+  public static Config recall(Path path) {
+    try {
+      hasReadableFormat(path);
+      Run run = Json.read(Files.readString(path.resolve(RUN)), Run.class);
+      SourceUri source =
+          run.sourceDatabase() == null ? run.sourceGenerator() : run.sourceDatabase();
+      return ConfigFile.defaults(source, run.sites().get(0).copies().get(0).uri())
+          .withSites(run.sites())
+          .withSelection(run.selection())
+          .withTls(Optional.ofNullable(run.tls()).map(Path::of))
+          .withMembers(List.of(member(path, run.port())));
+    } catch (IOException e) {
+      throw new ConfigException(
+          "found no replicator in " + path,
+          e instanceof NoSuchFileException
+              ? "\"tidemark run\" has not been started there."
+              : e instanceof AccessDeniedException
+                  ? "Only the user who runs it may look there."
+                  : e.toString(),
+          "Give the --data-dir of \"tidemark run\", or the --config of a cluster.");
+    }
+  }
+
+  /** Removes what Tidemark put there, and nothing else. */
+  public void clear() throws IOException {
+    for (String name : OURS) {
+      if (Files.exists(path.resolve(name))) {
+        PathUtils.delete(path.resolve(name));
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

@@ -1,0 +1,150 @@
+package tidemark.node.role;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.config.TableSelection;
+import tidemark.node.base.security.TlsIdentity;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.embedded.bookkeeper.QueueServer;
+import tidemark.node.embedded.zookeeper.EmbeddedZooKeeper;
+import tidemark.node.io.cluster.LiveNodes;
+import tidemark.node.io.cluster.NodeLinkServer;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.queue.LedgerClient;
+import tidemark.node.role.apply.ApplyRole;
+import tidemark.node.role.capture.CaptureRole;
+import tidemark.node.role.gate.GateRole;
+import tidemark.node.status.StatusServer;
+
+/** A running member of a cluster. {@code run} is a cluster of one. */
+public final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /** Nothing is lost by a sudden end, so a stop never waits long for a server that is away. */
+  private static final long STOP_MILLIS = 3000;
+
+  private Node() {}
+
+  /** Runs until the process is told to stop, or its configuration turns out to be wrong. */
+  public static void run(
+      Config config,
+      NodeConfig self,
+      Optional<InetSocketAddress> listen,
+      Supplier<TableSelection> selection)
+      throws Exception {
+    checkPorts(self);
+    Scope servers = new Scope();
+    Scope roles = new Scope();
+    Thread onSignal = new Thread(() -> stopAndHalt(roles, servers));
+    Runtime.getRuntime().addShutdownHook(onSignal);
+    try {
+      if (listen.isPresent()) {
+        String page =
+            StatusServer.start(servers, () -> config, listen.get(), TlsIdentity.current());
+        LOG.info("the status page is at {}", page);
+      }
+      start(config, self, selection, servers, roles);
+      roles.join();
+    } catch (InterruptedException e) {
+      onSignal.join(); // The scope was closed by a signal.
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(onSignal);
+      stop(roles, servers);
+    }
+  }
+
+  /** Runs in the background until the scope ends, and fails that if it has to stop. */
+  static void runWithin(Scope scope, Config config, NodeConfig self) {
+    checkPorts(self);
+    Scope servers = new Scope();
+    Scope roles = new Scope();
+    scope.own(() -> stop(roles, servers));
+    scope.spawn(
+        "node",
+        () -> {
+          start(config, self, config::selection, servers, roles);
+          roles.join();
+        });
+  }
+
+  private static void start(
+      Config config,
+      NodeConfig self,
+      Supplier<TableSelection> selection,
+      Scope servers,
+      Scope roles)
+      throws Exception {
+    PeerAddressCheck.refuseOtherReplicators(config, self);
+    if (self.roles().contains(NodeConfig.Role.COORDINATION)) {
+      EmbeddedZooKeeper.start(servers, config, self);
+    }
+    ZooKeeperSession zooKeeper = servers.own(new ZooKeeperSession(config));
+    LedgerClient ledgers = servers.own(new LedgerClient(config, zooKeeper));
+    if (!config.isAlone()) {
+      LiveNodes.announce(roles, zooKeeper, self);
+    }
+    NodeLinkServer linkServer = new NodeLinkServer(config);
+    for (NodeConfig.Role role : self.roles()) {
+      switch (role) {
+        case COORDINATION -> {}
+        case QUEUE -> roles.spawn("queue", new QueueServer(config, self, ledgers)::run);
+        case CAPTURE ->
+            roles.spawn(
+                "capture",
+                new CaptureRole(config, selection, self, zooKeeper, ledgers, linkServer)::run);
+        case GATE ->
+            roles.spawn("gate", new GateRole(config, self, zooKeeper, ledgers, linkServer)::run);
+        case APPLY -> roles.spawn("apply", new ApplyRole(config, self, zooKeeper, ledgers)::run);
+      }
+    }
+    linkServer.open(roles, self);
+    LOG.info("node {} has started as {}", self.name(), self.roles());
+  }
+
+  private static void stopAndHalt(Scope roles, Scope servers) {
+    LOG.info("stopping");
+    stop(roles, servers);
+    Runtime.getRuntime().halt(0);
+  }
+
+  private static void stop(Scope roles, Scope servers) {
+    Retry.silence();
+    Thread closer =
+        new Thread(
+            () -> {
+              roles.close();
+              servers.close();
+            });
+    closer.setDaemon(true);
+    closer.start();
+    Uninterruptibles.joinUninterruptibly(closer, STOP_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private static void checkPorts(NodeConfig self) {
+    Map<NodeConfig.Role, Integer> ports =
+        Map.of(
+            NodeConfig.Role.CAPTURE, self.port(),
+            NodeConfig.Role.GATE, self.port(),
+            NodeConfig.Role.QUEUE, self.queuePort(),
+            NodeConfig.Role.COORDINATION, self.coordinationPort());
+    for (NodeConfig.Role role : self.roles()) {
+      if (ports.containsKey(role) && !PortBlock.isFree(self.host(), ports.get(role))) {
+        throw new ConfigException(
+            "cannot listen on %s:%d".formatted(self.host(), ports.get(role)),
+            "The %s role needs it, but it is in use, or the host is not this machine."
+                .formatted(role),
+            "Change the node's host or port in the cluster file.");
+      }
+    }
+  }
+}

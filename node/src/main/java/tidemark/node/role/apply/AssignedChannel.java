@@ -1,0 +1,180 @@
+package tidemark.node.role.apply;
+
+import java.time.Duration;
+import java.util.Optional;
+import tidemark.core.apply.ChannelProgress;
+import tidemark.core.apply.Worker;
+import tidemark.core.gate.ApplyLimit;
+import tidemark.core.publish.ResolvedLsn;
+import tidemark.node.io.cluster.Message;
+import tidemark.node.io.cluster.QueueEnd;
+import tidemark.node.io.queue.QueueReader;
+import tidemark.node.io.replica.ChannelPosition;
+
+/**
+ * One channel on this node. The {@link ChannelScheduler} and the lanes take turns at it, under the
+ * dispatcher's lock, except for what is volatile.
+ */
+final class AssignedChannel {
+  private static final long HANDOVER_REST_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** After so many rests in a row, some seconds, the gate is told: the row may never come. */
+  private static final int LONG_WAIT_RESTS = 2000;
+
+  /**
+   * In rests. A revision can take long, and meanwhile every channel keeps asking whether it is
+   * over.
+   */
+  private static final int LONGEST_BARRIER_REST = 50;
+
+  /**
+   * Bounds on what a byte of its frames is taken to cost. Wide rows and chunks cost by their size
+   * however few they are, and no row is smaller than some bytes.
+   */
+  private static final double LEAST_EFFORT_PER_BYTE = 1.0 / 512;
+
+  private static final double MOST_EFFORT_PER_BYTE = 1.0 / 8;
+
+  /** A clearance, and the queue's end that goes with it. */
+  record Grant(ApplyLimit clearance, QueueEnd end) {}
+
+  private record Claim(Worker worker, ChannelPosition position, CommitPipeline relay) {}
+
+  final int id;
+  final QueueReader queue;
+  final FrameCache tray;
+  volatile Grant grant = new Grant(ApplyLimit.NONE, QueueEnd.UNKNOWN);
+  volatile ResolvedLsn reach = ResolvedLsn.NONE;
+  private volatile long finishedBytes;
+  private volatile double effortPerByte = 1.0 / 64;
+  volatile String trouble = "";
+
+  boolean inLane;
+
+  /** How many of its batches in a row have failed. */
+  int strikes;
+
+  long restUntilNanos = System.nanoTime();
+  private int rests;
+  private Optional<Claim> claim = Optional.empty();
+
+  AssignedChannel(int id, QueueReader queue, FrameCache frameCache) {
+    this.tray = frameCache;
+    this.id = id;
+    this.queue = queue;
+  }
+
+  boolean isClaimed() {
+    return claim.isPresent();
+  }
+
+  void claimed(ChannelPosition stored) {
+    claim = Optional.of(new Claim(new Worker(id, stored.progress()), stored, new CommitPipeline()));
+    note(stored.progress());
+  }
+
+  void committed(ChannelPosition stored) {
+    // A revision that fails is tried again after arriving anew, which is no end of its trouble.
+    ChannelProgress before = claim.orElseThrow().position().progress();
+    boolean onlyArrived =
+        worker().isAtBarrier()
+            && stored.progress().applied().equals(before.applied())
+            && stored.progress().ordinal() == before.ordinal();
+    claim = Optional.of(new Claim(worker(), stored, relay()));
+    note(stored.progress());
+    strikes = 0;
+    rests = 0;
+    trouble = onlyArrived ? trouble : "";
+  }
+
+  private void note(ChannelProgress stored) {
+    reach = new ResolvedLsn(stored.reach(), stored.applied().lsn());
+    finishedBytes = stored.cursor().frame().bytes();
+  }
+
+  /**
+   * Moves the reach over log in which the channel has nothing. That takes no lane and no commit.
+   */
+  void coast() {
+    if (!inLane && claim.isPresent() && relay().isEmpty()) {
+      reach = worker().coast(grant.clearance());
+    }
+  }
+
+  boolean isNearEnd() {
+    return grant.end().tail().bytes() - finishedBytes < tray.capacityBytes();
+  }
+
+  /** It can do nothing until other channels have handed over a row, or come to its barrier. */
+  void awaitOthers() {
+    rests++;
+    if (worker().isAtBarrier()) {
+      restUntilNanos =
+          System.nanoTime() + Math.min(1 + rests / 8, LONGEST_BARRIER_REST) * HANDOVER_REST_NANOS;
+      return;
+    }
+    restUntilNanos = System.nanoTime() + HANDOVER_REST_NANOS;
+    if (rests >= LONG_WAIT_RESTS) {
+      trouble = Message.Trouble.AWAITS_HANDOVER;
+    }
+  }
+
+  /** The worker has run ahead of what was committed, so only the replica knows where it stands. */
+  void failed() {
+    claim = Optional.empty();
+    strikes++;
+  }
+
+  /** The same after a failure whose cause has been removed, so that it does not count. */
+  void restart() {
+    claim = Optional.empty();
+  }
+
+  Worker worker() {
+    return claim.orElseThrow().worker();
+  }
+
+  CommitPipeline relay() {
+    return claim.orElseThrow().relay();
+  }
+
+  /** What the next batch follows. */
+  ChannelPosition position() {
+    return relay().lastPosition().orElse(claim.orElseThrow().position());
+  }
+
+  boolean hasWork() {
+    return claim.isEmpty() || !relay().isEmpty() || worker().hasWork(grant.clearance());
+  }
+
+  /** Learns what the channel's frames cost, from the effort that brought it this far. */
+  void filled(ChannelProgress further, long effort) {
+    long bytes = further.cursor().frame().bytes() - position().progress().cursor().frame().bytes();
+    if (bytes > 0) {
+      double latest =
+          Math.min(MOST_EFFORT_PER_BYTE, Math.max(LEAST_EFFORT_PER_BYTE, (double) effort / bytes));
+      double before = effortPerByte;
+      effortPerByte = before + (latest - before) / 8;
+    }
+  }
+
+  /** Roughly what a turn would take on; see {@link Batch#effort}. A staged part is of any size. */
+  long backlog() {
+    if (claim.isEmpty() || worker().isAtBarrier()) {
+      return 0;
+    }
+    return isAmidPart() ? Integer.MAX_VALUE : waitingEffort();
+  }
+
+  /** The same for what has not been committed, which may be asked while a lane has the channel. */
+  long waitingEffort() {
+    return (long) (effortPerByte * Math.max(0, grant.end().tail().bytes() - finishedBytes));
+  }
+
+  /** Not while it waits at a barrier: all such channels then pass it in one transaction. */
+  boolean isAmidPart() {
+    return claim.isPresent()
+        && !worker().isAtBarrier()
+        && (position().progress().ordinal() > 0 || !relay().isEmpty());
+  }
+}

@@ -1,0 +1,109 @@
+package tidemark.node.role.apply;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import tidemark.core.log.Frame;
+
+/** One channel's frames that capture has fed, until its worker takes them. Some may be missing. */
+final class FrameCache {
+  private final long capacityBytes;
+  private final Deque<Frame> frames = new ArrayDeque<>();
+  private long bytes;
+
+  /** Whether the worker's last frames were here, so that the next are worth a short wait. */
+  private boolean served;
+
+  /** A read from the queue that is under way, and the index of the first frame that it is for. */
+  private record Race(long from, CompletableFuture<List<Frame>> read) {}
+
+  private Optional<Race> race = Optional.empty();
+
+  FrameCache(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  long capacityBytes() {
+    return capacityBytes;
+  }
+
+  synchronized void put(Frame frame) {
+    if (bytes + frame.sizeBytes() <= capacityBytes) {
+      frames.add(frame);
+      bytes += frame.sizeBytes();
+    }
+    settleRace();
+    notifyAll();
+  }
+
+  /**
+   * Completes a read from the queue with the frame at {@code from}, should that be fed first. A
+   * feed that is a little late is often still the quicker way: a queue that is seldom read has to
+   * be found and connected to.
+   */
+  synchronized CompletableFuture<List<Frame>> race(long from, CompletableFuture<List<Frame>> read) {
+    race = Optional.of(new Race(from, read));
+    var unused = read.whenComplete((frames, failure) -> endRace());
+    settleRace();
+    return read;
+  }
+
+  /**
+   * The frames from index {@code from} up to {@code end} or the first gap. They come by another way
+   * than the news of them, so they may be a moment later: hence the deadline.
+   */
+  synchronized List<Frame> take(long from, long end, long deadlineNanos)
+      throws InterruptedException {
+    while (true) {
+      dropBefore(from);
+      long left = deadlineNanos - System.nanoTime();
+      if (!frames.isEmpty() || !served || left <= 0) {
+        break;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, left);
+    }
+    List<Frame> taken = new ArrayList<>();
+    for (long next = from;
+        next < end && !frames.isEmpty() && frames.getFirst().start().frames() == next;
+        next++) {
+      taken.add(remove());
+    }
+    served = !taken.isEmpty();
+    return taken;
+  }
+
+  synchronized void clear() {
+    frames.clear();
+    bytes = 0;
+    served = false;
+  }
+
+  private void settleRace() {
+    if (race.isPresent()) {
+      dropBefore(race.get().from());
+      if (!frames.isEmpty() && frames.getFirst().start().frames() == race.get().from()) {
+        served |= race.get().read().complete(List.of(remove()));
+      }
+    }
+  }
+
+  /** Its frames must not be kept from the garbage collector. */
+  private synchronized void endRace() {
+    race = race.filter(open -> !open.read().isDone());
+  }
+
+  private void dropBefore(long index) {
+    while (!frames.isEmpty() && frames.getFirst().start().frames() < index) {
+      remove();
+    }
+  }
+
+  private Frame remove() {
+    bytes -= frames.getFirst().sizeBytes();
+    return frames.removeFirst();
+  }
+}

@@ -1,0 +1,85 @@
+package tidemark.node.role.apply;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.log.Frame;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.cluster.Message;
+import tidemark.node.io.cluster.NodeLink;
+
+/**
+ * A shift's link to every node that could capture any of its channels. Whichever leads fills the
+ * trays.
+ */
+final class FramePushLinks {
+  private static final Logger LOG = LoggerFactory.getLogger(FramePushLinks.class);
+  private static final long PAUSE_MILLIS = 500;
+
+  private final long queues;
+  private final Map<Integer, AssignedChannel> channels;
+
+  FramePushLinks(long queues, List<AssignedChannel> channels) {
+    this.queues = queues;
+    this.channels = channels.stream().collect(Collectors.toMap(each -> each.id, each -> each));
+  }
+
+  void keep(Scope scope, Config config) {
+    for (NodeConfig capture : config.membersWith(NodeConfig.Role.CAPTURE)) {
+      if (channels.keySet().stream()
+          .anyMatch(id -> id % config.captures() == config.shareOf(capture))) {
+        scope.spawn("feed from " + capture.name(), () -> keepCalling(config, capture));
+      }
+    }
+  }
+
+  /** Its failures are no news: the queues stand in, and others report a capture that is away. */
+  private void keepCalling(Config config, NodeConfig capture) throws InterruptedException {
+    for (; ; Thread.sleep(PAUSE_MILLIS)) {
+      Set<AssignedChannel> fed = ConcurrentHashMap.newKeySet();
+      try (Scope scope = new Scope()) {
+        scope.runAside("feed", () -> listen(scope, config, capture, fed));
+      } catch (InterruptedException e) {
+        throw e;
+      } catch (Exception e) {
+        LOG.debug("no feed from {}", capture.name(), e);
+      }
+      // The queues may come back from an old disk, and then have other frames in these places.
+      fed.forEach(channel -> channel.tray.clear());
+    }
+  }
+
+  private void listen(Scope scope, Config config, NodeConfig capture, Set<AssignedChannel> fed)
+      throws IOException {
+    NodeLink link = NodeLink.connect(scope, config, capture);
+    link.send(new Message.FeedHello(queues));
+    link.expectRegularly(false);
+    scope.spawn("wanted", () -> keepAsking(link));
+    while (true) {
+      for (Frame frame : link.receive(Message.Fed.class).frames()) {
+        AssignedChannel channel = channels.get(frame.queue());
+        fed.add(channel);
+        channel.tray.put(frame);
+      }
+    }
+  }
+
+  /** A channel that is far behind would have no room for the newest frames. */
+  private void keepAsking(NodeLink link) throws IOException, InterruptedException {
+    for (; ; Thread.sleep(Message.Fed.REPEAT.toMillis())) {
+      link.send(
+          new Message.Wanted(
+              channels.values().stream()
+                  .filter(AssignedChannel::isNearEnd)
+                  .map(each -> each.id)
+                  .toList()));
+    }
+  }
+}

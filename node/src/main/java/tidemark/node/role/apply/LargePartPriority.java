@@ -1,0 +1,70 @@
+package tidemark.node.role.apply;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import tidemark.core.log.Lsn;
+
+/**
+ * Decides which channel goes next, among those that are in the middle of a large part. Nothing is
+ * published until that part is in, so it goes before all that was committed after it.
+ *
+ * <p>The channels of such a part have neighbouring rows. If they kept abreast, all rows of a page
+ * would be updated at once. A page has room for new versions of only an eighth of them, and the
+ * rest would move to other pages and need new index entries. So the channels are kept in eight
+ * groups, each some way behind the one before, by when the page has that room free again.
+ */
+final class LargePartPriority {
+  private static final int GROUPS = 8;
+
+  /** About a tenth of a second's rows, over all channels: several transactions, and few pages. */
+  private static final long DISTANCE_ROWS = 128_000;
+
+  private final List<AssignedChannel> channels;
+
+  /** The ordinals of those that were amid a part when a lane last gave them back. */
+  private final Map<AssignedChannel, Long> amid = new HashMap<>();
+
+  LargePartPriority(List<AssignedChannel> channels) {
+    this.channels = channels;
+  }
+
+  void finished(AssignedChannel channel) {
+    if (channel.strikes == 0 && channel.isAmidPart()) {
+      amid.put(channel, channel.position().progress().ordinal());
+    } else if (!amid.isEmpty()) {
+      amid.remove(channel);
+    }
+  }
+
+  /** Nothing if no such channel is ready, or if another one that is ready has earlier work. */
+  Optional<AssignedChannel> next(Predicate<AssignedChannel> isReady) {
+    if (amid.isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<AssignedChannel> first = Optional.empty();
+    Lsn lowest = Lsn.MAX;
+    long least = Long.MAX_VALUE;
+    for (int nth = 0; nth < channels.size(); nth++) {
+      AssignedChannel channel = channels.get(nth);
+      Lsn reach = channel.reach.moment().lsn();
+      if (!lowest.covers(reach) || !isReady.test(channel)) {
+        continue;
+      }
+      long rank = rank(channel, nth);
+      if (!reach.equals(lowest) || rank < least) {
+        first = Optional.of(channel);
+        lowest = reach;
+        least = rank;
+      }
+    }
+    return first.filter(amid::containsKey);
+  }
+
+  private long rank(AssignedChannel channel, int nth) {
+    Long ordinal = amid.get(channel);
+    return ordinal == null ? -1 : ordinal + nth % GROUPS * DISTANCE_ROWS / amid.size();
+  }
+}

@@ -1,0 +1,186 @@
+package tidemark.node.role.apply.write;
+
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import tidemark.core.Problem;
+import tidemark.core.apply.Batch;
+import tidemark.core.apply.StagedChanges;
+import tidemark.core.log.Tuple;
+import tidemark.core.quarantine.TableFailureException;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.ChannelPosition;
+import tidemark.node.io.replica.CopyNotBuiltException;
+import tidemark.node.io.replica.Replica;
+import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
+
+/**
+ * A connection on which workers commit. Commits do not wait for the disk: the publisher's next
+ * commit does that for all of them, before anything can be seen.
+ */
+public final class ApplySession implements StagedChanges {
+  /** A lock that is held longer than this sends its channel off to wait by itself. */
+  private static final String SHORT_WAIT = "250ms";
+
+  private static final String LONG_WAIT = "5s";
+
+  private final Replica replica;
+  private final Session session;
+  private final MovedRowFetcher movedRows;
+  private final long epoch;
+  private final SchemaChangeBarriers barriers;
+  private long plannedFor;
+
+  /** All channels of a batch share one look at a barrier. */
+  private final Map<Long, Meeting> meetings = new HashMap<>();
+
+  /** {@code epoch} numbers the placement under which this node has its channels. */
+  public ApplySession(
+      Scope scope,
+      Replica replica,
+      SchemaChangeBarriers barriers,
+      MovedRowFetcher movedRows,
+      long epoch)
+      throws SQLException, CopyNotBuiltException {
+    this.barriers = barriers;
+    this.movedRows = movedRows;
+    this.replica = replica;
+    this.epoch = epoch;
+    session = replica.openForKeys(scope, "apply " + epoch);
+    session.execute("SET synchronous_commit = off; SET lock_timeout = '" + SHORT_WAIT + "'");
+  }
+
+  /** Takes the channels from any earlier worker, whose next commit will fail (rule 5). */
+  public List<ChannelPosition> claim(List<Integer> channels, boolean patient) throws SQLException {
+    List<ChannelPosition> claimed =
+        session.list(
+            "UPDATE tidemark_data.channel SET epoch = ?, commits = commits + 1"
+                + " WHERE channel = ANY (?) AND epoch <= ?"
+                + " AND (SELECT queues FROM tidemark_data.setup) = ?"
+                + " AND (SELECT set_config('lock_timeout', ?, true)) IS NOT NULL RETURNING *",
+            ChannelPosition::read,
+            epoch,
+            channels.stream().mapToInt(Integer::intValue).toArray(),
+            epoch,
+            replica.queues(),
+            patient ? LONG_WAIT : SHORT_WAIT);
+    if (claimed.size() < channels.size()) {
+      throw new SQLException("another node has taken over these channels", "57P01");
+    }
+    barriers.refresh(session);
+    return claimed;
+  }
+
+  /** For channels that have been claimed by now. */
+  public Batch newBatch() {
+    meetings.clear();
+    SchemaChangeBarriers.Current current = barriers.current();
+    return new Batch(current.catalog(), current.tables(), current.quarantined());
+  }
+
+  @Override
+  public Meeting meeting(long barrier) {
+    return meetings.computeIfAbsent(
+        barrier, unused -> unchecked(() -> barriers.meeting(session, barrier)));
+  }
+
+  /**
+   * Commits the batch and the positions together, if each follows the one that is stored. The rows
+   * are written at once, but the rest waits for {@code previous}, and fails with it.
+   */
+  public void commit(
+      Batch batch, List<ChannelPosition> positions, boolean patient, Future<?> previous)
+      throws SQLException, ExecutionException, InterruptedException {
+    if (plannedFor != barriers.current().number()) {
+      // PostgreSQL does not notice that a type in a prepared statement has been made anew.
+      plannedFor = barriers.current().number();
+      session.execute("DISCARD PLANS");
+    }
+
+    String patience = patient ? LONG_WAIT : SHORT_WAIT;
+    try {
+      BatchScript script = new BatchScript(session, barriers);
+      if (previous.isDone()) {
+        // The positions go first, so that a deposed worker fails before it has locked any row.
+        previous.get();
+        script.advance(positions, epoch, patience).write(batch);
+      } else {
+        script.write(batch).flush();
+        previous.get();
+        script.advance(positions, epoch, patience);
+      }
+      script.steps(batch.steps()).commit();
+    } catch (ExecutionException e) {
+      session.execute("ROLLBACK");
+      throw e;
+    } catch (SQLException e) {
+      if (!Database.isAway(e)) {
+        session.execute("ROLLBACK");
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * For a batch that the server has rejected. Returns whether that was the fault of some tables or
+   * indexes, which are now out of the way.
+   */
+  public boolean contain(Batch batch, List<ChannelPosition> positions) throws SQLException {
+    try {
+      return new FailedBatchAnalysis(session, barriers, epoch).removeCauses(batch, positions);
+    } catch (SQLException e) {
+      if (!Database.isAway(e)) {
+        session.execute("ROLLBACK");
+      }
+      throw e;
+    }
+  }
+
+  public void contain(TableFailureException failure) throws SQLException {
+    Problem problem = failure.problems().get(0);
+    new FailedBatchAnalysis(session, barriers, epoch)
+        .quarantine(
+            failure.table(),
+            failure.commit(),
+            (problem.message() + ". " + problem.detail()).strip());
+  }
+
+  @Override
+  public Optional<Staged> nextChunk(int channel, long stream, long after) {
+    return unchecked(
+        () ->
+            session.first(
+                "SELECT number, rolled_back, changes FROM tidemark_data.stage"
+                    + " WHERE channel = ? AND stream = ? AND number > ? ORDER BY number LIMIT 1",
+                row -> new Staged(row.getLong(1), row.getInt(2), row.getBytes(3)),
+                channel,
+                stream,
+                after));
+  }
+
+  @Override
+  public Optional<Tuple> handedOver(long handover) {
+    return unchecked(() -> MovedRowFetcher.read(session, handover))
+        .or(() -> movedRows.fetch(handover, session));
+  }
+
+  public int backendPid() throws SQLException {
+    return session.backendPid();
+  }
+
+  private static <T> T unchecked(Callable<T> lookUp) {
+    try {
+      return lookUp.call();
+    } catch (Exception e) {
+      throw new CompletionException(e); // The core knows nothing of SQL; the caller unwraps it.
+    }
+  }
+}

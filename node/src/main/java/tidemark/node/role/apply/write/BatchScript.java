@@ -1,0 +1,198 @@
+package tidemark.node.role.apply.write;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
+import tidemark.core.apply.Batch;
+import tidemark.core.apply.StagedChanges;
+import tidemark.core.apply.TableWrites;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.log.FrameItem;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.ValueFragment;
+import tidemark.core.schema.RowKey;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.ChannelPosition;
+import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
+import tidemark.node.io.replica.layout.FragmentTable;
+import tidemark.node.io.replica.layout.RowArray;
+import tidemark.node.io.replica.layout.TableLayout;
+
+/** A batch as SQL: one transaction, sent in one round trip unless it has many rows. */
+final class BatchScript {
+  private static final String PUT =
+      "INSERT INTO tidemark_data.stage VALUES (?, ?, ?, ?, DEFAULT, ?)";
+  private static final String REMOVE_STREAM =
+      "DELETE FROM tidemark_data.stage WHERE channel = ? AND stream = ?";
+  private static final String ROLL_BACK =
+      "UPDATE tidemark_data.stage SET rolled_back = ? WHERE channel = ? AND stream = ?"
+          + " AND newest_savepoint >= ? AND rolled_back > ?";
+
+  /** The deferred streams have negative numbers, and stay. */
+  private static final String CLEAR =
+      "DELETE FROM tidemark_data.stage WHERE channel = ? AND stream > 0";
+
+  private static final String DEFER =
+      "INSERT INTO tidemark_data.stage SELECT ?, ?, coalesce(max(number), 0) + 1, 0, 2147483647, ?"
+          + " FROM tidemark_data.stage WHERE channel = ? AND stream = ?";
+
+  private final SchemaChangeBarriers barriers;
+  private final StringBuilder sql = new StringBuilder("BEGIN; ");
+  private final List<Object> parameters = new ArrayList<>();
+  private final Session session;
+
+  BatchScript(Session session, SchemaChangeBarriers barriers) {
+    this.barriers = barriers;
+    this.session = session;
+  }
+
+  BatchScript advance(List<ChannelPosition> positions, long epoch, String patience) {
+    RowArray rows = new RowArray(positions.size());
+    positions.forEach(position -> position.addTo(rows, epoch));
+    long[] before = positions.stream().mapToLong(each -> each.appliedBefore().bits()).toArray();
+    add("SELECT tidemark_data.advance(?, ?, ?)", rows, before, patience);
+    return this;
+  }
+
+  BatchScript write(Batch batch) throws SQLException {
+    List<BulkInsert> bulkInserts = new ArrayList<>();
+    for (Batch.Ahead ahead : batch.fragments()) {
+      ValueFragment fragment = ahead.fragment();
+      add(
+          FragmentTable.INSERT,
+          fragment.name(),
+          fragment.offset(),
+          fragment.bytes(),
+          ahead.until().bits());
+    }
+    ByteWriter insertedKeys = new ByteWriter(0);
+    for (TableWrites writes : batch.writes()) {
+      boolean bulk = BulkInsert.suits(writes.inserted());
+      if (bulk) {
+        bulkInserts.add(new BulkInsert(writes.table(), writes.inserted()));
+      }
+      apply(writes, bulk ? List.of() : writes.inserted());
+      if (!writes.inserted().isEmpty()) {
+        insertedKeys.int32(writes.table().id()).varint(writes.inserted().size());
+        writes
+            .inserted()
+            .forEach(row -> new RowKey(writes.table(), row.row()).writeTo(insertedKeys));
+      }
+    }
+    if (insertedKeys.size() > 0) {
+      add(
+          "INSERT INTO tidemark_data.inserted VALUES (?, ?)",
+          batch.newestCommit().bits(),
+          insertedKeys.toArray());
+    }
+    for (BulkInsert insert : bulkInserts) {
+      flush();
+      insert.run(session);
+    }
+    batch.spent().forEach(value -> add(FragmentTable.DELETE, value.name()));
+    return this;
+  }
+
+  void commit() throws SQLException {
+    add("COMMIT");
+    flush();
+  }
+
+  BatchScript steps(List<StagedChanges.Step> steps) throws SQLException {
+    List<StagedChanges.Arrive> arrivals = new ArrayList<>();
+    // Several channels may carry the revision. A transaction has room for one step of it.
+    Optional<StagedChanges.Revise> revision = Optional.empty();
+    for (StagedChanges.Step step : steps) {
+      if (step instanceof StagedChanges.Revise revise) {
+        revision = Optional.of(revise);
+      } else if (step instanceof StagedChanges.Arrive arrive) {
+        arrivals.add(arrive);
+      } else {
+        addStep(step);
+      }
+    }
+    if (!arrivals.isEmpty()) {
+      add(
+          SchemaChangeBarriers.ARRIVE,
+          arrivals.stream().mapToInt(StagedChanges.Arrive::channel).toArray(),
+          arrivals.stream().mapToLong(StagedChanges.Arrive::barrier).toArray(),
+          arrivals.stream().mapToInt(StagedChanges.Arrive::runLength).toArray());
+    }
+    if (revision.isPresent()) {
+      flush();
+      barriers.revise(session, revision.get());
+    }
+    return this;
+  }
+
+  void flush() throws SQLException {
+    if (!sql.isEmpty()) {
+      session.call(sql.toString(), parameters.toArray());
+    }
+    sql.setLength(0);
+    parameters.clear();
+  }
+
+  private void addStep(StagedChanges.Step step) {
+    if (step instanceof StagedChanges.Put put) {
+      FrameItem.Chunk chunk = put.chunk();
+      add(
+          PUT,
+          put.channel(),
+          chunk.stream(),
+          put.number(),
+          chunk.newestSavepoint(),
+          chunk.encoded());
+    } else if (step instanceof StagedChanges.RollBack back && back.savepoint() == 0) {
+      add(REMOVE_STREAM, back.channel(), back.stream());
+    } else if (step instanceof StagedChanges.RollBack back) {
+      int savepoint = back.savepoint();
+      add(ROLL_BACK, savepoint, back.channel(), back.stream(), savepoint, savepoint);
+    } else if (step instanceof StagedChanges.Remove remove) {
+      add(REMOVE_STREAM + " AND number = ?", remove.channel(), remove.stream(), remove.number());
+    } else if (step instanceof StagedChanges.Clear clear) {
+      add(CLEAR, clear.channel());
+    } else if (step instanceof StagedChanges.Defer defer) {
+      add(DEFER, defer.channel(), defer.stream(), defer.encoded(), defer.channel(), defer.stream());
+    } else if (step instanceof StagedChanges.LoseHandover lost) {
+      add(
+          "INSERT INTO tidemark_data.handover VALUES (?, ?, '{}')",
+          lost.handover(),
+          lost.commit().bits());
+    } else if (step instanceof StagedChanges.HandOver hand) {
+      RowArray key = RowArray.of(List.of(new TableWrites.Version(hand.key(), Lsn.ZERO, Lsn.MAX)));
+      add(
+          new TableLayout(hand.table()).routines().handOver(),
+          hand.handover(),
+          hand.commit().bits(),
+          key);
+    }
+  }
+
+  private void apply(TableWrites writes, List<TableWrites.Version> inserted) throws SQLException {
+    RowArray[] lists = {
+      RowArray.of(writes.passing()),
+      RowArray.of(writes.deleted()),
+      RowArray.of(writes.updated()),
+      RowArray.of(inserted)
+    };
+    StringJoiner arguments = new StringJoiner(", ");
+    for (RowArray list : lists) {
+      arguments.add(list.placeholder());
+    }
+    if (BulkUndo.suits(writes)) {
+      flush();
+      BulkUndo.write(session, writes, arguments.toString(), List.of(lists));
+    } else {
+      String function = barriers.current().applyFunction(writes.table());
+      add("SELECT " + function + "(" + arguments + ")", (Object[]) lists);
+    }
+  }
+
+  private void add(String statement, Object... values) {
+    sql.append(statement).append("; ");
+    parameters.addAll(List.of(values));
+  }
+}

@@ -1,0 +1,92 @@
+package tidemark.node.role.apply.write;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.apply.Batch;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.io.replica.ChannelPosition;
+import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
+import tidemark.node.io.replica.layout.SecondaryIndexes;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
+
+/**
+ * Finds the tables whose changes made the server reject a batch, by writing each table's changes
+ * alone in a transaction that is rolled back. So nothing is concluded from an error's text, or from
+ * an error that does not come again.
+ */
+record FailedBatchAnalysis(Session session, SchemaChangeBarriers barriers, long epoch) {
+  private static final String LOCK_TIMEOUT = "1s";
+
+  /** Raised by {@code tidemark_data.missing()}. No index is the cause of that. */
+  private static final String MISSING_ROWS = "TM002";
+
+  /**
+   * Drops the indexes that fail on a row, and quarantines the tables that fail for any other cause.
+   * Returns whether it did either, so that the batch can be filled again.
+   */
+  boolean removeCauses(Batch batch, List<ChannelPosition> positions) throws SQLException {
+    boolean found = false;
+    for (Map.Entry<Integer, Lsn> each : batch.firstCommits().entrySet()) {
+      Batch alone = batch.only(each.getKey());
+      // The positions fail first for a worker that has been replaced, whose rows are out of date.
+      Optional<SQLException> rejection =
+          rehearse(
+              new BatchScript(session, barriers).advance(positions, epoch, LOCK_TIMEOUT), alone);
+      session.execute("ROLLBACK");
+      if (rejection.isPresent()) {
+        found = true;
+        Table table = barriers.current().tables().get(each.getKey());
+        if (MISSING_ROWS.equals(rejection.get().getSQLState())
+            || !dropFailingIndexes(table, alone)) {
+          quarantine(table.id(), each.getValue(), Database.firstLine(rejection.get()));
+        }
+      }
+    }
+    return found;
+  }
+
+  void quarantine(int table, Lsn from, String error) throws SQLException {
+    new QuarantineTable(session).add(barriers.current().catalog(), table, from, error);
+    barriers.refresh(session);
+  }
+
+  /**
+   * Returns whether the changes can be written now. If readers hold the table for long, it is
+   * quarantined after all, and loses the index when it is copied again.
+   */
+  private boolean dropFailingIndexes(Table table, Batch alone) throws SQLException {
+    session.execute("BEGIN; SET LOCAL lock_timeout = '" + LOCK_TIMEOUT + "'");
+    try {
+      boolean fixed =
+          new SecondaryIndexes(session, table)
+              .dropThoseThatFail(() -> rehearse(new BatchScript(session, barriers), alone));
+      session.execute(fixed ? "COMMIT" : "ROLLBACK");
+      return fixed;
+    } catch (SQLException e) {
+      if (!Database.isLockWait(e) && !Database.isRejection(e)) {
+        throw e;
+      }
+      session.execute("ROLLBACK");
+      return false;
+    }
+  }
+
+  /** Leaves the transaction for the caller to roll back. */
+  private static Optional<SQLException> rehearse(BatchScript script, Batch batch)
+      throws SQLException {
+    try {
+      script.write(batch).steps(batch.steps()).flush();
+      return Optional.empty();
+    } catch (SQLException e) {
+      if (!Database.isRejection(e)) {
+        throw e;
+      }
+      return Optional.of(e);
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package tidemark.node.role.apply.write;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.log.LargeValue;
+import tidemark.core.log.Tuple;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.layout.FragmentTable;
+
+/**
+ * Fetches a row that was handed over on another shard. Any copy of that shard will do, so one that
+ * does not answer is passed over for a while. The lanes of a node share the connections.
+ */
+public final class MovedRowFetcher implements AutoCloseable {
+
+  private static final Map<String, String> IMPATIENT =
+      Map.of("socketTimeout", "5", "loginTimeout", "2");
+  private static final long AVOID_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final List<Copy> others;
+  private final Scope scope = new Scope();
+  private final Map<Copy, Session> sessions = new HashMap<>();
+  private final Map<Copy, Long> failedNanos = new HashMap<>();
+
+  public MovedRowFetcher(Config config, Copy self) {
+    others =
+        config.copies().stream()
+            .filter(copy -> copy.site().equals(self.site()) && !copy.shard().equals(self.shard()))
+            .toList();
+  }
+
+  static Optional<Tuple> read(Session session, long handover) throws SQLException {
+    return session.first(
+        "SELECT columns FROM tidemark_data.handover WHERE handover = ?",
+        row -> parse((String[]) row.getArray(1).getArray()),
+        handover);
+  }
+
+  /** Takes the columns as {@code set_aside()} spells them. */
+  private static Tuple parse(String[] columns) {
+    Map<Integer, LargeValue> large = new HashMap<>();
+    for (int i = 0; i < columns.length; i++) {
+      if (columns[i] != null && columns[i].startsWith("@")) {
+        String[] words = columns[i].substring(1).split(" ", 2);
+        large.put(i, new LargeValue(words[1], Integer.parseInt(words[0])));
+      }
+    }
+    return Tuple.of(
+            Arrays.stream(columns)
+                .map(column -> Optional.ofNullable(column).map(text -> text.substring(1)))
+                .toList())
+        .referringTo(large);
+  }
+
+  /** Also brings the row's large values to the copy that {@code own} is connected to. */
+  synchronized Optional<Tuple> fetch(long handover, Session own) {
+    failedNanos.values().removeIf(then -> System.nanoTime() - then > AVOID_NANOS);
+    Optional<Tuple> lost = Optional.empty();
+    for (Copy copy : others) {
+      Optional<Tuple> row =
+          failedNanos.containsKey(copy) ? Optional.empty() : fetch(copy, handover, own);
+      if (row.filter(found -> found.columns() > 0).isPresent()) {
+        return row;
+      }
+      lost = lost.or(() -> row); // Another copy of that shard may have the row.
+    }
+    return lost;
+  }
+
+  private Optional<Tuple> fetch(Copy copy, long handover, Session own) {
+    try {
+      if (!sessions.containsKey(copy)) {
+        sessions.put(copy, Database.replica(copy.uri()).open(scope, "handover", IMPATIENT));
+      }
+      Optional<Tuple> row = read(sessions.get(copy), handover);
+      for (int column = 0; column < row.map(Tuple::columns).orElse(0); column++) {
+        if (row.get().isLarge(column)) {
+          FragmentTable.copy(row.get().large(column), sessions.get(copy), own);
+        }
+      }
+      return row;
+    } catch (SQLException e) {
+      if (Database.isAway(e)) {
+        sessions.remove(copy);
+      }
+      failedNanos.put(copy, System.nanoTime());
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void close() {
+    scope.close();
+  }
+}

@@ -1,0 +1,65 @@
+package tidemark.node.role.apply.write;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.log.TimedLsn;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.cluster.Message;
+import tidemark.node.io.replica.CopyNotBuiltException;
+import tidemark.node.io.replica.Replica;
+import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
+
+/** Looks at, and ends, the replica's server processes. */
+public final class ReplicaBackends {
+  public static final String BLOCKED = "blocked by a lock held by ";
+
+  private static final String BLOCKERS = Sql.load(ReplicaBackends.class, "blockers.sql");
+
+  private final Session session;
+  private final SchemaChangeBarriers barriers;
+
+  public ReplicaBackends(Scope scope, Replica replica, SchemaChangeBarriers barriers)
+      throws SQLException, CopyNotBuiltException {
+    this.barriers = barriers;
+    session = replica.openForKeys(scope, "watch");
+    session.execute("RESET enable_seqscan; RESET enable_hashjoin");
+  }
+
+  /** Ends the connections of earlier placements: a paused worker may be holding locks. */
+  public void endZombies(long epoch) throws SQLException {
+    session.call(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
+            // Anyone can take our name, and trying to end another role's process would fail.
+            + " AND pg_has_role(usesysid, 'USAGE')"
+            + " AND substring(application_name FROM '^tidemark apply (\\d{1,18})$')::int8 < ?",
+        epoch);
+  }
+
+  /** Why one of our server processes is slow, if a lock or a schema change is the cause. */
+  public Optional<String> explain(int pid) throws SQLException {
+    List<String> holders = session.texts(BLOCKERS, pid, pid);
+    Optional<String> change =
+        barriers.making().map(what -> Message.Trouble.SCHEMA_CHANGE + what + ") is ");
+    if (holders.isEmpty()) {
+      return change.map(subject -> subject + "being made");
+    }
+    return Optional.of(change.orElse("") + BLOCKED + String.join(", ", holders));
+  }
+
+  /** How far the server has durably applied all its channels. */
+  public TimedLsn consistent() throws SQLException {
+    return session
+        .first(
+            "SELECT greatest(lsn, durable_lsn), greatest(micros, durable_micros) FROM tidemark.consistent",
+            Session::moment)
+        .orElse(TimedLsn.ZERO);
+  }
+
+  /** Fails if the server has restarted, which may have taken back the latest commits. */
+  public void ping() throws SQLException {
+    session.ping();
+  }
+}

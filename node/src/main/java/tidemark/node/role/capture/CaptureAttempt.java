@@ -1,0 +1,303 @@
+package tidemark.node.role.capture;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ProblemException;
+import tidemark.core.capture.Capture;
+import tidemark.core.capture.ChannelWatermarks;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.DurableWatermark;
+import tidemark.core.log.Frame;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.routing.CapturePartition;
+import tidemark.core.schema.Catalog;
+import tidemark.node.SourceMessageCodec;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
+import tidemark.node.bootstrap.setup.SchemaHistory;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.io.cluster.GateLinks;
+import tidemark.node.io.cluster.Message;
+import tidemark.node.io.cluster.NodeLink;
+import tidemark.node.io.cluster.QueueEnd;
+import tidemark.node.io.queue.BookieHealthCheck;
+import tidemark.node.io.queue.LedgerClient;
+import tidemark.node.io.queue.QueueReader;
+import tidemark.node.io.queue.QueueWriter;
+import tidemark.node.io.queue.SpillArea;
+import tidemark.node.io.replica.Installation;
+
+/** One capture attempt's hold on the queues of its share. */
+final class CaptureAttempt {
+  private static final Logger LOG = LoggerFactory.getLogger(CaptureAttempt.class);
+  private static final int PARALLELISM = 64;
+  private static final long TRIM_MILLIS = 500;
+  private static final int RENEWALS = 12;
+  private static final long HELD_BYTES = 8 << 20;
+  private static final long CUT_BYTES = 1 << 20;
+
+  /** In memory. A channel that is cut off parks its frames on disk, so the others read on. */
+  private static final long UNACKNOWLEDGED_BYTES = 64 << 20;
+
+  /** How much of that is on its way at a time, in equal shares for the channels. */
+  private static final long WINDOW_BYTES = 40 << 20;
+
+  /** The manifests that have not been trimmed are read at each start, so keep them few. */
+  private static final long MANIFEST_ROLLOVER_BYTES = 512 << 10;
+
+  private static final long SMALLEST_ROLLOVER_BYTES = 256 << 10;
+
+  private final Setup setup;
+  private final CapturePartition partition;
+  private final long number;
+  private final QueueAcknowledgements acknowledgements = new QueueAcknowledgements();
+
+  /** In the share's order. */
+  private final List<QueueWriter> writers;
+
+  private final CaptureLoop captureLoop;
+  private final FramePush framePush;
+  private final Path dataDir;
+  private final TimedLsn highestMark;
+
+  /** What all attempts of a node use; {@code folder} is its data directory. */
+  record Means(Config config, LedgerClient ledgers, Path folder, FramePush feed, int share) {}
+
+  CaptureAttempt(Scope scope, Means means, SchemaHistory schemaHistory, long epoch)
+      throws Exception {
+    Config config = means.config();
+    LedgerClient ledgers = means.ledgers();
+    setup = schemaHistory.setup();
+    partition = setup.share(means.share());
+    number = partition.attempt(epoch);
+    framePush = means.feed();
+    dataDir = means.folder();
+    SpillArea spillArea = new SpillArea(dataDir);
+    long began = System.nanoTime();
+    writers = takeOver(scope, config.queue(), sharedByWriters(scope, means, spillArea));
+    List<QueueOffset> ends = writers.stream().map(QueueWriter::end).toList();
+    highestMark = ends.stream().map(QueueOffset::mark).reduce(TimedLsn.ZERO, TimedLsn::max);
+    if (config.queue().copies() == 1 && config.copies().size() == 1) {
+      checkNotRolledBack(scope, config, ends);
+    }
+    ChannelWatermarks watermarks = recoverMarks(ledgers, ends);
+    LOG.info("took the queues over in {} ms", (System.nanoTime() - began) / 1_000_000);
+    Capture capture =
+        newCapture(config, schemaHistory, new Capture.Recovered(number, ends, watermarks));
+    captureLoop =
+        new CaptureLoop(
+            capture,
+            acknowledgements,
+            spillArea,
+            Collections.max(List.of(config.tick(), config.round())));
+    captureLoop.trimmed(trimmedBytes());
+    scope.spawn("pacer", captureLoop::run);
+    scope.spawnWithRetry(new Retry("trimming the queues"), unused -> keepTrimming());
+    scope.keepSoon(
+        new Retry("sweeping the queues"), unused -> ledgers.sweep(partition, number, writers));
+  }
+
+  private QueueWriter.Shared sharedByWriters(Scope scope, Means means, SpillArea spillArea) {
+    ScheduledExecutorService background = Executors.newScheduledThreadPool(PARALLELISM);
+    scope.own(background::shutdownNow);
+    BookieHealthCheck nodes = new BookieHealthCheck();
+    if (means.config().queue().copies() > 1) {
+      scope.spawnWithRetry(
+          new Retry("watching the queue nodes"), unused -> nodes.run(means.ledgers()));
+    }
+    return new QueueWriter.Shared(
+        means.ledgers(),
+        nodes,
+        number,
+        background,
+        this::acknowledged,
+        scope::fail,
+        WINDOW_BYTES / partition.size(),
+        spillArea);
+  }
+
+  private Capture newCapture(
+      Config config, SchemaHistory schemaHistory, Capture.Recovered recovered) throws Exception {
+    Capture capture =
+        new Capture(
+            new Capture.Settings(
+                HELD_BYTES,
+                CUT_BYTES,
+                UNACKNOWLEDGED_BYTES,
+                config.queue().capBytes() / partition.count(),
+                config.queue().manifests()),
+            new Capture.Subject(
+                schemaHistory.at(recovered.marks().lowest().lsn()),
+                setup.plan(),
+                SourceMessageCodec.CODEC,
+                (commit, catalog, revisions) -> keep(schemaHistory, commit, catalog, revisions)),
+            recovered,
+            frame -> writers.get(partition.indexOf(frame.queue())).append(frame));
+    // Until the gate says more: what has been trimmed was applied.
+    capture.applied(trimmedBytes());
+    return capture;
+  }
+
+  private long trimmedBytes() {
+    return channels().mapToLong(index -> writers.get(index).start().bytes()).sum();
+  }
+
+  private void acknowledged(Frame frame) {
+    framePush.offer(setup.queues(), frame);
+    acknowledgements.add(frame);
+  }
+
+  private void keep(
+      SchemaHistory schemaHistory, Lsn commit, Catalog catalog, List<SchemaChange> revisions) {
+    try {
+      schemaHistory.add(commit, catalog, revisions, captureLoop.durable().consistent());
+    } catch (Exception e) {
+      throw new CompletionException(e);
+    }
+  }
+
+  Path dataDir() {
+    return dataDir;
+  }
+
+  CaptureLoop pacer() {
+    return captureLoop;
+  }
+
+  /** How far any queue had come when this attempt took it over. */
+  TimedLsn highestMark() {
+    return highestMark;
+  }
+
+  /** Exchanges marks for durable positions with whichever node is the gate. */
+  void report(Scope attempt, Config config, NodeConfig self) {
+    new GateLinks(
+            new Message.CaptureHello(self.name(), setup.queues(), number),
+            (scope, link, welcome) -> report(scope, link))
+        .keep(attempt, config, "capture");
+  }
+
+  private void report(Scope scope, NodeLink link) throws IOException {
+    CaptureReporter reporter = new CaptureReporter(partition, captureLoop, framePush, writers);
+    scope.spawn("marks", () -> link.keepSending(captureLoop.marksChanged(), reporter));
+    while (true) {
+      captureLoop.durable(link.receive(Message.Durable.class));
+    }
+  }
+
+  private List<QueueWriter> takeOver(Scope scope, Config.Queue queue, QueueWriter.Shared shared)
+      throws Exception {
+    // Disk is freed a ledger at a time, so a low cap needs small ledgers.
+    long rollover =
+        Math.min(
+            queue.rolloverBytes(),
+            Math.max(SMALLEST_ROLLOVER_BYTES, queue.capBytes() / setup.channels()));
+    QueueWriter[] taken = new QueueWriter[partition.size() + 1];
+    TimedLsn start = new TimedLsn(setup.start(), 0);
+    List<Task> tasks = new ArrayList<>();
+    for (int i = 0; i < taken.length; i++) {
+      int index = i;
+      long size = index < partition.size() ? rollover : MANIFEST_ROLLOVER_BYTES;
+      tasks.add(
+          () ->
+              taken[index] =
+                  scope.own(new QueueWriter(shared, partition.queue(index), start, size)));
+    }
+    scope.runAll("recover", PARALLELISM, tasks);
+    return List.of(taken);
+  }
+
+  /**
+   * A lone queue node has no other to catch up from. If it went on from an old end, the workers
+   * would stop at frames that do not fit their cursors. This says so sooner, and says what to do.
+   */
+  private void checkNotRolledBack(Scope parent, Config config, List<QueueOffset> ends) {
+    try (Scope scope = parent.own(new Scope())) {
+      List<Long> taken = Installation.open(scope, config.replica(), "check").framesTaken();
+      if (!taken.isEmpty()
+          && channels().anyMatch(i -> taken.get(partition.queue(i)) > ends.get(i).frames())) {
+        throw new ProblemException(
+            "the queues are an old copy",
+            "They end before frames that the replica has applied.",
+            "Stop all nodes and remove their data directories. The queues are then rebuilt from"
+                + " the source, and the replica is kept.");
+      }
+    } catch (SQLException e) {
+      // The queues can fill while the replica is away.
+    }
+  }
+
+  private ChannelWatermarks recoverMarks(LedgerClient ledgers, List<QueueOffset> ends)
+      throws Exception {
+    int queue = partition.manifests();
+    QueueOffset end = ends.get(partition.size());
+    QueueOffset next = manifests().start();
+    ChannelWatermarks watermarks =
+        new ChannelWatermarks(
+            partition, channels().mapToObj(i -> ends.get(i).mark()).toList(), next.mark());
+    QueueEnd known =
+        new QueueEnd(
+            new DurableWatermark(end.frames(), end.bytes(), end.mark()), manifests().segment());
+    QueueReader reader = new QueueReader(ledgers, queue);
+    while (next.frames() < end.frames()) {
+      for (Frame manifest : reader.read(next.frames(), known, Frame.MAX_BODY_BYTES).get()) {
+        manifest.checkFollows(queue, next);
+        watermarks.durable(manifest);
+        next = manifest.end();
+      }
+    }
+    return watermarks;
+  }
+
+  private void keepTrimming() throws Exception {
+    while (true) {
+      Thread.sleep(TRIM_MILLIS);
+      renewSome();
+      TimedLsn gate = captureLoop.lowestMark();
+      manifests().trim(end -> gate.covers(end.mark()));
+      List<Long> finished = captureLoop.durable().frames();
+      for (int index = 0; index < finished.size(); index++) {
+        long frames = finished.get(index);
+        writers.get(index).trim(end -> end.frames() <= frames);
+      }
+      captureLoop.trimmed(trimmedBytes());
+    }
+  }
+
+  /**
+   * Moves a few writers on to new ledgers. One that is moving writes each frame twice until
+   * ZooKeeper has answered, so all at once would double capture's work.
+   */
+  private void renewSome() {
+    long room =
+        Math.max(RENEWALS, writers.size() / 8)
+            - writers.stream().filter(QueueWriter::isWritingTwice).count();
+    for (int i = 0; i < writers.size() && room > 0; i++) {
+      room -= writers.get(i).renew() ? 1 : 0;
+    }
+  }
+
+  private QueueWriter manifests() {
+    return writers.get(partition.size());
+  }
+
+  /** The places of the share's channels. */
+  private IntStream channels() {
+    return IntStream.range(0, partition.size());
+  }
+}

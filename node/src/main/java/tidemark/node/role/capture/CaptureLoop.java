@@ -1,0 +1,208 @@
+package tidemark.node.role.capture;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import tidemark.core.Problem;
+import tidemark.core.capture.Capture;
+import tidemark.core.capture.ResyncPiece;
+import tidemark.core.ddl.SourceMessage;
+import tidemark.core.log.DurableWatermark;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.routing.CapturePartition;
+import tidemark.core.schema.Catalog;
+import tidemark.core.source.WalEvent;
+import tidemark.node.base.task.Signal;
+import tidemark.node.io.cluster.Message;
+import tidemark.node.io.queue.SpillArea;
+
+/**
+ * Owns the core's {@link Capture}, lets one thread at a time at it, and decides when to cut.
+ *
+ * <p>A change after a quiet spell is cut at once. Under load, the gap after a cut follows the
+ * number of its frames, since each costs an append and a progress row whatever its size. So a
+ * trickle is passed on as it comes, and a flood costs no more in frames than this allows. The gap
+ * is longer while the last cut is unanswered, so that a slow disk gets fewer and larger frames.
+ */
+final class CaptureLoop {
+  private static final long GAP_PER_FRAME_NANOS = 120_000;
+  private static final long PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long HEARTBEAT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * Cuts without changes slow down to this. The log also moves for other databases, and for the
+   * replica itself if it shares the source's server, and each cut costs a round of commits.
+   */
+  private static final long IDLE_NANOS = Duration.ofMillis(100).toNanos();
+
+  record State(
+      TimedLsn read,
+      TimedLsn vouched,
+      List<DurableWatermark> tails,
+      String throttle,
+      TimedLsn holdBefore) {}
+
+  private final Capture capture;
+  private final QueueAcknowledgements acknowledgements;
+  private final SpillArea spillArea;
+  private final long tickNanos;
+  private final Signal marksChanged = new Signal();
+  private volatile TimedLsn lowestMark;
+  private volatile Message.Durable durable = Message.Durable.UNKNOWN;
+
+  private volatile long trimmedBytes;
+
+  /** The commit that closed a table, once the sites that wait for closed tables must apply it. */
+  private TimedLsn holdLifted = TimedLsn.ZERO;
+
+  private TimedLsn lastCut = TimedLsn.ZERO;
+  private long lastCutNanos = System.nanoTime();
+  private long lastHeartbeatNanos = lastCutNanos;
+  private long lastReportNanos = lastCutNanos;
+  private long idleNanos = IDLE_NANOS;
+  private long busyNanos;
+
+  CaptureLoop(
+      Capture capture, QueueAcknowledgements acknowledgements, SpillArea spillArea, Duration tick) {
+    this.capture = capture;
+    this.acknowledgements = acknowledgements;
+    this.spillArea = spillArea;
+    tickNanos = Math.max(1, tick.toNanos());
+    lowestMark = capture.lowestMark();
+  }
+
+  void run() throws InterruptedException {
+    while (true) {
+      acknowledgements.signal().await(step(System.nanoTime()));
+    }
+  }
+
+  /** Returns whether reading may go on: neither throttled nor at an obstacle. */
+  synchronized boolean accept(WalEvent event) {
+    boolean hadItems = capture.hasItems();
+    capture.accept(event);
+    if (!hadItems && capture.hasItems()) {
+      acknowledgements.signal().raise();
+    }
+    return capture.throttle().isEmpty() && capture.obstacle().isEmpty();
+  }
+
+  /** Returns how long there will be nothing to do, unless something happens. */
+  private synchronized long step(long now) {
+    capture.parked(spillArea.bytes());
+    if (acknowledgements.drain(capture::acknowledged)) {
+      TimedLsn lowest = capture.lowestMark();
+      // Chunks move no mark, yet the workers should stage them while the transaction is open.
+      if (!lowestMark.covers(lowest) || now - lastReportNanos > PATIENCE_NANOS) {
+        lowestMark = lowest;
+        lastReportNanos = now;
+        marksChanged.raise();
+      }
+    }
+    if (now - lastCutNanos >= gapNanos()) {
+      idleNanos = capture.hasItems() ? tickNanos : Math.min(IDLE_NANOS, idleNanos * 2);
+      boolean heartbeat = now - lastHeartbeatNanos >= HEARTBEAT_NANOS;
+      lastHeartbeatNanos = heartbeat ? now : lastHeartbeatNanos;
+      lastCut = capture.read();
+      long sent = capture.framesSent();
+      capture.cut(heartbeat);
+      busyNanos = Math.max(tickNanos, (capture.framesSent() - sent) * GAP_PER_FRAME_NANOS);
+      lastCutNanos = now;
+    }
+    return lastCutNanos + gapNanos() - now;
+  }
+
+  private long gapNanos() {
+    if (!capture.hasItems()) {
+      return Math.max(idleNanos, busyNanos);
+    }
+    return lowestMark.covers(lastCut) ? busyNanos : Math.max(busyNanos, PATIENCE_NANOS);
+  }
+
+  synchronized void durable(Message.Durable news) {
+    if (!news.frames().isEmpty()) {
+      durable = news;
+      capture.applied(news.bytes());
+    }
+  }
+
+  Message.Durable durable() {
+    return durable;
+  }
+
+  synchronized State state() {
+    CapturePartition partition = capture.share();
+    List<DurableWatermark> tails =
+        IntStream.range(0, partition.size()).map(partition::queue).mapToObj(capture::tail).toList();
+    return new State(capture.read(), capture.vouched(), tails, throttle().orElse(""), holdBefore());
+  }
+
+  /**
+   * A site that waits for closed tables piles up no old row versions while it does not apply the
+   * commit that closed them. That ends when their new rows are on the way, since a table opens only
+   * after the sites have taken those, or when the frames kept for the site threaten to fill the
+   * queues.
+   */
+  private TimedLsn holdBefore() {
+    TimedLsn closing = capture.catalog().incompleteSince();
+    if (!durable.frames().isEmpty() && capture.areQueuesHalfFull()) {
+      holdLifted = closing;
+    }
+    return closing.lsn().equals(holdLifted.lsn()) ? TimedLsn.ZERO : closing;
+  }
+
+  void trimmed(long bytes) {
+    trimmedBytes = bytes;
+  }
+
+  long trimmedBytes() {
+    return trimmedBytes;
+  }
+
+  synchronized Optional<String> throttle() {
+    return capture
+        .throttle()
+        .map(
+            reason ->
+                switch (reason) {
+                  case QUEUES_FULL -> Message.Marks.QUEUES_FULL;
+                  case QUEUES_NOT_ANSWERING ->
+                      "the queues are not taking frames, or not fast enough";
+                });
+  }
+
+  synchronized long unacknowledgedBytes() {
+    return capture.unacknowledgedBytes();
+  }
+
+  synchronized Optional<Problem> obstacle() {
+    return capture.obstacle();
+  }
+
+  synchronized Catalog catalog() {
+    return capture.catalog();
+  }
+
+  synchronized void offer(SourceMessage.Piece piece, ResyncPiece load) {
+    capture.offered().put(piece, load);
+    holdLifted = capture.catalog().incompleteSince();
+  }
+
+  synchronized void withdrawPieces() {
+    capture.offered().clear();
+  }
+
+  synchronized Lsn read() {
+    return capture.read().lsn();
+  }
+
+  TimedLsn lowestMark() {
+    return lowestMark;
+  }
+
+  Signal marksChanged() {
+    return marksChanged;
+  }
+}

@@ -1,0 +1,76 @@
+package tidemark.node.role.capture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import tidemark.core.log.DurableWatermark;
+import tidemark.core.routing.CapturePartition;
+import tidemark.node.io.cluster.Message;
+import tidemark.node.io.cluster.QueueEnd;
+import tidemark.node.io.queue.QueueWriter;
+
+/** Makes the reports for one link to the gate. Each names only the channels that have news. */
+final class CaptureReporter implements Supplier<Message> {
+  private final CapturePartition partition;
+  private final CaptureLoop captureLoop;
+  private final FramePush framePush;
+  private final List<QueueWriter> writers;
+
+  /** The frames, and the number of the segment, that this link was last told of each channel. */
+  private final long[] frames;
+
+  private final long[] segments;
+  private boolean first = true;
+
+  /** {@code writers} are in the share's order. */
+  CaptureReporter(
+      CapturePartition partition,
+      CaptureLoop captureLoop,
+      FramePush framePush,
+      List<QueueWriter> writers) {
+    this.partition = partition;
+    this.captureLoop = captureLoop;
+    this.framePush = framePush;
+    this.writers = writers;
+    frames = new long[partition.size()];
+    segments = new long[partition.size()];
+  }
+
+  @Override
+  public Message get() {
+    CaptureLoop.State state = captureLoop.state();
+    framePush.flush(); // The frames set out ahead of the marks that announce them.
+
+    List<Message.End> ends = new ArrayList<>();
+    List<Message.Trouble> troubles = new ArrayList<>();
+
+    for (int index = 0; index < frames.length; index++) {
+      DurableWatermark watermark = state.tails().get(index);
+      // The segment is read after the tail, so it is never older.
+      QueueEnd.Segment segment = writers.get(index).segment();
+      if (first
+          || watermark.frames() != frames[index]
+          || segment.number() != segments[index]
+          || !watermark.mark().covers(state.vouched())) {
+        ends.add(new Message.End(partition.queue(index), new QueueEnd(watermark, segment)));
+        frames[index] = watermark.frames();
+        segments[index] = segment.number();
+      }
+
+      Optional<String> trouble = writers.get(index).trouble();
+      if (trouble.isPresent()) {
+        troubles.add(new Message.Trouble(partition.queue(index), trouble.get()));
+      }
+    }
+    first = false;
+    return new Message.Marks(
+        state.read(),
+        state.vouched(),
+        ends,
+        troubles,
+        state.throttle(),
+        captureLoop.trimmedBytes(),
+        state.holdBefore());
+  }
+}

@@ -1,0 +1,148 @@
+package tidemark.node.role.capture;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import tidemark.node.Json;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.config.TableSelection;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.ClusterBootstrap;
+import tidemark.node.bootstrap.setup.SchemaHistory;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
+import tidemark.node.io.cluster.CaptureWarnings;
+import tidemark.node.io.cluster.ElectionId;
+import tidemark.node.io.cluster.LeaderElection;
+import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.NodeLinkServer;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.definitions.DefinitionWatch;
+import tidemark.node.io.definitions.UnreadDdl;
+import tidemark.node.io.queue.LedgerClient;
+import tidemark.node.io.queue.QueueReader;
+import tidemark.node.io.sequence.SequenceWatch;
+import tidemark.node.io.source.Source;
+
+/**
+ * Waits to lead the capture of its share, and then makes one attempt after another. The first
+ * share's capture also does what is done only once: the first copy, and the notes for the status.
+ */
+public final class CaptureRole {
+  private static final long SWEEP_MILLIS = 10_000;
+
+  private final Config config;
+  private final Supplier<TableSelection> selection;
+  private final NodeConfig self;
+  private final ZooKeeperSession zooKeeper;
+  private final LedgerClient ledgers;
+  private final LeaderElection election;
+  private final FramePush framePush;
+  private final ElectionId electionId;
+
+  public CaptureRole(
+      Config config,
+      Supplier<TableSelection> selection,
+      NodeConfig self,
+      ZooKeeperSession zooKeeper,
+      LedgerClient ledgers,
+      NodeLinkServer linkServer) {
+    this.config = config;
+    this.selection = selection;
+    this.self = self;
+    this.zooKeeper = zooKeeper;
+    this.ledgers = ledgers;
+    framePush = new FramePush(linkServer);
+    electionId = ElectionId.of(config, self, NodeConfig.Role.CAPTURE);
+
+    election =
+        new LeaderElection(config, self, NodeConfig.Role.CAPTURE, zooKeeper).listen(linkServer);
+  }
+
+  public void run() throws InterruptedException {
+    new Retry("capture").run(this::lead);
+  }
+
+  private void lead(Scope term) throws Exception {
+    AtomicBoolean leading = new AtomicBoolean();
+    term.spawnWithRetry(
+        new Retry("getting ready to capture"),
+        scope -> {
+          zooKeeper.awaitConnection();
+          ledgers.connect();
+          if (electionId.candidates(config).size() > 1) {
+            rehearse(scope, leading);
+          }
+        });
+    Leadership leadership = election.lead(term);
+    leading.set(true);
+    CaptureWarnings warnings = new CaptureWarnings();
+    if (electionId.share() == 0) {
+      term.spawnWithRetry(new Retry("capture's notes"), scope -> warnings.keepWriting(zooKeeper));
+      FullResyncWatch.start(term, config, selection, zooKeeper, leadership);
+    }
+    Source source = Source.of(config);
+    term.spawnWithRetry(
+        new Retry("capture", warnings::obstacle),
+        scope -> attempt(scope, leadership, source, warnings));
+    term.join();
+  }
+
+  /** One attempt, which runs until something in its scope fails. */
+  private void attempt(Scope scope, Leadership leadership, Source source, CaptureWarnings warnings)
+      throws Exception {
+    Config selected = config.withSelection(selection.get());
+    Setup setup =
+        electionId.share() == 0
+            ? new ClusterBootstrap(selected, Source.of(selected), warnings)
+                .prepare(scope, zooKeeper, leadership)
+            : Setup.await(zooKeeper).checkFits(config);
+    setup.inForceFor(scope, zooKeeper);
+    warnings.copied();
+    SequenceWatch.start(scope, config, setup.queues());
+    UnreadDdl unreadDdl = new UnreadDdl(setup.slot().name());
+    DefinitionWatch.start(scope, config, setup.queues(), unreadDdl);
+    CaptureAttempt attempt =
+        new CaptureAttempt(
+            scope,
+            new CaptureAttempt.Means(
+                config, ledgers, self.dataDir(), framePush, electionId.share()),
+            new SchemaHistory(zooKeeper, setup),
+            leadership.nextEpoch());
+    attempt.report(scope, config, self);
+    SourceDivergenceCheck divergenceCheck =
+        new SourceDivergenceCheck(config, setup, zooKeeper, leadership, attempt);
+    Source own = source.limitedTo(setup.plan(), setup.share(electionId.share()));
+    // One capture of several knows only its own marks, and not the gate. So it releases the log
+    // only
+    // up to the consistent LSN, as it does when the queues have one copy.
+    new SourceReader(own, setup, attempt.pacer(), divergenceCheck, warnings, unreadDdl)
+        .start(scope, config.queue().copies() > 1 && config.captures() == 1);
+    // A leader that was replaced while it made a copy can wake up later, and still make its slot.
+    scope.keepQuietly(
+        "removing earlier attempts' slots",
+        sweep -> {
+          Thread.sleep(SWEEP_MILLIS);
+          source.removeEarlierAttempts(sweep, setup.id(), setup.slot());
+        });
+    TableResyncScheduler resyncs =
+        new TableResyncScheduler(config, source, setup.slot(), attempt.pacer(), warnings);
+    scope.spawnWithRetry(
+        new Retry("copying tables again", warnings::resync), unused -> resyncs.run());
+    SchemaComparison comparison =
+        new SchemaComparison(source, setup.slot(), attempt.pacer(), selection);
+    scope.spawnWithRetry(new Retry("comparing the schemas"), comparison::run);
+    scope.join();
+  }
+
+  /** Much of what a takeover costs a fresh JVM is loading the code for these steps. */
+  private void rehearse(Scope scope, AtomicBoolean leading) throws Exception {
+    Setup setup = Setup.await(zooKeeper);
+    Json.write(setup);
+    QueueReader.firstFrame(zooKeeper, 0);
+    VerifiedSourceRecord.read(zooKeeper);
+    Source.of(config).released(scope, setup.slot());
+    ledgers.rehearse(() -> !leading.get());
+  }
+}

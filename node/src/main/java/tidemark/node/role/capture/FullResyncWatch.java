@@ -1,0 +1,47 @@
+package tidemark.node.role.capture;
+
+import java.time.Duration;
+import java.util.function.Supplier;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.TableSelection;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.FullResync;
+import tidemark.node.bootstrap.setup.FullResyncRequest;
+import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.role.gate.state.OperatorPause;
+
+/** Has capture's leader notice {@code tidemark resync --all}, whatever state its attempt is in. */
+final class FullResyncWatch {
+  private static final long POLL_MILLIS = 1000;
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private FullResyncWatch() {}
+
+  static void start(
+      Scope term,
+      Config config,
+      Supplier<TableSelection> selection,
+      ZooKeeperSession zooKeeper,
+      Leadership leadership) {
+    if (!(config.source() instanceof DatabaseUri)) {
+      return;
+    }
+    term.keepQuietly(
+        "copying all tables again",
+        scope -> {
+          Session first =
+              Database.replica(config.replica()).open(scope, "resync").withNetworkTimeout(TIMEOUT);
+          for (; ; Thread.sleep(POLL_MILLIS)) {
+            // A pause promises readers one LSN until it ends.
+            if (FullResyncRequest.on(first).isPresent() && !OperatorPause.isStored(zooKeeper)) {
+              new FullResync(config.withSelection(selection.get()))
+                  .discardSetup(first, zooKeeper, leadership);
+            }
+          }
+        });
+  }
+}

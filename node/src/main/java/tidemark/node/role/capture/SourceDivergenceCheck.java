@@ -1,0 +1,197 @@
+package tidemark.node.role.capture;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.source.WalEvent;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
+import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.replica.ReceivedWalExtent;
+import tidemark.node.io.source.MonotonicCommitClock;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.WalFingerprint;
+
+/**
+ * Remembers whose log the queues hold. An LSN alone does not say: after a failover or a restore,
+ * the source has other transactions at LSNs that we have passed. So nothing is taken from a new
+ * connection until it has shown that its log continues ours.
+ *
+ * <p>Every mark carries a time, which {@link MonotonicCommitClock} derives from the commits below
+ * it. A new connection reads the last stretch of the log again, and has to come to the same time
+ * for the highest mark. That needs a known commit to start from: one that has been noted in
+ * ZooKeeper, or one whose time is its own. So the slot is never released beyond the last of those.
+ */
+final class SourceDivergenceCheck {
+  private static final long NOTE_MILLIS = 1000;
+  private static final long REFUSAL_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private record Refusal(Source.Incarnation incarnation, ProblemException reason, long nanos) {
+    boolean holdsFor(Source.Incarnation now) {
+      return incarnation.equals(now) && System.nanoTime() - nanos < REFUSAL_NANOS;
+    }
+  }
+
+  private final Config config;
+  private final Setup setup;
+  private final Leadership leadership;
+  private final TimedLsn resume;
+  private final TimedLsn queued;
+  private final MonotonicCommitClock commitClock;
+  private final LargeTransactionHint hint = new LargeTransactionHint();
+  private final Path dataDir;
+  private volatile Optional<VerifiedSourceRecord> noted;
+
+  /** Asking again at once would have the source decode the same log, for the same answer. */
+  private Optional<Refusal> refusal = Optional.empty();
+
+  private Optional<WalFingerprint.Landmark> awaited = Optional.empty();
+  private Lsn releasable = Lsn.ZERO;
+
+  SourceDivergenceCheck(
+      Config config,
+      Setup setup,
+      ZooKeeperSession zooKeeper,
+      Leadership leadership,
+      CaptureAttempt attempt)
+      throws Exception {
+    this.config = config;
+    this.setup = setup;
+    this.leadership = leadership;
+    resume = attempt.pacer().lowestMark();
+    queued = attempt.highestMark();
+    dataDir = attempt.dataDir();
+    noted = VerifiedSourceRecord.read(zooKeeper);
+    commitClock = new MonotonicCommitClock(resume);
+  }
+
+  /** Returns if this log may be read. Nothing has been read in this attempt yet. */
+  synchronized void admit(Scope scope, Source.Log log) throws Exception {
+    Source.Incarnation now = log.incarnation();
+    if (refusal.isPresent() && refusal.get().holdsFor(now)) {
+      throw refusal.get().reason();
+    }
+    Optional<Source.Incarnation> before = noted.map(VerifiedSourceRecord::incarnation);
+    // A copy that hangs must not slow down every takeover, and mostly the queues know as much.
+    boolean ask = !before.equals(Optional.of(now)) || !queued.lsn().covers(noted.get().copied());
+    WalFingerprint.Copies copies = copies(ask ? extents(scope) : List.of());
+    try {
+      log.checkContinues(
+          new WalFingerprint(before, landmark(), queued, copies, amidLargeTransaction()),
+          resume.lsn(),
+          dataDir);
+    } catch (ProblemException e) {
+      refusal = Optional.of(new Refusal(now, e, System.nanoTime()));
+      throw e;
+    }
+    note(now, noted.map(VerifiedSourceRecord::copied).orElse(Lsn.ZERO).max(copies.furthest()));
+  }
+
+  /** Returns the event as capture is to see it. For the reader's thread. */
+  WalEvent see(WalEvent event) {
+    WalEvent seen = commitClock.see(event);
+    if (commitClock.isBetweenTransactions()) {
+      hint.sawNoOpenTransaction(commitClock.latest().isPresent());
+    } else {
+      hint.sawOpenTransaction();
+    }
+    return seen;
+  }
+
+  boolean isBetweenTransactions() {
+    return commitClock.isBetweenTransactions();
+  }
+
+  /**
+   * How far the slot may be released: up to the gate, but never past the last known commit from
+   * which the next check could start. For the reader's thread.
+   */
+  Lsn releasable(TimedLsn gate) {
+    if (gate.micros() <= notedLandmark().commit().micros()) {
+      releasable = gate.lsn();
+    } else if (awaited.isEmpty() || gate.covers(awaited.get().commit())) {
+      releasable = releasable.max(awaited.map(WalFingerprint.Landmark::after).orElse(Lsn.ZERO));
+      awaited = commitClock.latestPunctual();
+    }
+    return releasable;
+  }
+
+  /** Without this, the slot of a source that has gone quiet would stay before its last commit. */
+  void keepNoting() throws Exception {
+    while (true) {
+      Thread.sleep(NOTE_MILLIS);
+      synchronized (this) {
+        if (noted.isPresent()) {
+          note(noted.get().incarnation(), noted.get().copied());
+        }
+      }
+    }
+  }
+
+  private void note(Source.Incarnation incarnation, Lsn copied) throws Exception {
+    VerifiedSourceRecord next =
+        new VerifiedSourceRecord(incarnation, landmark(), copied, amidLargeTransaction());
+    if (!noted.equals(Optional.of(next))) {
+      next.write(leadership);
+      noted = Optional.of(next);
+    }
+  }
+
+  private WalFingerprint.Landmark landmark() {
+    WalFingerprint.Landmark known = notedLandmark();
+    return commitClock.latest().filter(seen -> !known.commit().covers(seen.commit())).orElse(known);
+  }
+
+  private boolean amidLargeTransaction() {
+    return hint.amidLargeTransaction()
+        .or(() -> noted.map(VerifiedSourceRecord::amidLargeTransaction))
+        .orElse(false);
+  }
+
+  private WalFingerprint.Landmark notedLandmark() {
+    return noted
+        .map(VerifiedSourceRecord::landmark)
+        .orElse(WalFingerprint.Landmark.at(setup.start()));
+  }
+
+  private WalFingerprint.Copies copies(Collection<ReceivedWalExtent> extents) {
+    return new WalFingerprint.Copies(
+        setup.plans().get(0).since(),
+        extents.stream().map(ReceivedWalExtent::lastCommit).reduce(TimedLsn.ZERO, TimedLsn::max),
+        extents.stream().map(ReceivedWalExtent::furthest).reduce(Lsn.ZERO, Lsn::max));
+  }
+
+  private Collection<ReceivedWalExtent> extents(Scope parent) throws Exception {
+    Queue<ReceivedWalExtent> extents = new ConcurrentLinkedQueue<>();
+    try (Scope scope = parent.own(new Scope())) {
+      List<Task> questions =
+          config.copies().stream()
+              .<Task>map(copy -> () -> extent(scope, copy).ifPresent(extents::add))
+              .toList();
+      scope.runAll("extent", questions.size(), questions);
+    }
+    return extents;
+  }
+
+  private Optional<ReceivedWalExtent> extent(Scope scope, Copy copy) {
+    try {
+      return ReceivedWalExtent.read(Database.replica(copy.uri()).open(scope, "check"), setup.id());
+    } catch (SQLException e) {
+      return Optional.empty(); // The queues can fill while a copy is away.
+    }
+  }
+}

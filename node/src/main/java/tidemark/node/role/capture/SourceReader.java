@@ -1,0 +1,220 @@
+package tidemark.node.role.capture;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.capture.WalReleasePolicy;
+import tidemark.core.log.LargeValue;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.source.LargeValueSplitter;
+import tidemark.core.source.PgOutput;
+import tidemark.core.source.RowTranscoder;
+import tidemark.core.source.WalEvent;
+import tidemark.node.RateLimitedLog;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.postgres.CopyDataReader;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.io.cluster.CaptureWarnings;
+import tidemark.node.io.definitions.UnreadDdl;
+import tidemark.node.io.source.Source;
+
+/** Feeds the source's log to the pacer, stops while throttled, and releases the log behind it. */
+final class SourceReader {
+  private static final Logger LOG = LoggerFactory.getLogger(SourceReader.class);
+  private static final long RELEASE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long BESIDE_LARGE_BYTES = 8 << 20;
+  private static final long THROTTLED_MILLIS = 5;
+  private static final long WATCH_MILLIS = 1000;
+  private static final int LOOKS_BEHIND = 5;
+
+  private final Source source;
+  private final Setup setup;
+  private final CaptureLoop captureLoop;
+  private final SourceDivergenceCheck divergenceCheck;
+  private final CaptureWarnings notes;
+  private final UnreadDdl unreadDdl;
+  private final RateLimitedLog throttled = new RateLimitedLog(LOG);
+  private final RateLimitedLog warnings = new RateLimitedLog(LOG);
+  private volatile boolean wasThrottled;
+
+  /** False all through a large transaction, which a new stream would have to decode again. */
+  private volatile boolean couldStop;
+
+  private volatile boolean outrun;
+  private RowTranscoder transcoder = RowTranscoder.NONE;
+  private long lastReleaseNanos = System.nanoTime();
+
+  SourceReader(
+      Source source,
+      Setup setup,
+      CaptureLoop captureLoop,
+      SourceDivergenceCheck divergenceCheck,
+      CaptureWarnings notes,
+      UnreadDdl unreadDdl) {
+    this.source = source;
+    this.setup = setup;
+    this.captureLoop = captureLoop;
+    this.divergenceCheck = divergenceCheck;
+    this.notes = notes;
+    this.unreadDdl = unreadDdl;
+  }
+
+  /**
+   * While the source is away, or is not the one that it was, the attempt lives on, so that its
+   * marks let the replica be served.
+   */
+  void start(Scope attempt, boolean queuesAreRedundant) {
+    attempt.spawnWithRetry(
+        new Retry("noting the source's last commit"), unused -> divergenceCheck.keepNoting());
+    Source.Watch watch = source.watch(attempt, setup.slot());
+    attempt.spawnWithRetry(
+        new Retry("source", notes::obstacle),
+        connection -> {
+          Source.Stream stream = connect(connection, watch);
+          LOG.info(
+              "following the source's log from {} on {} channels",
+              captureLoop.read(),
+              setup.channels());
+          notes.obstacle("");
+          attempt.spawn("watching the source", () -> keepWatching(watch));
+          try {
+            Problem obstacle = follow(stream, new WalReleasePolicy(queuesAreRedundant));
+            LOG.error("{}", obstacle);
+            notes.obstacle(obstacle.toString());
+          } catch (IOException | SQLException | RuntimeException e) {
+            attempt.fail(e); // Open transactions will be sent again, so they must be forgotten.
+          }
+        });
+  }
+
+  private Source.Stream connect(Scope connection, Source.Watch watch) throws Exception {
+    try {
+      Source.Log log = source.log(connection, setup.slot());
+      look(watch); // Its warning may explain why the next step takes long.
+      divergenceCheck.admit(connection, log);
+      transcoder = new RowTranscoder(log.encoding(), CopyDataReader.LARGEST_ROW_BYTES);
+      return log.from(captureLoop.read());
+    } catch (ConfigException e) {
+      // Not a reason to exit: the right server may come back, and the replica has its readers.
+      throw new ProblemException(e.problems());
+    } catch (SQLException e) {
+      throw Database.isAway(e) ? e : new ProblemException(List.of(source.cannotUse(e)));
+    }
+  }
+
+  /** Returns only at a transaction that cannot be replicated. */
+  private Problem follow(Source.Stream stream, WalReleasePolicy walRelease)
+      throws IOException, SQLException, InterruptedException {
+    PgOutput decoder = new PgOutput(transcoder);
+    // Fed in a method of its own, so that a large message is let go before the next one is read.
+    while (true) {
+      if (divergenceCheck.isBetweenTransactions()) {
+        considerStartingAgain();
+      }
+      if (!feed(stream.next(), decoder, stream, walRelease)) {
+        Optional<Problem> obstacle = captureLoop.obstacle();
+        if (obstacle.isPresent()) {
+          return obstacle.get();
+        }
+        waitOutThrottle(stream, walRelease);
+      }
+    }
+  }
+
+  private void considerStartingAgain() throws Source.StartAgain {
+    if (outrun) {
+      throw new Source.StartAgain("the source is too far ahead for one walsender");
+    } else if (!couldStop) {
+      couldStop = true;
+    }
+  }
+
+  /** Returns whether reading may go on at once. */
+  private boolean feed(
+      byte[] message, PgOutput decoder, Source.Stream stream, WalReleasePolicy walRelease)
+      throws IOException, SQLException, InterruptedException {
+    Optional<WalEvent> decoded = decoder.decode(message);
+    decoded.ifPresent(unreadDdl::see);
+    Optional<WalEvent> event =
+        decoded.filter(stream::admits).map(divergenceCheck::see).map(transcoder::convertNotice);
+    boolean free = true;
+    if (message.length >= LargeValue.LEAST_BYTES / transcoder.maxGrowth()
+        && event.orElse(null) instanceof WalEvent.Row row) {
+      if (LargeValueSplitter.shrinksTo(row, CopyRowParser.LARGEST_UNFRAGMENTED_BYTES)) {
+        feed(new LargeValueSplitter(row), stream, walRelease);
+      } else {
+        free =
+            captureLoop.accept(
+                new WalEvent.Undecodable(
+                    row.context(), row.table(), ClosureReason.Cause.ROW_TOO_LARGE));
+      }
+    } else if (event.isPresent()) {
+      free = captureLoop.accept(event.get());
+    }
+    release(stream, walRelease, PgOutput.wantsReply(message));
+    return free;
+  }
+
+  /** The message may fill half of the heap, so little else is let in beside it. */
+  private void feed(LargeValueSplitter fragments, Source.Stream stream, WalReleasePolicy walRelease)
+      throws IOException, SQLException, InterruptedException {
+    while (fragments.hasNext()) {
+      captureLoop.accept(fragments.next());
+      waitOutThrottle(stream, walRelease);
+      while (captureLoop.unacknowledgedBytes() > BESIDE_LARGE_BYTES) {
+        Thread.sleep(THROTTLED_MILLIS);
+        release(stream, walRelease, false);
+      }
+      release(stream, walRelease, false);
+    }
+  }
+
+  private void waitOutThrottle(Source.Stream stream, WalReleasePolicy walRelease)
+      throws IOException, SQLException, InterruptedException {
+    for (Optional<String> why = captureLoop.throttle();
+        why.isPresent();
+        why = captureLoop.throttle()) {
+      wasThrottled = true;
+      throttled.warn("capture is throttled: " + why.get());
+      Thread.sleep(THROTTLED_MILLIS);
+      release(stream, walRelease, false);
+    }
+  }
+
+  private void release(Source.Stream stream, WalReleasePolicy walRelease, boolean asked)
+      throws IOException, SQLException {
+    long now = System.nanoTime();
+    if (asked || now - lastReleaseNanos > RELEASE_NANOS) {
+      lastReleaseNanos = now;
+      Lsn gate = divergenceCheck.releasable(captureLoop.lowestMark());
+      stream.release(walRelease.advance(gate, captureLoop.durable().consistent()));
+    }
+  }
+
+  /** Its failure ends the attempt, and so a stream that a throttled reader is not looking at. */
+  private void keepWatching(Source.Watch watch) throws SQLException, InterruptedException {
+    for (int behind = 0; ; outrun = behind >= LOOKS_BEHIND) {
+      wasThrottled = false;
+      couldStop = false;
+      Thread.sleep(WATCH_MILLIS);
+      look(watch);
+      behind = couldStop && !wasThrottled && watch.outruns(captureLoop.read()) ? behind + 1 : 0;
+    }
+  }
+
+  private void look(Source.Watch watch) throws SQLException {
+    Optional<Problem> risk = watch.look();
+    notes.warning(risk.map(Problem::toString).orElse(""));
+    risk.ifPresent(problem -> warnings.warn(problem.message(), problem.toString()));
+  }
+}

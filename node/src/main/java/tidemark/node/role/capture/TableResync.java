@@ -1,0 +1,334 @@
+package tidemark.node.role.capture;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.XidSnapshot;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.Table;
+import tidemark.node.RateLimitedLog;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.io.source.StoredValueCheck;
+import tidemark.node.io.source.TableResyncSource;
+import tidemark.node.io.source.TableSnapshot;
+import tidemark.node.io.source.WriterWait;
+
+/**
+ * One closed table's way to being open again. No step waits: {@link TableResyncScheduler} calls
+ * {@link #advance} on every closed table in turn, and only the rows are read on a thread of their
+ * own.
+ */
+final class TableResync {
+  private static final Logger LOG = LoggerFactory.getLogger(TableResyncScheduler.class);
+  private static final RateLimitedLog FAILURES = new RateLimitedLog(LOG);
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
+
+  /** After a conflict with the source's own DDL, which is likely to be over soon. */
+  private static final Duration SHORT_BACKOFF = Duration.ofSeconds(1);
+
+  private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(20);
+
+  enum Step {
+    /** The last try has failed. */
+    BACKING_OFF,
+    /** For the writers whose first changes capture may have read before the table was closed. */
+    AWAITING_EARLIER_WRITERS,
+    /** For room in its lane. Beginning earlier would only defer more changes. */
+    AWAITING_TURN,
+    /**
+     * For the writers that were open when the token was set. Capture has dropped what they wrote
+     * before that, so the snapshot must see them.
+     */
+    AWAITING_WRITERS,
+    /** For capture to read the token, and for the lane's reader. */
+    READY,
+    READING,
+    /**
+     * For the rows to be safe from loss, since the notice that opens the table stays in the WAL.
+     */
+    SENT,
+    /** For capture to read that notice. */
+    OPENING
+  }
+
+  /** What the steps work with. {@code safe} is how far nothing that was queued can be lost. */
+  record Context(
+      TableResyncSource source,
+      CaptureLoop pacer,
+      Lsn safe,
+      TableResyncWorker small,
+      TableResyncWorker large) {}
+
+  /** When any of this changes, the cause of a failure may be gone. */
+  private record Situation(Optional<Table> table, ClosureReason.Cause cause, String detail) {}
+
+  private record Sent(XidSnapshot snapshot, Lsn lastPiece) {}
+
+  private final int relation;
+  private Step step = Step.AWAITING_EARLIER_WRITERS;
+  private WriterWait writers = new WriterWait();
+  private String name = "";
+  private Optional<Situation> situation = Optional.empty();
+  private Optional<TableResyncSource.Storage> storage = Optional.empty();
+  private Optional<TableResyncWorker> lane = Optional.empty();
+  private Optional<TableTransfer> transfer = Optional.empty();
+  private CompletableFuture<Sent> sent = new CompletableFuture<>();
+  private long token;
+  private long begunNanos;
+
+  /** Capture's catalog says nothing about this try until capture has read this far. */
+  private Lsn announced = Lsn.ZERO;
+
+  private String failure = "";
+  private Duration backoff = Duration.ZERO;
+  private long retryNanos;
+
+  TableResync(int relation) {
+    this.relation = relation;
+  }
+
+  int relation() {
+    return relation;
+  }
+
+  Step step() {
+    return step;
+  }
+
+  /** To be called whenever capture's catalog has changed, and still has the table closed. */
+  void observe(Catalog catalog, Optional<Table> table) {
+    name = table.map(Table::qualifiedName).orElseGet(() -> catalog.nameOf(relation));
+    ClosureReason closure = catalog.closed().get(relation);
+    Optional<Situation> now = Optional.of(new Situation(table, closure.cause(), closure.detail()));
+    boolean ownDoing =
+        (closure.cause() == ClosureReason.Cause.COPY_FAILED
+                || closure.cause() == ClosureReason.Cause.STALE_GENERATED_VALUE)
+            && situation.map(Situation::table).equals(Optional.of(table));
+    if (!now.equals(situation) && !ownDoing && step.compareTo(Step.AWAITING_TURN) <= 0) {
+      backoff = Duration.ZERO;
+      failure = "";
+      restart();
+    }
+    situation = now;
+  }
+
+  /** Whether it has something to do within this time. */
+  boolean isDueWithin(Duration time) {
+    return step != Step.BACKING_OFF || retryNanos - System.nanoTime() < time.toNanos();
+  }
+
+  boolean awaitsWriters() {
+    return step == Step.AWAITING_EARLIER_WRITERS || step == Step.AWAITING_WRITERS;
+  }
+
+  /** {@code present} must have been looked up since the last call of {@link #advance}. */
+  void sawWriters(Set<WriterWait.Writer> present) {
+    if (writers.isOver(present)) {
+      step = step == Step.AWAITING_WRITERS ? Step.READY : Step.AWAITING_TURN;
+    }
+  }
+
+  /** Forgets the try that is under way. */
+  void restart() {
+    step = Step.AWAITING_EARLIER_WRITERS;
+    writers = new WriterWait();
+    storage = Optional.empty();
+    lane = Optional.empty();
+  }
+
+  /** Fails only if the source cannot be reached. */
+  void advance(Context context) throws IOException, SQLException, InterruptedException {
+    if (step == Step.BACKING_OFF) {
+      if (isDueWithin(Duration.ZERO)) {
+        restart();
+      }
+    } else if (step == Step.AWAITING_TURN) {
+      begin(context);
+    } else if (step == Step.READING) {
+      collect(context);
+    } else if (step != Step.AWAITING_EARLIER_WRITERS && context.pacer().read().covers(announced)) {
+      goOn(context);
+    }
+  }
+
+  private void begin(Context context) throws SQLException {
+    if (lane.filter(TableResyncWorker::isFull).isPresent()) {
+      return;
+    }
+    try {
+      storage = context.source().storageOf(relation);
+      lane =
+          Optional.of(
+              storage.filter(TableResyncWorker::isLarge).isPresent()
+                  ? context.large()
+                  : context.small());
+      if (!lane.get().isFull()) {
+        token = 1 + (RANDOM.nextLong() >>> 2);
+        begunNanos = System.nanoTime();
+        context.source().recordNames(context.pacer().catalog(), relation);
+        announced = context.source().begin(relation, token);
+        step = Step.AWAITING_WRITERS;
+        writers = new WriterWait();
+        lane.get().admit();
+      }
+    } catch (SQLException e) {
+      if (Database.isAway(e)) {
+        throw e;
+      }
+      failed(context, e);
+    }
+  }
+
+  private void goOn(Context context) throws SQLException {
+    Catalog catalog = context.pacer().catalog();
+    if (!catalog.isCopying(relation, token)) {
+      backOff("", SHORT_BACKOFF);
+    } else if (step == Step.READY && !lane.orElseThrow().isReading()) {
+      read(context, catalog.table(relation).orElseThrow());
+    } else if (step == Step.SENT && context.safe().covers(announced)) {
+      announced =
+          context.source().announce(new SchemaChange.Open(relation, token, sent.join().snapshot()));
+      step = Step.OPENING;
+      LOG.info(
+          "copied {} rows of {} again in {} ms",
+          transfer.orElseThrow().rows(),
+          name,
+          Duration.ofNanos(System.nanoTime() - begunNanos).toMillis());
+    }
+  }
+
+  private void read(Context context, Table table) throws SQLException {
+    TableResyncWorker reader = lane.orElseThrow();
+    TableTransfer rows = new TableTransfer(context.pacer(), reader.session(), table, token);
+    String stamp = storage.map(TableResyncSource.Storage::stamp).orElse("");
+    transfer = Optional.of(rows);
+    step = Step.READING;
+    sent =
+        reader.read(
+            scope -> {
+              TableSnapshot snapshot =
+                  context.source().snapshot(scope, table, stamp, reader.lockTimeout());
+              LOG.info(
+                  "copying table {} again, as of transaction {}",
+                  table.qualifiedName(),
+                  Integer.toUnsignedString(snapshot.transactions().xmax()));
+              return new Sent(snapshot.transactions(), rows.run(snapshot));
+            });
+  }
+
+  private void collect(Context context) throws IOException, SQLException, InterruptedException {
+    if (!sent.isDone()) {
+      return;
+    }
+    try {
+      announced = announced.max(sent.get().lastPiece());
+      step = Step.SENT;
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof TableTransfer.OvertakenException) {
+        backOff("", SHORT_BACKOFF);
+      } else if (e.getCause() instanceof TableTransfer.StalledException stalled) {
+        stopDeferring(context);
+        backoff = LONGEST_BACKOFF;
+        backOff(
+            "its copy was given up and will start over, because " + stalled.getMessage(),
+            LONGEST_BACKOFF);
+      } else if (e.getCause() instanceof CopyRowParser.TooManyValuesException tooLarge) {
+        failed(context, new SQLException(tooLarge.getMessage(), "54000", tooLarge));
+      } else if (e.getCause() instanceof SQLException refused) {
+        failed(context, refused);
+      } else {
+        throw new IOException("while copying " + name + " again: " + e.getCause(), e.getCause());
+      }
+    }
+  }
+
+  /** A lasting failure goes into the catalog, where the status and {@code resync} find it. */
+  private void failed(Context context, SQLException cause) throws SQLException {
+    String reason = String.valueOf(cause.getMessage()).replaceFirst("(?s)\\s+Where: .*", "");
+    // 42P01: it was dropped or renamed. A reader that has given way looks as if the source were
+    // away.
+    if (Database.isLockWait(cause)
+        || Database.isAway(cause)
+        || Set.of("40001", "42P01").contains(cause.getSQLState())) {
+      stopDeferring(context);
+      backOff(reason, SHORT_BACKOFF);
+      return;
+    }
+    boolean news =
+        closure(context)
+            .filter(
+                now ->
+                    now.token() != Catalog.STALE
+                        || (now.cause() != ClosureReason.Cause.UNSUPPORTED
+                            && !now.detail().equals(reason)))
+            .isPresent();
+    if (news) {
+      ClosureReason.Cause why =
+          cause instanceof StoredValueCheck.MismatchException
+              ? ClosureReason.Cause.STALE_GENERATED_VALUE
+              : ClosureReason.Cause.COPY_FAILED;
+      context.source().announce(new SchemaChange.Close(List.of(relation), why, reason));
+    }
+    backOff(reason, LONGEST_BACKOFF);
+  }
+
+  /** Without a token the table's changes are dropped, and no longer pile up on the replica. */
+  private void stopDeferring(Context context) throws SQLException {
+    Optional<ClosureReason> copying = closure(context).filter(now -> now.token() != Catalog.STALE);
+    if (copying.isPresent()) {
+      context
+          .source()
+          .announce(
+              new SchemaChange.Close(
+                  List.of(relation), copying.get().cause(), copying.get().detail()));
+    }
+  }
+
+  private Optional<ClosureReason> closure(Context context) {
+    return Optional.ofNullable(context.pacer().catalog().closed().get(relation));
+  }
+
+  private void backOff(String reason, Duration longest) {
+    Duration next = backoff.isZero() ? FIRST_BACKOFF : backoff.multipliedBy(3);
+    backoff = next.compareTo(longest) < 0 ? next : longest;
+    retryNanos = System.nanoTime() + backoff.toNanos();
+    step = Step.BACKING_OFF;
+    failure = reason;
+    if (!reason.isEmpty() && longest.equals(LONGEST_BACKOFF)) {
+      FAILURES.warn(name + " stays closed to readers: " + reason);
+    }
+  }
+
+  /** Whether it has begun in this lane, and only the lane keeps it from having sent its rows. */
+  boolean occupies(TableResyncWorker other) {
+    return lane.equals(Optional.of(other)) && (step == Step.READY || step == Step.READING);
+  }
+
+  /** What an operator should know about it now. Empty if that is nothing. */
+  String note() {
+    if (awaitsWriters() && !writers.describe().isEmpty()) {
+      return "%s is copied again once the open transactions that write to it have ended: %s"
+          .formatted(name, writers.describe());
+    } else if (step == Step.READING) {
+      return "copying %s again: %,d rows, %d%%"
+          .formatted(name, transfer.orElseThrow().rows(), transfer.orElseThrow().percent());
+    } else if (step == Step.SENT) {
+      return "copying %s again: all %,d rows are sent, and it opens once they cannot be lost. With one copy of the queues, every site must have them first"
+          .formatted(name, transfer.orElseThrow().rows());
+    }
+    return failure.isEmpty() ? "" : name + " stays closed to readers: " + failure;
+  }
+}

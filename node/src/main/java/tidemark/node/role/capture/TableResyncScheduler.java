@@ -1,0 +1,153 @@
+package tidemark.node.role.capture;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidemark.core.capture.WalReleasePolicy;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.schema.Table;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.cluster.CaptureWarnings;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.TableResyncSource;
+import tidemark.node.io.source.WriterWait;
+
+/**
+ * Copies closed tables again, through the queues, while all others go on.
+ *
+ * <p>A first notice has the workers defer the table's changes. Then a snapshot is taken, and its
+ * rows travel in pieces. A last notice has the workers replay the transactions that the snapshot
+ * did not see, and opens the table. It is sent only when the rows can no longer be lost. Until then
+ * nothing else rests on this attempt: the next one starts over under a new token.
+ *
+ * <p>Each table takes these steps by itself, as a {@link TableResync}.
+ */
+final class TableResyncScheduler {
+  private static final long SHORTEST_POLL_MILLIS = 2;
+  private static final long LONGEST_POLL_MILLIS = 100;
+  private static final int NOTES_SHOWN = 10;
+
+  /** The connections to the source are closed when nothing is due for this long. */
+  private static final Duration IDLE = Duration.ofSeconds(2);
+
+  private final Source source;
+  private final Source.Slot slot;
+  private final CaptureLoop captureLoop;
+  private final WalReleasePolicy walRelease;
+  private final CaptureWarnings warnings;
+  private final Map<Integer, TableResync> closed = new LinkedHashMap<>();
+  private Catalog observed = Catalog.EMPTY;
+
+  TableResyncScheduler(
+      Config config,
+      Source source,
+      Source.Slot slot,
+      CaptureLoop captureLoop,
+      CaptureWarnings warnings) {
+    this.source = source;
+    this.slot = slot;
+    this.captureLoop = captureLoop;
+    this.warnings = warnings;
+    walRelease = new WalReleasePolicy(config.queue().copies() > 1);
+  }
+
+  void run() throws Exception {
+    // An Open is safe only on a session that is older than its snapshot: in between, the source
+    // might have crashed and lost commits that the snapshot saw.
+    closed.values().forEach(TableResync::restart);
+    for (; ; Thread.sleep(LONGEST_POLL_MILLIS)) {
+      if (hasWork()) {
+        try (Scope scope = new Scope()) {
+          scope.runAside("resync", () -> work(scope));
+        } finally {
+          captureLoop.withdrawPieces();
+        }
+      }
+    }
+  }
+
+  private void work(Scope scope) throws Exception {
+    TableResyncSource resyncSource = source.recopying(scope, slot).orElseThrow();
+    TableResyncWorker small = TableResyncWorker.forSmallTables(scope, source, slot);
+    TableResyncWorker large = TableResyncWorker.forLargeTables(scope, source, slot);
+    for (long poll = SHORTEST_POLL_MILLIS; hasWork(); Thread.sleep(poll)) {
+      List<TableResync.Step> before = steps();
+      lookAtWriters(resyncSource);
+      for (TableResyncWorker lane : List.of(small, large)) {
+        lane.recount(closed.values().stream().filter(table -> table.occupies(lane)).count());
+      }
+      Lsn safe =
+          walRelease.advance(captureLoop.lowestMark().lsn(), captureLoop.durable().consistent());
+      TableResync.Context context =
+          new TableResync.Context(resyncSource, captureLoop, safe, small, large);
+      for (TableResync table : closed.values()) {
+        table.advance(context);
+      }
+      poll =
+          steps().equals(before)
+              ? Math.min(LONGEST_POLL_MILLIS, poll + 1 + poll / 4)
+              : SHORTEST_POLL_MILLIS;
+    }
+  }
+
+  /** Also brings the list of closed tables, and the notes about them, up to date. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean hasWork() {
+    Catalog catalog = captureLoop.catalog();
+    if (catalog != observed) {
+      observed = catalog;
+      Set<Integer> copyable = new LinkedHashSet<>(catalog.closed().keySet());
+      // The catalog gives such a table another cause once it has become fit.
+      copyable.removeIf(id -> catalog.closed().get(id).cause() == ClosureReason.Cause.UNSUPPORTED);
+      closed.keySet().retainAll(copyable);
+      Map<Integer, Table> tables = copyable.isEmpty() ? Map.of() : catalog.tablesById();
+      for (int relation : copyable) {
+        closed
+            .computeIfAbsent(relation, TableResync::new)
+            .observe(catalog, Optional.ofNullable(tables.get(relation)));
+      }
+    }
+    warnings.resync(notes());
+    return closed.values().stream().anyMatch(table -> table.isDueWithin(IDLE));
+  }
+
+  private void lookAtWriters(TableResyncSource resyncSource) throws SQLException {
+    List<TableResync> waiting =
+        closed.values().stream().filter(TableResync::awaitsWriters).toList();
+    if (!waiting.isEmpty()) {
+      Map<Integer, Set<WriterWait.Writer>> writers =
+          resyncSource.writers(waiting.stream().map(TableResync::relation).toList());
+      waiting.forEach(table -> table.sawWriters(writers.getOrDefault(table.relation(), Set.of())));
+    }
+  }
+
+  private List<TableResync.Step> steps() {
+    return closed.values().stream().map(TableResync::step).toList();
+  }
+
+  /** The tables that are being read come last: {@code resync} takes its progress from the end. */
+  private String notes() {
+    List<String> lines =
+        closed.values().stream()
+            .sorted(
+                Comparator.comparing(
+                        (TableResync table) -> table.step() == TableResync.Step.READING)
+                    .thenComparing(TableResync::step, Comparator.reverseOrder()))
+            .map(TableResync::note)
+            .filter(note -> !note.isEmpty())
+            .toList();
+    return lines.stream()
+        .skip(Math.max(0, lines.size() - NOTES_SHOWN))
+        .collect(Collectors.joining("\n"));
+  }
+}

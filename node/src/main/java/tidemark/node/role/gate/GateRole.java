@@ -1,0 +1,242 @@
+package tidemark.node.role.gate;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import tidemark.core.ProblemException;
+import tidemark.core.publish.PublishProposal;
+import tidemark.node.Json;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.SchemaHistory;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.io.cluster.LeaderElection;
+import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.cluster.Message;
+import tidemark.node.io.cluster.NodeLink;
+import tidemark.node.io.cluster.NodeLinkServer;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.queue.LedgerClient;
+import tidemark.node.io.replica.CopyNotBuiltException;
+import tidemark.node.io.replica.Replica;
+import tidemark.node.role.gate.diagnosis.StatusBuilder;
+import tidemark.node.role.gate.diagnosis.StatusPoster;
+import tidemark.node.role.gate.diagnosis.UpstreamPoller;
+import tidemark.node.role.gate.publish.CopyPublisher;
+import tidemark.node.role.gate.publish.HeadPublisher;
+import tidemark.node.role.gate.publish.PublishSession;
+import tidemark.node.role.gate.rebuild.CopyBuilder;
+import tidemark.node.role.gate.rebuild.QuarantineRecovery;
+import tidemark.node.role.gate.state.ChannelAssigner;
+import tidemark.node.role.gate.state.ControllerState;
+import tidemark.node.role.gate.state.GateLinkHandler;
+import tidemark.node.role.gate.state.LeaderTerm;
+import tidemark.node.role.gate.state.OperatorPause;
+import tidemark.node.role.gate.state.SiteState;
+import tidemark.node.status.StatusReport;
+
+/** Waits to lead the gate, and then serves its links. Until then it keeps them waiting. */
+public final class GateRole {
+  private static final long DOUBT_MILLIS = 500;
+  private static final int MOST_TRIALS = 1000;
+
+  /** A term from the time when it can serve links. They end with its scope. */
+  private record Open(Scope scope, LeaderTerm term, StatusBuilder diagnosis, OperatorPause pause) {}
+
+  private final Config config;
+  private final NodeConfig self;
+  private final ZooKeeperSession zooKeeper;
+  private final LedgerClient ledgers;
+  private final LeaderElection election;
+
+  /** Present while this node leads. */
+  private volatile Optional<UpstreamPoller> leading = Optional.empty();
+
+  private volatile Optional<Open> open = Optional.empty();
+
+  public GateRole(
+      Config config,
+      NodeConfig self,
+      ZooKeeperSession zooKeeper,
+      LedgerClient ledgers,
+      NodeLinkServer linkServer) {
+    this.config = config;
+    this.self = self;
+    this.zooKeeper = zooKeeper;
+    this.ledgers = ledgers;
+    election = new LeaderElection(config, self, NodeConfig.Role.GATE, zooKeeper).listen(linkServer);
+    linkServer.route(
+        Message.StatusRequest.class::isInstance, (scope, link, hello) -> tellStatus(link));
+    linkServer.route(
+        Message.PauseRequest.class::isInstance,
+        (scope, link, hello) -> pause(scope, link, (Message.PauseRequest) hello));
+    linkServer.route(
+        hello -> hello instanceof Message.CaptureHello || hello instanceof Message.ApplyHello,
+        this::serve);
+  }
+
+  public void run() throws InterruptedException {
+    new Retry("gate").run(this::lead);
+  }
+
+  private void lead(Scope scope) throws Exception {
+    if (config.membersWith(NodeConfig.Role.GATE).size() > 1) {
+      scope.spawnWithRetry(new Retry("getting ready to be the gate"), this::rehearse);
+    }
+    Leadership leadership = election.lead(scope);
+    UpstreamPoller poller = new UpstreamPoller(config, self);
+    leading = Optional.of(poller);
+    try {
+      poller.start(scope, zooKeeper);
+      StatusPoster.startAll(scope, config, this::news);
+      ControllerState controller =
+          new ControllerState(Setup.await(zooKeeper).inForceFor(scope, zooKeeper), config);
+      LeaderTerm term = new LeaderTerm(config, zooKeeper, ledgers, leadership, controller);
+      poller.identify(controller.setup().id());
+      StatusBuilder statusBuilder = new StatusBuilder(config, controller, poller);
+      OperatorPause pause = new OperatorPause(term);
+      startKeepers(scope, term);
+      synchronized (this) {
+        open = Optional.of(new Open(scope, term, statusBuilder, pause));
+        notifyAll();
+      }
+      scope.spawnWithRetry(new Retry("watching the lag"), unused -> statusBuilder.keepObserving());
+      statusBuilder
+          .textColumnWatches()
+          .forEach(watch -> scope.keepQuietly("watching types", unused -> watch.keepWatching()));
+      if (config.sites().stream().anyMatch(Site::waitsForClosedTables)) {
+        SchemaHistory schemaHistory = new SchemaHistory(zooKeeper, controller.setup());
+        scope.spawnWithRetry(
+            new Retry("reading capture's catalog"),
+            unused -> poller.keepReadingCatalog(schemaHistory, controller.intake()));
+      }
+      scope.join();
+    } finally {
+      leading = Optional.empty();
+      open = Optional.empty();
+    }
+  }
+
+  /**
+   * Starting a thread waits until that has had a processor. So the copies' keepers begin together,
+   * once all are there: the first ones at work would hold up the last by a second.
+   */
+  private static void startKeepers(Scope scope, LeaderTerm term) {
+    ChannelAssigner assigner = term.hub().placer();
+    scope.spawnWithRetry(
+        new Retry("placing channels"), unused -> assigner.run(term.leadership()::nextEpoch));
+    CountDownLatch together = new CountDownLatch(1);
+    for (SiteState site : term.hub().sites()) {
+      if (!site.site().heads().isEmpty()) {
+        new HeadPublisher(term, site).start(scope); // At once, since it has the most steps to take.
+      }
+      site.copies().forEach(copy -> new CopyPublisher(term, site, copy).start(scope, together));
+      site.copies().forEach(copy -> new CopyBuilder(term, site, copy).start(scope));
+    }
+    together.countDown();
+    new QuarantineRecovery(term).start(scope);
+  }
+
+  /**
+   * Most of what a takeover costs a fresh JVM is loading and compiling the code for these steps,
+   * which it takes for every copy at once. The more copies, the more of that is worth doing now.
+   */
+  private void rehearse(Scope scope) throws Exception {
+    zooKeeper.awaitConnection();
+    Setup setup = Setup.await(zooKeeper);
+    Json.write(setup);
+    Json.write(
+        new StatusBuilder(
+                config, new ControllerState(setup, config), new UpstreamPoller(config, self))
+            .report());
+    List<Copy> copies = config.copies();
+    int trials = Math.min(MOST_TRIALS, copies.size() * (1 + copies.size() / 4));
+    for (int i = 0; i < trials && leading.isEmpty(); i++) {
+      Copy copy = copies.get(i % copies.size());
+      try (Scope trial = scope.own(new Scope())) {
+        Replica replica = new Replica(config, copy, setup.queues());
+        new PublishSession(
+                trial,
+                replica,
+                config.site(copy.site()),
+                copy.shard().channels(setup.channels()),
+                unused -> {})
+            .checkpoint(PublishProposal.NONE);
+      } catch (SQLException | CopyNotBuiltException | ProblemException e) {
+        // That is for the gate that leads to report.
+      }
+    }
+  }
+
+  private boolean mayBeReplaced() {
+    return config.membersWith(NodeConfig.Role.GATE).size() > 1
+        && open.filter(ready -> ready.term().leadership().isInDoubt()).isPresent();
+  }
+
+  /** A gate that may have been replaced lets the other answer first. */
+  private void tellStatus(NodeLink link) throws IOException, InterruptedException {
+    if (mayBeReplaced()) {
+      Thread.sleep(DOUBT_MILLIS);
+    }
+    Optional<UpstreamPoller> lookout = leading;
+    if (lookout.isPresent()) {
+      StatusReport report =
+          open.map(ready -> ready.diagnosis().report())
+              .orElseGet(() -> StatusReport.of(lookout.get().preparing()));
+      link.send(new Message.StatusAnswer(Json.write(report)));
+    }
+  }
+
+  private void pause(Scope scope, NodeLink link, Message.PauseRequest request) throws Exception {
+    Optional<Open> ready = open;
+    if (ready.isPresent()) {
+      link.send(ready.get().pause().answer(scope, request));
+    } else if (leading.isPresent()) {
+      link.send(Message.PauseAnswer.refused("It is still starting, or making the first copy."));
+    }
+  }
+
+  private Optional<StatusPoster.News> news(int site, boolean withChannels) {
+    Optional<Open> ready = open;
+    if (ready.isEmpty()) {
+      return leading.map(poller -> new StatusPoster.News(0, poller.preparing()));
+    }
+    long queues = ready.get().term().hub().setup().queues();
+    return mayBeReplaced()
+        ? Optional.empty()
+        : Optional.of(
+            new StatusPoster.News(queues, ready.get().diagnosis().status(site, withChannels)));
+  }
+
+  private void serve(Scope scope, NodeLink link, Message hello) throws Exception {
+    Optional<Open> ready = open;
+    for (; ready.isEmpty(); ready = awaitOpen()) {
+      link.send(new Message.Wait());
+    }
+    Scope term = ready.get().scope();
+    scope.spawn("term", () -> endWith(term));
+    new GateLinkHandler(ready.get().term(), scope, link).serve(hello);
+  }
+
+  private synchronized Optional<Open> awaitOpen() throws InterruptedException {
+    if (open.isEmpty()) {
+      TimeUnit.NANOSECONDS.timedWait(this, NodeLink.REPEAT_NANOS);
+    }
+    return open;
+  }
+
+  private static void endWith(Scope term) throws IOException {
+    try {
+      term.join();
+    } catch (Exception e) {
+      throw new IOException("the gate's term is over", e);
+    }
+  }
+}

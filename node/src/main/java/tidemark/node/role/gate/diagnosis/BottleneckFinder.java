@@ -1,0 +1,249 @@
+package tidemark.node.role.gate.diagnosis;
+
+import static tidemark.node.status.Status.Cause.APPLY;
+import static tidemark.node.status.Status.Cause.CAPTURE;
+import static tidemark.node.status.Status.Cause.COPY;
+import static tidemark.node.status.Status.Cause.PROMOTED;
+import static tidemark.node.status.Status.Cause.QUEUE;
+import static tidemark.node.status.Status.Cause.REPLICA;
+import static tidemark.node.status.Status.Cause.SOURCE;
+
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.config.Quantity;
+import tidemark.node.io.cluster.Message;
+import tidemark.node.role.gate.state.ControllerState;
+import tidemark.node.role.gate.state.CopyState;
+import tidemark.node.role.gate.state.OperatorPause;
+import tidemark.node.role.gate.state.SiteState;
+import tidemark.node.status.ClosedTables;
+import tidemark.node.status.Status;
+import tidemark.node.status.Status.Wait;
+
+/**
+ * Finds what one site is waiting for. It walks the way of a transaction backward, since the cause
+ * that is furthest down holds up all the others, and compares positions, not symptoms: a stage is
+ * to blame only if it has been handed something that it has not passed on.
+ *
+ * @param tables those of each channel
+ */
+record BottleneckFinder(
+    ControllerState hub,
+    SiteState site,
+    UpstreamState upstream,
+    PipelineDelays delays,
+    List<List<String>> tables) {
+  /** A site that moves, but is later than this, is given a reason too. */
+  private static final long BEHIND_MILLIS = 2000;
+
+  private static final long TROUBLE_HEARD_MILLIS = 2500;
+  private static final String BACKLOG = "it is working off a backlog";
+
+  Optional<Wait> find(LagEstimator lag, long lagMillis, Optional<ClosedTables> closedTables) {
+    boolean stuck = lag.isStuck(upstream.nowNanos());
+    return paused()
+        .or(this::brokenReplica)
+        .or(() -> closedTables.flatMap(this::waitingForClosedTables))
+        .or(() -> stuck && delays.isApplyHolding() ? notApplied(lag) : Optional.empty())
+        .or(() -> stuck ? walsenderWait() : Optional.empty())
+        .or(this::brokenCapture)
+        .or(() -> stuck ? beforeTheGate(lagMillis) : Optional.empty())
+        .or(() -> lagMillis < BEHIND_MILLIS ? Optional.empty() : slowest())
+        .or(this::closed)
+        .or(() -> unknown(lag));
+  }
+
+  private Optional<Wait> unknown(LagEstimator lag) {
+    if (lag.consistent().lsn().equals(Lsn.ZERO)) {
+      return blame(REPLICA, "it has yet to answer this gate");
+    }
+    return lag.isKnown(System.currentTimeMillis())
+        ? Optional.empty()
+        : blame(SOURCE, "this gate has yet to see the replica reach the end of its log");
+  }
+
+  /** Whatever else is broken is told too: it would still be so after a resume. */
+  private Optional<Wait> paused() {
+    Optional<OperatorPause.Hold> held = hub.intake().held().filter(hold -> !site.isPromoted());
+    if (held.isEmpty()) {
+      return Optional.empty();
+    }
+    Instant since = Instant.ofEpochSecond(held.get().sinceMillis() / 1000);
+    String besides =
+        brokenReplica()
+            .or(this::brokenCapture)
+            .map(wait -> "; besides, " + wait.cause() + ": " + wait.reason())
+            .orElse("");
+    return blame(
+        Status.Cause.PAUSE,
+        "paused by an operator at %s since %s, until \"tidemark resume\"%s"
+            .formatted(held.get().at(), since, besides));
+  }
+
+  /** Whatever keeps the tables from opening is told too. */
+  private Optional<Wait> waitingForClosedTables(ClosedTables closed) {
+    if (!site.site().waitsForClosedTables()) {
+      return Optional.empty();
+    }
+    boolean troubled = slowestCopy().trouble(slowestCopy().laggard()).isPresent();
+    String besides =
+        (troubled ? apply(BACKLOG) : brokenCapture())
+            .map(wait -> "; besides, " + wait.cause() + ": " + wait.reason())
+            .orElse("");
+    String reason = "the site is set to publish nothing until every table is whole" + besides;
+    return Optional.of(new Wait(null, closed.names(), reason, Status.Cause.CLOSED_TABLE, false));
+  }
+
+  private Optional<Wait> brokenReplica() {
+    CopyState copy = slowestCopy();
+    if (site.isPromoted()) {
+      return blame(PROMOTED, "the replica has been promoted");
+    } else if (!site.headFailure().isEmpty()) {
+      return blame(REPLICA, "the head: " + site.headFailure());
+    } else if (copy.failure().isEmpty()) {
+      return Optional.empty();
+    } else if (copy.phase() == CopyState.Phase.BUILDING) {
+      return blame(COPY, "copy " + copy.copy().name() + ": " + copy.failure());
+    }
+    return blame(REPLICA, on(copy, copy.failure()));
+  }
+
+  /** The gate has let through more than the site shows. */
+  private Optional<Wait> notApplied(LagEstimator lag) {
+    CopyState copy = slowestCopy();
+    if (copy.isPublishDue() || !lag.consistent().covers(copy.consistent())) {
+      return blame(REPLICA, on(copy, "it is slow to commit the consistent LSN"));
+    }
+    // A worker reports any batch that is slow, so by now silence means many quick ones.
+    return apply(
+        lag.standingMillis(upstream.nowNanos()) < TROUBLE_HEARD_MILLIS
+            ? "it is still applying"
+            : "it is still applying, perhaps a large transaction");
+  }
+
+  private Optional<Wait> apply(String usual) {
+    CopyState copy = slowestCopy();
+    int channel = copy.laggard();
+    boolean placed = hub.placer().nodesOf(copy.copy()).containsKey(channel);
+    String reason = placed ? copy.trouble(channel).orElse(usual) : "no apply node is connected";
+    return Message.Trouble.isSchemaChange(reason)
+        ? blame(APPLY, on(copy, reason))
+        : blame(APPLY, channel, on(copy, reason));
+  }
+
+  /** Such a walsender sends nothing, so capture can only report that the source is silent. */
+  private Optional<Wait> walsenderWait() {
+    return upstream
+        .sighting()
+        .flatMap(seen -> seen.reading().walsenderWait())
+        .flatMap(problem -> blame(SOURCE, problem.toString()));
+  }
+
+  private Optional<Wait> brokenCapture() {
+    String obstacle = upstream.notes().obstacle();
+    if (!obstacle.isEmpty()) {
+      // An attempt that reports has its queues, so what it lacks is the source.
+      Status.Cause cause = upstream.heard().isPresent() ? SOURCE : CAPTURE;
+      return blame(upstream.notes().copying() == null ? cause : COPY, obstacle);
+    }
+    int all = hub.intake().captures();
+    int silent = all - upstream.reports().size();
+    String who = all == 1 ? "it is" : "%d of its %d shares are".formatted(silent, all);
+    return silent > 0 ? blame(CAPTURE, who + " not reporting to the gate") : Optional.empty();
+  }
+
+  /** The site has all that the gate has let through. */
+  private Optional<Wait> beforeTheGate(long lagMillis) {
+    if (delays.isQueueHolding()) {
+      return queue("its queue is slow to answer");
+    } else if (upstream.throttle().isPresent()) {
+      return throttled(upstream.throttle().get());
+    } else if (upstream.sourceSilence().isPresent()) {
+      return blame(SOURCE, upstream.sourceSilence().get());
+    }
+    // The source is asked once a second, so less than that may be no more than bad timing.
+    return upstream.hasUnread() && lagMillis >= BEHIND_MILLIS
+        ? blame(SOURCE, unread() + "; it may be decoding a large transaction")
+        : Optional.empty();
+  }
+
+  /** A large transaction moves no mark until it commits, so then no position shows the cause. */
+  private Optional<Wait> throttled(String why) {
+    boolean full = why.equals(Message.Marks.QUEUES_FULL);
+    Optional<Integer> blocked =
+        full
+            ? Optional.of(slowestCopy().laggard())
+                .filter(channel -> slowestCopy().trouble(channel).isPresent())
+            : upstream.queueTroubles().keySet().stream().sorted().findFirst();
+    if (blocked.isEmpty()) {
+      return blame(QUEUE, "capture is throttled, because " + why);
+    }
+    return full
+        ? apply(BACKLOG)
+        : blame(QUEUE, blocked.get(), upstream.queueTroubles().get(blocked.get()));
+  }
+
+  /** Everything moves, so the stage in which WAL waits the longest is to blame. */
+  private Optional<Wait> slowest() {
+    Optional<String> throttle = upstream.throttle();
+    Optional<Status.Cause> stage =
+        throttle.isEmpty() ? delays.slowest() : delays.slowestAfterCapture();
+    Optional<Wait> found;
+    if (stage.equals(Optional.of(APPLY))) {
+      found = apply(BACKLOG);
+    } else if (stage.equals(Optional.of(QUEUE))) {
+      found = queue("its queue is slow to take frames");
+    } else if (throttle.isPresent()) {
+      found = throttled(throttle.get());
+    } else if (upstream.hasUnread() || upstream.sighting().isEmpty()) {
+      found = blame(SOURCE, unread());
+    } else {
+      found = apply(BACKLOG); // All has been read, a moment ago.
+    }
+    return found.map(Wait::whileMoving);
+  }
+
+  private Optional<Wait> queue(String usual) {
+    int channel = hub.intake().laggard();
+    return blame(QUEUE, channel, upstream.queueTroubles().getOrDefault(channel, usual));
+  }
+
+  private String unread() {
+    if (upstream.sighting().isEmpty()) {
+      return "it does not tell the gate where its log ends";
+    }
+    long bytes = upstream.sourceLsn().bits() - upstream.read().lsn().bits();
+    return Quantity.showBytes(bytes) + " of its log have yet to be read";
+  }
+
+  private Optional<Wait> closed() {
+    return site.isOpen()
+        ? Optional.empty()
+        : blame(REPLICA, "it has yet to prove that it holds all that was published");
+  }
+
+  private CopyState slowestCopy() {
+    return IntStream.range(0, site.site().shards())
+        .mapToObj(site::read)
+        .min(
+            Comparator.comparing((CopyState copy) -> copy.failure().isEmpty())
+                .thenComparing(copy -> copy.consistent().lsn()))
+        .orElseThrow();
+  }
+
+  private static String on(CopyState copy, String reason) {
+    return copy.copy().behindHead() ? "copy " + copy.copy().name() + ": " + reason : reason;
+  }
+
+  private static Optional<Wait> blame(Status.Cause cause, String reason) {
+    return Optional.of(Wait.of(cause, reason));
+  }
+
+  private Optional<Wait> blame(Status.Cause cause, int channel, String reason) {
+    return Optional.of(new Wait(channel, tables.get(channel), reason, cause, false));
+  }
+}

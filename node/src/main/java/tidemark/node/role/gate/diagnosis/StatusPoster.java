@@ -1,0 +1,77 @@
+package tidemark.node.role.gate.diagnosis;
+
+import java.sql.SQLException;
+import java.util.Optional;
+import tidemark.node.Json;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.task.Scope;
+import tidemark.node.status.Status;
+import tidemark.node.status.StatusTable;
+
+/** Posts the status to one server of a site, for the SQL views there. */
+public final class StatusPoster {
+  private static final long POST_MILLIS = 1000;
+
+  /** The channels are posted as often as this allows: each time for 40, rarely for 1,000. */
+  private static final int CHANNEL_BYTES_A_POST = 16 << 10;
+
+  /** {@code queues} is their id, or 0 while there are none. */
+  public record News(long queues, Status status) {}
+
+  /** Gives no news while another gate may have taken over. */
+  @FunctionalInterface
+  public interface Informant {
+    Optional<News> ask(int site, boolean withChannels);
+  }
+
+  private final Informant informant;
+  private final int number;
+  private int postsUntilChannels;
+  private Optional<Integer> blamed = Optional.empty();
+
+  private StatusPoster(Informant informant, int number) {
+    this.informant = informant;
+    this.number = number;
+  }
+
+  public static void startAll(Scope term, Config config, Informant informant) {
+    for (int number = 0; number < config.sites().size(); number++) {
+      Site site = config.sites().get(number);
+      for (DatabaseUri server : site.entrances()) {
+        StatusPoster poster = new StatusPoster(informant, number);
+        term.keepQuietly(
+            "posting the status",
+            scope -> poster.keepPosting(new StatusTable(scope, site, server)));
+      }
+    }
+  }
+
+  private void keepPosting(StatusTable board) throws SQLException, InterruptedException {
+    for (postsUntilChannels = 0; ; Thread.sleep(POST_MILLIS)) {
+      post(board);
+    }
+  }
+
+  private void post(StatusTable board) throws SQLException {
+    boolean withChannels = postsUntilChannels-- <= 0;
+    Optional<News> news = informant.ask(number, withChannels);
+    if (news.isEmpty()) {
+      return;
+    }
+    Status status = news.get().status();
+    Optional<String> channels =
+        withChannels ? Optional.of(Json.write(status.channels())) : Optional.empty();
+    channels.ifPresent(json -> postsUntilChannels = json.length() / CHANNEL_BYTES_A_POST);
+    boolean whole = board.post(news.get().queues(), Json.write(status.withoutChannels()), channels);
+    Optional<Integer> nowBlamed =
+        Optional.ofNullable(status.waitingFor())
+            .filter(wait -> !wait.moving())
+            .map(Status.Wait::channel);
+    if (!whole || (!withChannels && !nowBlamed.equals(blamed))) {
+      postsUntilChannels = 0;
+    }
+    blamed = nowBlamed;
+  }
+}

@@ -1,0 +1,62 @@
+package tidemark.node.role.gate.diagnosis;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.TextColumns;
+import tidemark.core.schema.UserType;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.layout.StandInTypes;
+import tidemark.node.role.gate.state.SiteState;
+
+/**
+ * Keeps the status's warnings about the columns that a site holds as text. Whether an extension's
+ * type is among them only the site's servers know, so they are asked when the types change.
+ */
+public final class TextColumnWatch {
+  private static final long LOOK_MILLIS = 1000;
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final SiteState site;
+  private Catalog catalog = Catalog.EMPTY;
+  private Map<String, String> standIns = Map.of();
+  private List<UserType> askedAbout = List.of();
+  private volatile List<String> warnings = List.of();
+
+  TextColumnWatch(SiteState site) {
+    this.site = site;
+  }
+
+  List<String> warnings() {
+    return warnings;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing a large catalog costs more than the rest.
+  public void keepWatching() throws SQLException, InterruptedException {
+    for (; ; Thread.sleep(LOOK_MILLIS)) {
+      Catalog now = site.catalogs().at(site.consistent().lsn()).catalog();
+      if (now != catalog && site.isOpen()) {
+        if (!now.types().equals(askedAbout)) {
+          standIns = askEntrance();
+          askedAbout = now.types();
+        }
+        warnings =
+            TextColumns.warnings(now, standIns).stream()
+                .map(warning -> warning.message() + ". " + warning.detail())
+                .toList();
+        catalog = now;
+      }
+    }
+  }
+
+  /** What readers see of a type is decided on the server that they connect to. */
+  private Map<String, String> askEntrance() throws SQLException {
+    Database entrance = Database.replica(site.head().orElse(site.site().entrances().get(0)));
+    try (Scope scope = new Scope()) {
+      return StandInTypes.on(entrance.open(scope, "types").withNetworkTimeout(TIMEOUT));
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package tidemark.node.role.gate.diagnosis;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.Catalog;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.config.Quantity;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.setup.SchemaHistory;
+import tidemark.node.io.cluster.CaptureWarnings;
+import tidemark.node.io.cluster.LiveNodes;
+import tidemark.node.io.cluster.ZooKeeperSession;
+import tidemark.node.io.queue.BookieRegistrations;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.WalPositionProbe;
+import tidemark.node.role.gate.state.WatermarkTracker;
+import tidemark.node.status.Status;
+
+/**
+ * What the gate's links do not tell it: where the source's log ends, capture's notes, and which
+ * nodes are up. Each is asked by a thread of its own, so the status never waits for any of them.
+ */
+public final class UpstreamPoller {
+  private static final long NOTES_MILLIS = 500;
+  private static final long GAUGE_MILLIS = 1000;
+  private static final long ROLL_MILLIS = 1000;
+  private static final long STALE_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** A "smart" shutdown of the source waits for every session, so none is kept for ever. */
+  private static final int READINGS_OF_A_SESSION = 60;
+
+  /** The source's log had come this far by the time that it was asked. */
+  record Sighting(long askedNanos, WalPositionProbe.Reading reading) {}
+
+  private record Roll(long atNanos, Set<String> up, Map<String, String> troubles) {}
+
+  private final Config config;
+  private final NodeConfig self;
+  private final long begunNanos = System.nanoTime();
+  private volatile String replicator = "";
+  private volatile CaptureWarnings.Page notes = CaptureWarnings.Page.BLANK;
+  private volatile Optional<Sighting> sighting = Optional.empty();
+  private volatile Optional<Exception> refusal = Optional.empty();
+  private volatile Catalog captured = Catalog.EMPTY;
+  private volatile Optional<Roll> roll = Optional.empty();
+
+  public UpstreamPoller(Config config, NodeConfig self) {
+    this.config = config;
+    this.self = self;
+  }
+
+  public void start(Scope scope, ZooKeeperSession zooKeeper) {
+    scope.spawnWithRetry(
+        new Retry("reading capture's notes"), unused -> keepReadingNotes(zooKeeper));
+    scope.keepQuietly("asking the source", this::gauge);
+    if (!config.isAlone()) {
+      scope.spawnWithRetry(new Retry("listing the nodes"), unused -> keepCallingRoll(zooKeeper));
+    }
+  }
+
+  /** From now on only this replicator's slots count. */
+  public void identify(String replicator) {
+    this.replicator = replicator;
+  }
+
+  /** A site that stops short of a closed table does not know which it is, so capture is asked. */
+  public void keepReadingCatalog(SchemaHistory schemaHistory, WatermarkTracker watermarks)
+      throws Exception {
+    for (; ; Thread.sleep(NOTES_MILLIS)) {
+      boolean held = config.sites().stream().anyMatch(site -> watermarks.heldAt(site).isPresent());
+      captured = held ? schemaHistory.at(Lsn.MAX) : Catalog.EMPTY;
+    }
+  }
+
+  /**
+   * Capture's latest catalog while a site is held before a closed table; otherwise an empty one.
+   */
+  Catalog captured() {
+    return captured;
+  }
+
+  private void keepReadingNotes(ZooKeeperSession zooKeeper) throws Exception {
+    for (; ; Thread.sleep(NOTES_MILLIS)) {
+      notes = CaptureWarnings.read(zooKeeper);
+    }
+  }
+
+  private void keepCallingRoll(ZooKeeperSession zooKeeper) throws Exception {
+    for (; ; Thread.sleep(ROLL_MILLIS)) {
+      Set<String> up = LiveNodes.read(zooKeeper);
+      roll =
+          Optional.of(
+              new Roll(System.nanoTime(), up, BookieRegistrations.troubles(config, zooKeeper)));
+    }
+  }
+
+  private void gauge(Scope scope) throws IOException, SQLException, InterruptedException {
+    try {
+      String ours = replicator;
+      WalPositionProbe gauge = Source.of(config).gauge(scope, ours);
+      for (int readings = 1; ; readings++) {
+        long asked = System.nanoTime();
+        sighting = Optional.of(new Sighting(asked, gauge.read()));
+        refusal = Optional.empty();
+        if (readings == READINGS_OF_A_SESSION || !ours.equals(replicator)) {
+          return;
+        }
+        Thread.sleep(GAUGE_MILLIS);
+      }
+    } catch (IOException | SQLException e) {
+      refusal = Optional.of(e);
+      throw e;
+    }
+  }
+
+  CaptureWarnings.Page notes() {
+    return notes;
+  }
+
+  /** Only a recent one. */
+  Optional<Sighting> sighting() {
+    return sighting.filter(last -> !isStale(last.askedNanos()));
+  }
+
+  /**
+   * Says so if a source that has answered the gate no longer does. One that turns the gate away, or
+   * that the gate has never reached, may still be serving capture.
+   */
+  Optional<String> sourceSilence() {
+    return sighting
+        .filter(
+            last -> isStale(last.askedNanos()) && refusal.map(UpstreamPoller::isAway).orElse(true))
+        .map(last -> "it has not answered for " + since(last.askedNanos()));
+  }
+
+  Status.Source source(Optional<Lsn> read) {
+    Optional<WalPositionProbe.Reading> reading = sighting().map(Sighting::reading);
+    Optional<String> trouble = refusal.map(Retry::reason).or(this::sourceSilence);
+    return Status.Source.of(reading, read, trouble.filter(unused -> reading.isEmpty()));
+  }
+
+  List<String> warnings() {
+    List<String> warnings = new ArrayList<>(notes.warnings());
+    long called = roll.map(Roll::atNanos).orElse(begunNanos);
+    if (!config.isAlone() && isStale(called)) {
+      warnings.add("coordination has not answered the gate for " + since(called));
+    }
+    return warnings;
+  }
+
+  /**
+   * Every member.
+   *
+   * @param captures the nodes that are reporting marks
+   * @param applying how many channels each apply node with a link has
+   */
+  List<Status.Node> nodes(List<String> captures, Optional<Map<String, Integer>> applying) {
+    Optional<Roll> recent = roll.filter(last -> !isStale(last.atNanos()));
+    List<Status.Node> nodes = new ArrayList<>();
+    for (NodeConfig member : config.members()) {
+      String name = member.name();
+      List<String> leads = new ArrayList<>();
+      if (captures.contains(name)) {
+        leads.add(NodeConfig.Role.CAPTURE.toString());
+      }
+      if (name.equals(self.name())) {
+        leads.add(NodeConfig.Role.GATE.toString());
+      }
+      Optional<Integer> channels = applying.map(all -> all.get(name));
+      Optional<Boolean> up =
+          channels.isPresent() || !leads.isEmpty()
+              ? Optional.of(true)
+              : recent.map(known -> known.up().contains(name));
+      Optional<String> trouble = recent.map(known -> known.troubles().get(name));
+      if (member.roles().contains(NodeConfig.Role.APPLY)
+          && applying.isPresent()
+          && channels.isEmpty()) {
+        trouble = trouble.or(() -> Optional.of("it has no link to the gate"));
+      }
+      nodes.add(
+          new Status.Node(
+              name,
+              member.host(),
+              member.roles().stream().map(NodeConfig.Role::toString).toList(),
+              up.orElse(null),
+              leads,
+              channels.orElse(0),
+              trouble.filter(unused -> up.orElse(true)).orElse(null)));
+    }
+    return nodes;
+  }
+
+  /** The status until there are queues. */
+  public Status preparing() {
+    CaptureWarnings.Page now = notes;
+    Status.Wait wait =
+        Status.Wait.of(
+            now.copying() == null ? Status.Cause.CAPTURE : Status.Cause.COPY,
+            now.obstacle().isEmpty() ? "it has not reported yet" : now.obstacle());
+    return Status.preparing(
+        wait,
+        Optional.ofNullable(now.copying()),
+        source(Optional.empty()),
+        nodes(List.of(), Optional.empty()));
+  }
+
+  private static boolean isAway(Exception refusal) {
+    return !(refusal instanceof SQLException answer) || Database.isAway(answer);
+  }
+
+  private static boolean isStale(long nanos) {
+    return System.nanoTime() - nanos > STALE_NANOS;
+  }
+
+  private static String since(long nanos) {
+    return Quantity.showMillis((System.nanoTime() - nanos) / 1_000_000);
+  }
+}

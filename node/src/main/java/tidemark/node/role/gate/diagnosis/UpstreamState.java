@@ -1,0 +1,111 @@
+package tidemark.node.role.gate.diagnosis;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.node.io.cluster.CaptureWarnings;
+import tidemark.node.io.cluster.Message;
+import tidemark.node.role.gate.state.WatermarkTracker;
+
+/**
+ * One look at all that comes before the gate, which every site depends on.
+ *
+ * @param reports of the captures that have been heard lately
+ * @param heard that of the one that the others wait for, unless any is missing
+ * @param throttle why reading has stopped, if it has lately
+ */
+record UpstreamState(
+    long nowNanos,
+    TimedLsn gate,
+    List<WatermarkTracker.Heard> reports,
+    Optional<WatermarkTracker.Heard> heard,
+    Optional<String> throttle,
+    CaptureWarnings.Page notes,
+    Optional<UpstreamPoller.Sighting> sighting,
+    Optional<String> sourceSilence) {
+  private static final long OVERDUE_NANOS = Duration.ofMillis(800).toNanos();
+
+  /** The source is asked once a second. */
+  private static final long RECENT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  static UpstreamState look(WatermarkTracker watermarks, UpstreamPoller poller) {
+    long now = System.nanoTime();
+    List<WatermarkTracker.Heard> reports =
+        watermarks.allHeard().stream()
+            .filter(heard -> now - heard.atNanos() < OVERDUE_NANOS)
+            .toList();
+    return new UpstreamState(
+        now,
+        watermarks.gate(),
+        reports,
+        watermarks.heard().filter(unused -> reports.size() == watermarks.captures()),
+        watermarks
+            .lastThrottled()
+            .filter(heard -> now - heard.atNanos() < OVERDUE_NANOS)
+            .map(heard -> heard.marks().throttle()),
+        poller.notes(),
+        poller.sighting(),
+        poller.sourceSilence());
+  }
+
+  /** How far capture has read. */
+  TimedLsn read() {
+    return heard.map(report -> report.marks().read()).orElse(gate).max(gate);
+  }
+
+  /** Where the source's log ends, as far as is known. */
+  Lsn sourceLsn() {
+    return sighting.map(seen -> seen.reading().flushed()).orElse(Lsn.ZERO).max(read().lsn());
+  }
+
+  /** Whether the source had log, when it was last asked, that capture has not read since. */
+  boolean hasUnread() {
+    return !read().lsn().covers(sendable());
+  }
+
+  /** How far the source could have sent its WAL when it was last asked; zero if it has not said. */
+  Lsn sendable() {
+    return sighting.map(seen -> seen.reading().sendable()).orElse(Lsn.ZERO);
+  }
+
+  /**
+   * What a site must reach to have had everything. Capture's word is the fresher, but it cannot
+   * tell a quiet source from one that is not sending, so it counts only while the source's own has
+   * just borne it out.
+   */
+  Optional<LagEstimator.End> end() {
+    return sighting
+        .filter(unused -> notes.obstacle().isEmpty()) // It may be another server's log.
+        .map(
+            seen ->
+                bearsOutCapture(seen)
+                    ? new LagEstimator.End(nowNanos, read().lsn())
+                    : new LagEstimator.End(seen.askedNanos(), seen.reading().sendable()));
+  }
+
+  private boolean bearsOutCapture(UpstreamPoller.Sighting seen) {
+    return nowNanos - seen.askedNanos() < RECENT_NANOS
+        && heard.isPresent()
+        && throttle.isEmpty()
+        && !hasUnread();
+  }
+
+  /** Why each channel's queue takes no frames, if it does not. */
+  Map<Integer, String> queueTroubles() {
+    Map<Integer, String> troubles = new HashMap<>();
+    for (WatermarkTracker.Heard report : reports) {
+      for (Message.Trouble trouble : report.marks().troubles()) {
+        troubles.put(trouble.channel(), trouble.reason());
+      }
+    }
+    return troubles;
+  }
+
+  List<String> captureNodes() {
+    return reports.stream().map(WatermarkTracker.Heard::node).toList();
+  }
+}

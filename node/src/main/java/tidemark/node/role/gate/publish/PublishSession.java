@@ -1,0 +1,219 @@
+package tidemark.node.role.gate.publish;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.publish.PublishProposal;
+import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.CopyNotBuiltException;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.Replica;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.ddl.CopyMigrator;
+import tidemark.node.io.replica.ddl.ReaderEviction;
+import tidemark.node.io.replica.head.SchemaMarker;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.role.gate.state.Checkpoint;
+
+/** The connection that moves the consistent LSN. Each of its commits waits for the disk. */
+public final class PublishSession {
+  private static final String CURSOR =
+      ", ARRAY(SELECT (SELECT %s FROM tidemark_data.channel WHERE channel = own ORDER BY applied_lsn DESC, commits DESC LIMIT 1) FROM unnest(?::int4[]) own)";
+  private static final String PUBLISH = statement("");
+  private static final String CHECKPOINT =
+      statement(CURSOR.formatted("frames") + CURSOR.formatted("bytes"));
+
+  private static final String REVEAL = Sql.load(PublishSession.class, "reveal.sql");
+
+  private final Session session;
+
+  private final Consumer<CatalogVersions.Entry> catalogs;
+  private final long queues;
+  private final int[] channels;
+  private final Site site;
+  private long catalogNumber = -1;
+  private Lsn lastWhole = Lsn.ZERO;
+  private long quarantineFingerprint = Long.MIN_VALUE;
+  private Consumer<List<QuarantinedRelation>> quarantineListener = unused -> {};
+  private Optional<Consumer<SchemaMarker>> markerListener = Optional.empty();
+
+  /** {@code catalogs} hears of the catalog at a consistent LSN before that LSN is returned. */
+  public PublishSession(
+      Scope scope,
+      Replica replica,
+      Site site,
+      List<Integer> channels,
+      Consumer<CatalogVersions.Entry> catalogs)
+      throws SQLException, CopyNotBuiltException {
+    this.catalogs = catalogs;
+    this.site = site;
+    this.channels = channels.stream().mapToInt(Integer::intValue).toArray();
+    queues = replica.queues();
+    session = replica.openForKeys(scope, "publish");
+    // A dump that was restored into a younger server has a writer that no snapshot would see.
+    session.execute(
+        "UPDATE tidemark.consistent SET writer = pg_current_xact_id() WHERE writer > pg_snapshot_xmax(pg_current_snapshot())");
+  }
+
+  /**
+   * Whether readers see an LSN only after {@link #reveal}. Behind a head, the head decides that.
+   */
+  public boolean withholds() {
+    return site.waitsForClosedTables() && site.heads().isEmpty();
+  }
+
+  /** A site that does not wait for closed tables may have done so until now. */
+  public void showDeferredViews(ReaderEviction eviction) throws SQLException {
+    if (!site.waitsForClosedTables()) {
+      CopyMigrator.showDeferredViews(session, !site.heads().isEmpty(), eviction);
+    }
+  }
+
+  /** Returns the LSN that readers now see. */
+  public TimedLsn reveal(TimedLsn whole) throws SQLException {
+    return session
+        .first(REVEAL, Session::moment, whole.lsn().bits(), whole.micros())
+        .orElseThrow(() -> new SQLException("the replica is being built anew", "40001"));
+  }
+
+  /** Returns how far all channels are durably applied. */
+  public TimedLsn publish(PublishProposal proposal) throws SQLException {
+    return session
+        .first(PUBLISH, this::published, parameters(proposal))
+        .orElseThrow(PublishSession::unpublishable);
+  }
+
+  /** Publishes, and also returns the cursors, which costs more with many channels. */
+  public Checkpoint checkpoint(PublishProposal proposal) throws SQLException {
+    return session
+        .first(
+            CHECKPOINT,
+            row -> new Checkpoint(published(row), numbers(row, 5), numbers(row, 6)),
+            parameters(proposal, channels, channels))
+        .orElseThrow(PublishSession::unpublishable);
+  }
+
+  /** {@code listener} hears of a change before an LSN that it bears on is returned. */
+  public void watchQuarantine(Consumer<List<QuarantinedRelation>> listener) {
+    quarantineListener = listener;
+  }
+
+  /**
+   * Has the copy keep a marker of its schema. {@code listener} hears of each before an LSN that
+   * needs it is returned.
+   */
+  public void keepSchemaMarker(Consumer<SchemaMarker> listener) {
+    markerListener = Optional.of(listener);
+  }
+
+  /** Whether it lets readers in, so that it has proved to have all that was published. */
+  public boolean isServing() throws SQLException {
+    return session.holds(
+        "SELECT EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time())");
+  }
+
+  public Lsn floor() throws SQLException {
+    return new Installation(session).floor();
+  }
+
+  /** Lets readers in, until the server next starts. */
+  public void serve() throws SQLException {
+    session.execute(
+        "DELETE FROM tidemark.serving; INSERT INTO tidemark.serving SELECT pg_postmaster_start_time()");
+  }
+
+  /**
+   * Makes the copy refuse heads of earlier turns, and ends what they have left open: a frozen
+   * head's snapshots would keep old rows for ever. Returns the fence, which may be higher still.
+   */
+  public long fence(long epoch) throws SQLException {
+    session.call(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
+            + " AND application_name = 'tidemark reader' AND pg_has_role(usesysid, 'USAGE')"
+            + " AND xact_start < now() - interval '500 ms' AND (SELECT fence FROM tidemark_data.shard) < ?",
+        epoch);
+    return session
+        .first(
+            "UPDATE tidemark_data.shard SET fence = greatest(fence, ?) RETURNING fence",
+            row -> row.getLong(1),
+            epoch)
+        .orElseThrow();
+  }
+
+  public void ping() throws SQLException {
+    session.ping();
+  }
+
+  private Object[] parameters(PublishProposal proposal, Object... more) {
+    List<PublishProposal.Demand> demands = proposal.demands();
+    return Stream.concat(
+            Stream.of(
+                proposal.to().lsn().bits(),
+                proposal.to().micros(),
+                proposal.from().bits(),
+                site.waitsForClosedTables(),
+                withholds(),
+                queues,
+                demands.stream().mapToInt(PublishProposal.Demand::channel).toArray(),
+                demands.stream().mapToLong(demand -> demand.applied().bits()).toArray()),
+            Arrays.stream(more))
+        .toArray();
+  }
+
+  private TimedLsn published(ResultSet row) throws SQLException {
+    TimedLsn consistent = Session.moment(row);
+    boolean revised = row.getLong(3) != catalogNumber;
+    boolean quarantineChanged = row.getLong("quarantine") != quarantineFingerprint;
+    catalogNumber = row.getLong(3);
+    quarantineFingerprint = row.getLong("quarantine");
+    CatalogVersions catalogVersions = new CatalogVersions(session);
+    if (quarantineChanged) {
+      quarantineListener.accept(new QuarantineTable(session).all());
+    }
+    if (site.waitsForClosedTables() && (revised || quarantineChanged)) {
+      Lsn whole = catalogVersions.lastWhole(consistent).lsn();
+      if (!whole.equals(consistent.lsn()) && !whole.equals(lastWhole)) {
+        lastWhole = whole; // The site stops there, though this copy may have passed over it.
+        catalogs.accept(catalogVersions.at(whole).ofSource());
+      }
+    }
+    if (revised) {
+      catalogs.accept(catalogVersions.at(consistent.lsn()).ofSource());
+    }
+    if (markerListener.isPresent() && (revised || quarantineChanged)) {
+      // A waiting site has no views after its last whole LSN, and a new copy none before its floor.
+      TimedLsn shown =
+          site.waitsForClosedTables() ? catalogVersions.lastWhole(consistent) : consistent;
+      CatalogVersions.Entry held = catalogVersions.at(shown.lsn().max(floor()));
+      markerListener.get().accept(SchemaMarker.ensure(session, held.source(), held.since()));
+    }
+    return consistent;
+  }
+
+  private static SQLException unpublishable() {
+    return new SQLException(
+        "the copy is being built anew, or still has the views of a site that waits", "40001");
+  }
+
+  private static String statement(String cursors) {
+    return Sql.template(
+        PublishSession.class,
+        "publish.sql",
+        Map.of("cursors", cursors, "quarantine", QuarantineTable.FINGERPRINT));
+  }
+
+  private static List<Long> numbers(ResultSet row, int column) throws SQLException {
+    return List.of((Long[]) row.getArray(column).getArray());
+  }
+}

@@ -1,0 +1,259 @@
+package tidemark.node.role.gate.rebuild;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Problem;
+import tidemark.core.ProblemException;
+import tidemark.core.apply.ChannelProgress;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.routing.Router;
+import tidemark.core.routing.Shard;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ClosureReason;
+import tidemark.node.Json;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Task;
+import tidemark.node.bootstrap.load.CopyLoader;
+import tidemark.node.bootstrap.load.CopyProgressMeter;
+import tidemark.node.bootstrap.load.InitialCopy;
+import tidemark.node.bootstrap.setup.SchemaHistory;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
+import tidemark.node.io.cluster.CopyProgress;
+import tidemark.node.io.cluster.Leadership;
+import tidemark.node.io.replica.ChannelPosition;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.Replica;
+import tidemark.node.io.replica.SiteLocaleCheck;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.TableResyncSource;
+
+/**
+ * Fills copies anew while the queues are running. The caller sees to it that they keep the frames.
+ */
+final class CopyRebuild {
+  private static final Logger LOG = LoggerFactory.getLogger(CopyRebuild.class);
+
+  /**
+   * Where copies that are filled from the source take up the queues.
+   *
+   * @param cursors for each channel, a place that its queue has already reached
+   * @param admission as it stood before the snapshot was asked for
+   */
+  record Start(
+      TimedLsn gate, Map<Integer, QueueOffset> cursors, Optional<VerifiedSourceRecord> admission) {}
+
+  /** The caller's hold on the queues. */
+  interface Queues {
+    /** Waits until capture has read the log up to an LSN, and lets go of whatever it queues. */
+    void skipTo(Lsn lsn) throws Exception;
+
+    /** Keeps every frame from the queues' present ends on. */
+    Start hold() throws Exception;
+
+    /** Waits until capture has read the log up to an LSN. Fails if the queues fill up first. */
+    void keepTo(Lsn lsn) throws Exception;
+  }
+
+  private record Target(Copy copy, Installation installation, Installation.Stored attempt) {}
+
+  private final Config config;
+  private final SchemaHistory schemaHistory;
+  private final Setup setup;
+  private final Leadership leadership;
+
+  CopyRebuild(Config config, SchemaHistory schemaHistory, Leadership leadership) {
+    this.config = config;
+    this.schemaHistory = schemaHistory;
+    setup = schemaHistory.setup();
+    this.leadership = leadership;
+  }
+
+  /**
+   * Gives an empty database the tables, without rows or an LSN. A reader that has no other copy to
+   * ask is then refused with an error to retry on, and not told that there is no such table.
+   */
+  void holdPlace(Scope scope, Copy copy) throws Exception {
+    Installation target = Installation.open(scope, copy.uri(), "setup");
+    if (target.stored().isEmpty()
+        && target.fitness().copyProblems(config.apply().connections()).isEmpty()) {
+      checkLocale(copy, target);
+      Installation.Stored attempt = target.beginCopy(setup.id(), copy, Optional.empty());
+      new CopyLoader(scope, copy, attempt.attempt())
+          .create(schemaHistory.at(Lsn.MAX), Lsn.ZERO, List.of());
+    }
+  }
+
+  /** The peer holds the same shard, and goes on applying. The copy gets its cursors too. */
+  void fromPeer(Scope scope, Copy copy, Copy peer, Consumer<CopyProgress> progress)
+      throws Exception {
+    PeerSnapshot snapshot = new PeerSnapshot(scope, new Replica(config, peer, setup.queues()));
+    LOG.info("building copy {} from {}", copy.name(), peer.name());
+    Target target = begin(scope, copy);
+    CopyLoader loader = new CopyLoader(scope, copy, target.attempt().attempt());
+    Lsn since = snapshot.revision().since();
+    loader.create(snapshot.catalog(), since, List.of());
+    loader.forgetCatalog(); // The peer's come with its rows.
+    int connections = InitialCopy.connections(config);
+    try (CopyProgressMeter meter = new CopyProgressMeter("copy " + copy.name(), progress)) {
+      List<Task> loads = new ArrayList<>();
+      for (PeerSnapshot.Piece piece : snapshot.pieces(loader::accepts)) {
+        meter.expect(piece.bytes());
+        loads.add(() -> meter.copied(snapshot.copy(piece, loader), piece.bytes()));
+      }
+      meter.copy(scope, connections, loads);
+      meter.step(scope, "building the indexes", connections, loader.indexTasks());
+      loader.quarantineReduced(since);
+      loader.quarantineRejected(since);
+      meter.step(scope, "analyzing", connections, loader.analyzeTasks());
+    }
+    snapshot.attach(target.installation(), target.attempt());
+    LOG.info("copy {} is built", copy.name());
+  }
+
+  /**
+   * Fills copies of different shards from one snapshot. Their workers then pass over the parts up
+   * to its LSN. No chunk before the cursors is missed either: the snapshot is taken after they were
+   * chosen, and lies beyond the end of every transaction that was open by then.
+   */
+  void fromSource(Scope scope, List<Copy> copies, Queues queues, Consumer<CopyProgress> progress)
+      throws Exception {
+    LOG.info("building {} from the source", copies.stream().map(Copy::name).toList());
+    Source source = Source.of(config);
+    Optional<TableResyncSource> recopying = source.recopying(scope, setup.slot());
+    if (recopying.isPresent()) {
+      checkAdmitted(scope, queues.hold());
+      // Capture will have to read up to the snapshot, and its backlog may not fit into the queues.
+      progress.accept(CopyProgress.before("waiting for capture to catch up"));
+      queues.skipTo(present(scope, source));
+    }
+    Start start = queues.hold();
+    progress.accept(CopyProgress.before("waiting for the source's open transactions to end"));
+    // Before anything is emptied: if the source is gone, an old state is better than none.
+    Source.Snapshot snapshot = source.snapshot(scope, setup.slot());
+    checkAdmitted(scope, start);
+    check(snapshot, start);
+    Catalog catalog =
+        recopying.isEmpty() ? setup.catalog() : catalogAt(snapshot.lsn(), queues, recopying.get());
+    List<Target> targets = new ArrayList<>();
+    Map<Shard, CopyLoader> loaders = new LinkedHashMap<>();
+    for (Copy copy : copies) {
+      Target target = begin(scope, copy);
+      targets.add(target);
+      loaders.put(copy.shard(), new CopyLoader(scope, copy, target.attempt().attempt()));
+    }
+    Catalog built =
+        new InitialCopy(snapshot, new Router(catalog, setup.plan()), loaders, progress)
+            .run(scope, snapshot.lsn(), InitialCopy.connections(config));
+    Lsn floor = snapshot.lsn();
+    if (!built.closed().equals(catalog.closed())) {
+      // The other copies must close those tables too, and until then this one shows nothing.
+      floor = recopying.orElseThrow().announce(closing(built));
+    }
+    checkAdmitted(scope, start); // Capture could not know yet how far these rows reach.
+    for (Target target : targets) {
+      attach(target, snapshot.lsn(), start, floor);
+    }
+  }
+
+  private void attach(Target target, Lsn filledAt, Start start, Lsn floor) throws SQLException {
+    List<ChannelPosition> positions =
+        target.copy().shard().channels(setup.channels()).stream()
+            .map(channel -> position(channel, filledAt, start))
+            .toList();
+    target
+        .installation()
+        .attachAt(target.attempt(), Json.write(setup), setup.queues(), positions, floor);
+    LOG.info("copy {} is built, as of {}", target.copy().name(), filledAt);
+  }
+
+  private Lsn present(Scope parent, Source source) throws IOException, SQLException {
+    try (Scope scope = parent.own(new Scope())) {
+      return source.gauge(scope, setup.id()).read().sendable();
+    }
+  }
+
+  /** Rows from a source that was restored, or has forked, do not fit the frames in the queues. */
+  private void checkAdmitted(Scope parent, Start start) throws IOException, SQLException {
+    try (Scope scope = parent.own(new Scope())) {
+      Source.Incarnation now = Source.of(config).log(scope, setup.slot()).incarnation();
+      if (!start.admission().map(VerifiedSourceRecord::incarnation).equals(Optional.of(now))) {
+        throw new IOException("the source has restarted, and capture has not accepted its log");
+      }
+    }
+  }
+
+  /**
+   * Only the log tells which tables are closed at the snapshot. Some of their new rows may lie
+   * before the cursors, so their copying has to start over.
+   */
+  private Catalog catalogAt(Lsn snapshot, Queues queues, TableResyncSource resyncSource)
+      throws Exception {
+    queues.keepTo(snapshot);
+    Catalog catalog = schemaHistory.at(snapshot);
+    SchemaChange.Close close = closing(catalog);
+    if (!close.tables().isEmpty()) {
+      resyncSource.announce(close);
+    }
+    return close.applyTo(catalog).catalog();
+  }
+
+  private static SchemaChange.Close closing(Catalog catalog) {
+    return new SchemaChange.Close(
+        List.copyOf(catalog.closed().keySet()), ClosureReason.Cause.NOT_COPIED, "");
+  }
+
+  private static void check(Source.Snapshot snapshot, Start start) {
+    TimedLsn queued =
+        start.cursors().values().stream()
+            .map(QueueOffset::mark)
+            .reduce(start.gate(), TimedLsn::max);
+    if (!snapshot.lsn().covers(queued.lsn())) {
+      throw new ProblemException(
+          "the source is behind the queues",
+          "It is at %s, and they are at %s.".formatted(snapshot.lsn(), queued),
+          "It may have been restored from a backup.");
+    }
+  }
+
+  private static ChannelPosition position(int channel, Lsn filledAt, Start start) {
+    TimedLsn applied = new TimedLsn(filledAt, 0);
+    ChannelProgress.Cursor cursor = ChannelProgress.Cursor.start(start.cursors().get(channel));
+    return new ChannelPosition(channel, 0, new ChannelProgress(applied, 0, start.gate(), cursor));
+  }
+
+  private void checkLocale(Copy copy, Installation target) throws SQLException {
+    for (Site site : config.sites()) {
+      if (site.copies().contains(copy)) {
+        new SiteLocaleCheck(site).admit(copy.uri(), target.session());
+      }
+    }
+  }
+
+  private Target begin(Scope scope, Copy copy) throws Exception {
+    Installation target = Installation.open(scope, copy.uri(), "setup");
+    Optional<Installation.Stored> found = target.stored();
+    List<Problem> problems = target.fitness().copyProblems(config.apply().connections());
+    if (!problems.isEmpty()) {
+      throw new ProblemException(problems);
+    }
+    checkLocale(copy, target);
+    leadership.confirm();
+    schemaHistory.confirmCurrent();
+    return new Target(copy, target, target.beginCopy(setup.id(), copy, found));
+  }
+}

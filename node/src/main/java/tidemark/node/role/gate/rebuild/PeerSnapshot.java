@@ -1,0 +1,152 @@
+package tidemark.node.role.gate.rebuild;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
+import tidemark.core.quarantine.QuarantinedRelation;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.PageRanges;
+import tidemark.node.base.postgres.RestrictedTableReader;
+import tidemark.node.base.postgres.RowMemoryBudget;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+import tidemark.node.bootstrap.load.CopyLoader;
+import tidemark.node.io.replica.CopyNotBuiltException;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.Replica;
+import tidemark.node.io.replica.ddl.CatalogVersions;
+import tidemark.node.io.replica.layout.TableLayout;
+import tidemark.node.io.replica.quarantine.QuarantineTable;
+
+/**
+ * A copy as it stands at one instant: its rows, their old versions, and its workers' cursors. A
+ * database that is filled from it goes on from the queues exactly as the peer would have.
+ */
+final class PeerSnapshot {
+  private static final List<String> BOOKKEEPING =
+      List.of(
+          "tidemark_data.channel",
+          "tidemark_data.stage",
+          "tidemark_data.handover",
+          "tidemark_data.fragment",
+          "tidemark_data.inserted",
+          "tidemark_data.arrival",
+          "tidemark_data.quarantine",
+          "tidemark_data.catalog",
+          "tidemark.definitions");
+
+  private static final String COLUMNS =
+      "SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute"
+          + " WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND attname !~ '^_tm_dropped_'";
+
+  /** Some pages of one of the peer's tables. */
+  record Piece(String table, String columns, String condition, long bytes) {}
+
+  private final Scope scope;
+  private final Replica peer;
+  private final Session holder;
+  private final String exported;
+  private final CatalogVersions.Entry revision;
+  private final List<QuarantinedRelation> quarantined;
+  private final ConcurrentLinkedQueue<Session> idle = new ConcurrentLinkedQueue<>();
+
+  PeerSnapshot(Scope scope, Replica peer) throws SQLException, CopyNotBuiltException {
+    this.scope = scope;
+    this.peer = peer;
+    holder = peer.open(scope, "peer");
+    holder.execute(Sql.BEGIN_SNAPSHOT);
+    exported = holder.text("SELECT pg_export_snapshot()");
+    revision = new CatalogVersions(holder).latest();
+    quarantined = new QuarantineTable(holder).inForce();
+    // A snapshot hides no DDL. With these locks, a barrier has to end us before it changes
+    // anything.
+    for (Table table : revision.catalog().tables()) {
+      holder.execute("LOCK " + new TableLayout(table).versions() + " IN ACCESS SHARE MODE");
+    }
+    if (new CatalogVersions(peer.open(scope, "peer")).latest().number() != revision.number()) {
+      throw new SQLException("its peer's schema has just changed", "40001");
+    }
+  }
+
+  Installation.Stored stored() throws SQLException {
+    return new Installation(holder).stored().orElseThrow();
+  }
+
+  /** The catalog that the peer's storage has. */
+  CatalogVersions.Entry revision() {
+    return revision;
+  }
+
+  ReducedCatalog catalog() {
+    return ReducedCatalog.of(revision.source(), revision.catalog(), quarantined);
+  }
+
+  /** Several threads may copy these at once. */
+  List<Piece> pieces(Predicate<Table> wanted) throws SQLException {
+    List<String> tables = new ArrayList<>(BOOKKEEPING);
+    for (Table table : revision.catalog().tables()) {
+      if (wanted.test(table)) {
+        tables.addAll(List.of(new TableLayout(table).current(), new TableLayout(table).undo()));
+      }
+    }
+    List<Piece> pieces = new ArrayList<>();
+    for (String table : tables) {
+      String columns = holder.text(COLUMNS, table);
+      PageRanges pages = PageRanges.of(holder, table);
+      for (int piece = 0; piece < pages.pieces(); piece++) {
+        pieces.add(new Piece(table, columns, pages.range(piece).condition(), pages.bytes(piece)));
+      }
+    }
+    return pieces;
+  }
+
+  /** Returns the number of rows. */
+  long copy(Piece piece, CopyLoader loader) throws IOException, SQLException {
+    Session session = idle.poll();
+    if (session == null) {
+      session = peer.open(scope, "peer").withNetworkTimeout(Duration.ofMinutes(1));
+      session.execute(Sql.beginIn(exported));
+    }
+    CopyLoader.Load load =
+        loader.begin(
+            piece.table(), "COPY %s (%s) FROM STDIN".formatted(piece.table(), piece.columns()));
+    String query =
+        "COPY (SELECT %s FROM ONLY %s WHERE %s) TO STDOUT"
+            .formatted(piece.columns(), piece.table(), piece.condition());
+    RowMemoryBudget room =
+        RowMemoryBudget.reserve(
+            session,
+            new RestrictedTableReader.Direct(session, piece.table()),
+            piece.table(),
+            piece.condition());
+    try (room) {
+      session.copyOut(query, load.rows()::write);
+    }
+    idle.add(session);
+    return load.finish();
+  }
+
+  /**
+   * Makes the target whole. It fails if the peer has been emptied meanwhile, since that ends the
+   * connection which holds the snapshot. What the peer's last revision set aside is not copied, so
+   * the target has no state from before that.
+   */
+  void attach(Installation target, Installation.Stored attempt) throws SQLException {
+    target.attach(
+        attempt,
+        stored().setup().orElseThrow(),
+        peer.queues(),
+        holder.text(
+            "SELECT format('INSERT INTO tidemark.consistent VALUES (%s, %s); UPDATE tidemark_data.shard"
+                + " SET collected = %s; UPDATE tidemark_data.catalog SET shown = true;"
+                + " UPDATE tidemark_data.channel SET epoch = 0', lsn, micros, greatest(collected, ?))"
+                + " FROM tidemark.consistent, tidemark_data.shard",
+            revision.since().bits()));
+  }
+}

@@ -1,0 +1,147 @@
+package tidemark.node.role.gate.rebuild;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.QueueOffset;
+import tidemark.core.log.TimedLsn;
+import tidemark.node.base.task.Task;
+import tidemark.node.bootstrap.setup.VerifiedSourceRecord;
+import tidemark.node.io.cluster.QueueEnd;
+import tidemark.node.io.queue.QueueReader;
+import tidemark.node.role.gate.state.Checkpoint;
+import tidemark.node.role.gate.state.ControllerState;
+import tidemark.node.role.gate.state.CopyState;
+import tidemark.node.role.gate.state.LeaderTerm;
+import tidemark.node.role.gate.state.SiteState;
+import tidemark.node.role.gate.state.WatermarkTracker;
+
+/** Where the queues are held for copies that are to be filled from the source. */
+final class RetentionPin implements CopyRebuild.Queues {
+  private static final long STANDSTILL_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long LOOK_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** More than the heartbeats of a standstill add to the queues. */
+  private static final long HEARTBEAT_BYTES = 128 << 10;
+
+  /** How far capture has got. A large transaction moves no mark, but fills the queues. */
+  private record Captured(Lsn gate, long bytes) {
+    boolean isBeyond(Captured before) {
+      return !before.gate.covers(gate) || bytes - before.bytes > HEARTBEAT_BYTES;
+    }
+  }
+
+  private final LeaderTerm term;
+  private final ControllerState controller;
+  private final SiteState site;
+  private final List<CopyState> crew;
+  private final Map<Integer, QueueOffset> cursors = new HashMap<>();
+
+  RetentionPin(LeaderTerm term, SiteState site, List<CopyState> crew) throws IOException {
+    this.term = term;
+    this.site = site;
+    this.crew = crew;
+    controller = term.hub();
+    TimedLsn gate = controller.intake().gate();
+    if (gate.equals(TimedLsn.ZERO)) {
+      throw new IOException("capture has not yet said where the queues end");
+    }
+    // First nothing may be trimmed, so that the places which are then chosen stay.
+    crew.forEach(copy -> copy.hold(checkpoint(copy, gate, this::wholeQueue)));
+  }
+
+  @Override
+  public CopyRebuild.Start hold() throws Exception {
+    TimedLsn gate = moveToTheEnds();
+    return new CopyRebuild.Start(
+        gate, Map.copyOf(cursors), VerifiedSourceRecord.read(term.coordinator()));
+  }
+
+  @Override
+  public void skipTo(Lsn lsn) throws Exception {
+    awaitCapture(lsn, this::moveToTheEnds);
+  }
+
+  @Override
+  public void keepTo(Lsn lsn) throws Exception {
+    awaitCapture(lsn, () -> {});
+  }
+
+  /** Returns the gate, as it was before. */
+  private TimedLsn moveToTheEnds() throws Exception {
+    TimedLsn gate = controller.intake().gate();
+    QueueOffset empty = QueueOffset.start(new TimedLsn(controller.setup().start(), 0));
+    for (CopyState copy : crew) {
+      for (int channel : copy.channels()) {
+        QueueEnd end = controller.intake().end(channel);
+        QueueOffset cursor = cursors.getOrDefault(channel, empty);
+        if (cursor.frames() < end.tail().frames()) {
+          cursor = new QueueReader(term.ledgers(), channel).lastBreak(end).orElse(empty);
+        }
+        cursors.put(channel, cursor);
+      }
+      copy.hold(checkpoint(copy, gate, cursors::get));
+    }
+    controller.cursorsChanged();
+    return gate;
+  }
+
+  /** If capture stands still, as it does when the queues are full, the next try lets go of them. */
+  private void awaitCapture(Lsn lsn, Task meanwhile) throws Exception {
+    Captured last = captured();
+    for (long since = System.nanoTime(); !last.gate().covers(lsn); ) {
+      meanwhile.run();
+      letOtherShardsOn();
+      TimeUnit.NANOSECONDS.sleep(LOOK_NANOS);
+      Captured now = captured();
+      if (now.isBeyond(last)) {
+        last = now;
+        since = System.nanoTime();
+      } else if (System.nanoTime() - since > STANDSTILL_NANOS) {
+        throw new IOException("capture has yet to read the source's log up to " + lsn);
+      }
+    }
+  }
+
+  /** In step they would wait for the crew, and their frames would keep the queues full. */
+  private void letOtherShardsOn() {
+    site.closingIn(
+        IntStream.range(0, site.site().shards())
+            .mapToObj(
+                shard ->
+                    site.copiesOf(shard).stream()
+                        .map(CopyState::consistent)
+                        .reduce(TimedLsn.ZERO, TimedLsn::max))
+            .reduce(TimedLsn.MAX, TimedLsn::floor));
+    controller.placer().wakeAll();
+  }
+
+  private Captured captured() {
+    WatermarkTracker watermarks = controller.intake();
+    return new Captured(
+        watermarks.gate().lsn(),
+        IntStream.range(0, controller.setup().channels())
+            .mapToLong(c -> watermarks.tail(c).bytes())
+            .sum());
+  }
+
+  /** Keeps every frame, without counting any against the queues' cap. */
+  private QueueOffset wholeQueue(int channel) {
+    return new QueueOffset(0, controller.intake().tail(channel).bytes(), TimedLsn.ZERO);
+  }
+
+  private static Checkpoint checkpoint(
+      CopyState copy, TimedLsn consistent, Function<Integer, QueueOffset> cursor) {
+    List<QueueOffset> cursors = copy.channels().stream().map(cursor).toList();
+    return new Checkpoint(
+        consistent,
+        cursors.stream().map(QueueOffset::frames).toList(),
+        cursors.stream().map(QueueOffset::bytes).toList());
+  }
+}

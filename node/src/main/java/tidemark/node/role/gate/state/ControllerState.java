@@ -1,0 +1,200 @@
+package tidemark.node.role.gate.state;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import tidemark.core.log.Lsn;
+import tidemark.core.log.TimedLsn;
+import tidemark.core.routing.CapturePartition;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.Copy;
+import tidemark.node.base.task.Signal;
+import tidemark.node.bootstrap.setup.Setup;
+import tidemark.node.io.cluster.Message;
+
+/** What the gate's leader knows. Its links and its keepers meet here. */
+public final class ControllerState {
+
+  private final Setup setup;
+  private final WatermarkTracker watermarks;
+  private final List<SiteState> sites;
+  private final Map<String, SiteState> siteOfCopy = new HashMap<>();
+  private final Map<String, CopyState> copies = new LinkedHashMap<>();
+  private final ChannelAssigner assigner;
+  private final Map<Integer, Signal> captureNews = new ConcurrentHashMap<>();
+  private final long roundNanos;
+
+  public ControllerState(Setup setup, Config config) {
+    this.setup = setup;
+    watermarks = new WatermarkTracker(setup.channels(), setup.captures());
+    sites =
+        config.sites().stream()
+            .map(site -> new SiteState(site, config.apply(), setup.channels(), setup.catalog()))
+            .toList();
+    for (SiteState site : sites) {
+      for (CopyState copy : site.copies()) {
+        copies.put(copy.copy().name(), copy);
+        siteOfCopy.put(copy.copy().name(), site);
+      }
+    }
+    assigner = new ChannelAssigner(config, sites);
+    roundNanos = Math.max(1, config.round().toNanos());
+  }
+
+  public Setup setup() {
+    return setup;
+  }
+
+  public WatermarkTracker intake() {
+    return watermarks;
+  }
+
+  public List<SiteState> sites() {
+    return sites;
+  }
+
+  public ChannelAssigner placer() {
+    return assigner;
+  }
+
+  /** The least time between two messages on a link: {@link Config#round}. */
+  long roundNanos() {
+    return roundNanos;
+  }
+
+  /** Returns the signal that says when this capture should hear {@link #durable} again. */
+  Signal captureJoined(CapturePartition partition) {
+    Signal fresh = new Signal();
+    captureNews.put(partition.number(), fresh);
+    return fresh;
+  }
+
+  void marks(Message.CaptureHello from, Message.Marks marks) throws IOException {
+    if (marks.throttle().isEmpty() || watermarks.held().isPresent()) {
+      for (SiteState site : sites) {
+        TimedLsn gate = watermarks.gateOf(site.site());
+        for (CopyState copy : site.copies()) {
+          if (copy.phase() == CopyState.Phase.FOLLOWING && copy.consistent().covers(gate)) {
+            copy.headway().recordProgress();
+          }
+        }
+      }
+    }
+
+    if (marks.throttle().equals(Message.Marks.QUEUES_FULL)) {
+      for (SiteState well : sites.stream().filter(SiteState::isFollowing).toList()) {
+        sites.stream().filter(site -> !site.equals(well)).forEach(s -> s.abandonBehind(well));
+      }
+    }
+    if (watermarks.take(from, marks)) {
+      assigner.wakeAll();
+    }
+  }
+
+  /** A node that comes from another gate keeps its shifts until it has been placed. */
+  Message clearances(ChannelAssigner.Seat seat) {
+    if (!seat.isPlaced()) {
+      return new Message.Wait();
+    }
+    return new Message.Clearances(seat.placements().stream().map(this::clear).toList());
+  }
+
+  private Message.Cleared clear(Message.Placement placed) {
+    SiteState site = siteOfCopy.get(placed.copy());
+    return watermarks.clear(placed, site.site(), site.limit(copies.get(placed.copy())));
+  }
+
+  /** What was reported under another placement than the node's present ones is of no use. */
+  void reaches(List<Message.Placement> placements, Message.Reaches reaches) {
+    for (Message.Reached reached : reaches.shifts()) {
+      for (Message.Placement placed : placements) {
+        if (placed.copy().equals(reached.copy())
+            && placed.epoch() == reached.epoch()
+            && placed.channels().size() == reached.reaches().size()) {
+          copies.get(placed.copy()).reached(placed, reached);
+        }
+      }
+    }
+  }
+
+  public void published(SiteState site, TimedLsn consistent) {
+    if (site.published(consistent)) {
+      assigner.wakeAll();
+    }
+  }
+
+  /** A copy of the site has moved its consistent LSN, from which in-step mode counts. */
+  public void copyAdvanced(SiteState site) {
+    if (site.isInStep()) {
+      assigner.wakeAll();
+    }
+  }
+
+  public void cursorsChanged() {
+    captureNews.values().forEach(Signal::raise);
+  }
+
+  /** What every copy that still depends on the queues has finished (rule 3). */
+  Message.Durable durable(CapturePartition partition) {
+    Long[] frames = new Long[partition.size()];
+    long[] bytes = new long[partition.size()];
+    Arrays.fill(frames, Long.MAX_VALUE);
+    Arrays.fill(bytes, Long.MAX_VALUE);
+    Lsn consistent = Lsn.MAX;
+    for (CopyState copy : dependents()) {
+      Optional<Checkpoint> known = copy.checkpoint();
+      if (known.isEmpty()) {
+        return Message.Durable.UNKNOWN;
+      }
+      consistent = consistent.min(copy.consistent().lsn());
+      for (int i = 0; i < copy.channels().size(); i++) {
+        int channel = copy.channels().get(i);
+        if (partition.holds(channel)) {
+          int index = partition.indexOf(channel);
+          frames[index] = Math.min(frames[index], known.get().frames().get(i));
+          bytes[index] = Math.min(bytes[index], known.get().bytes().get(i));
+        }
+      }
+    }
+    // Two copies that change phase between our looks could each seem given up for the other.
+    return Arrays.asList(frames).contains(Long.MAX_VALUE)
+        ? Message.Durable.UNKNOWN
+        : new Message.Durable(consistent, List.of(frames), Arrays.stream(bytes).sum());
+  }
+
+  /** What they have finished of all channels together. */
+  public Message.Durable durable() {
+    return durable(CapturePartition.whole(setup.channels()));
+  }
+
+  /**
+   * A copy of the same shard to build this one from: the furthest on, at the same site if possible.
+   */
+  public Optional<CopyState> peerOf(Copy copy) {
+    return othersLike(copy).stream()
+        .filter(dependents()::contains)
+        .filter(other -> other.phase() == CopyState.Phase.FOLLOWING)
+        .max(
+            Comparator.comparing((CopyState other) -> other.copy().site().equals(copy.site()))
+                .thenComparing(other -> other.consistent().lsn()));
+  }
+
+  /** The other copies of the same shard, at any site. */
+  public List<CopyState> othersLike(Copy copy) {
+    return copies.values().stream()
+        .filter(other -> !other.copy().equals(copy) && other.copy().shard().equals(copy.shard()))
+        .toList();
+  }
+
+  private List<CopyState> dependents() {
+    return sites.stream()
+        .flatMap(site -> site.copies().stream().filter(copy -> !site.isGivenUp(copy)))
+        .toList();
+  }
+}

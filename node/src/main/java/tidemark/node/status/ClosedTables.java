@@ -1,0 +1,85 @@
+package tidemark.node.status;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.ClosureReason;
+
+/**
+ * The part of a {@link Status} that says which tables of a site are closed.
+ *
+ * @param wholeLsn the last LSN at which every table was whole; null if there has been none
+ * @param tables the first {@value #MOST_LISTED} of {@code count}, by name
+ */
+public record ClosedTables(int count, String wholeLsn, List<Table> tables) {
+  static final int MOST_LISTED = 100;
+  private static final int MOST_REASON_CHARACTERS = 1000;
+
+  /**
+   * One closed table.
+   *
+   * @param since the time of the commit that closed it, by the source's clock; null if unknown
+   */
+  public record Table(
+      String name, String cause, String reason, String fix, String sinceLsn, String since) {
+    private static Table of(String name, ClosureReason closure) {
+      String reason = closure.reason();
+      long seconds = closure.since().micros() / 1_000_000;
+      return new Table(
+          name,
+          closure.cause().name().toLowerCase(Locale.ROOT),
+          reason.substring(0, Math.min(reason.length(), MOST_REASON_CHARACTERS)),
+          closure.cause().fix(),
+          closure.since().lsn().toString(),
+          seconds == 0 ? null : Instant.ofEpochSecond(seconds).toString());
+    }
+  }
+
+  /** Empty if no table is closed. */
+  public static Optional<ClosedTables> of(
+      Map<String, ClosureReason> closures, Optional<Lsn> whole) {
+    List<Table> listed =
+        closures.entrySet().stream()
+            .limit(MOST_LISTED)
+            .map(each -> Table.of(each.getKey(), each.getValue()))
+            .toList();
+    String wholeLsn = whole.map(Lsn::toString).orElse(null);
+    return Optional.of(new ClosedTables(closures.size(), wholeLsn, listed))
+        .filter(closed -> closed.count > 0);
+  }
+
+  public List<String> names() {
+    return tables.stream().map(Table::name).toList();
+  }
+
+  /** Names a few of the tables, in one line. */
+  String sentence() {
+    return "%s closed: %s. %s"
+        .formatted(
+            count == 1 ? "1 table is" : count + " tables are",
+            StatusSummary.few(names(), count),
+            wholeLsn == null
+                ? "There has been no LSN at which every table was whole."
+                : "Every table was last whole at " + wholeLsn + ".");
+  }
+
+  /** A line for each of at most so many tables, with its reason and its fix. */
+  public List<String> details(int most) {
+    List<String> lines = new ArrayList<>();
+    for (Table table : tables.subList(0, Math.min(most, tables.size()))) {
+      String since = table.sinceLsn() + (table.since() == null ? "" : " (" + table.since() + ")");
+      lines.add(
+          StatusText.printable(
+              "%s has been closed since %s. %s Fix: %s"
+                  .formatted(table.name(), since, table.reason(), table.fix())));
+    }
+    if (count > lines.size()) {
+      lines.add("(and %d more)".formatted(count - lines.size()));
+    }
+    return lines;
+  }
+}

@@ -1,0 +1,182 @@
+package tidemark.node.status;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigException;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Quantity;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Signal;
+import tidemark.node.base.terminal.ProgressBar;
+
+/**
+ * Waits until a site's readers see an LSN. It asks as they do, and never the gate, so a server that
+ * may not answer them (rule 7) does not count, however far it has applied.
+ */
+public final class LsnWaiter {
+  private static final long ASK_MILLIS = 10;
+  private static final long RETRY_MILLIS = 200;
+  private static final long STATUS_MILLIS = 1000;
+  private static final long DRAW_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int CLOSED_EXPLAINED = 3;
+  private static final Duration SILENCE = Duration.ofSeconds(5);
+
+  /** A refusal by rule 7, and what a database says before Tidemark has been installed in it. */
+  private static final Set<String> PASSING = Set.of("40001", "3F000", "42883", "42P01", "53300");
+
+  private final Site site;
+  private final Supplier<Optional<Config>> replicator;
+  private final Signal news = new Signal();
+  private final AtomicReference<Optional<Lsn>> seen = new AtomicReference<>(Optional.empty());
+  private volatile String refusal = "The replica has not answered.";
+  private volatile Optional<DatabaseUri> answering = Optional.empty();
+  private volatile Optional<Status> status = Optional.empty();
+
+  private LsnWaiter(Site site, Supplier<Optional<Config>> replicator) {
+    this.site = site;
+    this.replicator = replicator;
+  }
+
+  /** The {@code replicator}, once it can be found, is asked why it takes long. */
+  public static LsnWaiter at(Site site, Supplier<Optional<Config>> replicator) {
+    return new LsnWaiter(site, replicator);
+  }
+
+  /** Returns the consistent LSN that covers the target, or nothing if the time runs out. */
+  public Optional<Lsn> await(Lsn target, Optional<Duration> limit) throws Exception {
+    long began = System.nanoTime();
+    try (Scope scope = new Scope();
+        ProgressBar bar = new ProgressBar()) {
+      site.entrances().forEach(uri -> scope.spawn("asking", () -> keepAsking(scope, uri)));
+      scope.spawn("status", this::keepInformed);
+      for (Optional<Lsn> first = Optional.empty(); ; news.await(DRAW_NANOS)) {
+        Optional<Lsn> now = seen.get();
+        long waited = System.nanoTime() - began;
+        first = first.or(() -> now);
+        if (now.filter(lsn -> lsn.covers(target)).isPresent()) {
+          return now;
+        } else if (scope.hasEnded()) {
+          scope.join();
+        } else if (limit.filter(time -> waited > time.toNanos()).isPresent()) {
+          return Optional.empty();
+        } else if (waited > 5 * DRAW_NANOS) {
+          bar.update(fraction(first, now, target), explain(target));
+        }
+      }
+    }
+  }
+
+  /** How far it is, and why it is no further. */
+  public String explain(Lsn target) {
+    Optional<Status.Wait> wait =
+        status.map(
+            known ->
+                known.site(site.name()).map(Status.Site::waitingFor).orElse(known.waitingFor()));
+    String position =
+        seen.get()
+            .map(
+                lsn ->
+                    "At %s, %s to go."
+                        .formatted(
+                            lsn, Quantity.showBytes(Math.max(0, target.bits() - lsn.bits()))))
+            .orElse(wait.isPresent() ? "" : refusal);
+    List<String> parts =
+        new ArrayList<>(List.of(position, wait.map(StatusSummary::reason).orElse("")));
+    status
+        .flatMap(this::closedIn)
+        .ifPresent(closed -> parts.addAll(closed.details(CLOSED_EXPLAINED)));
+    return String.join(" ", parts).strip();
+  }
+
+  /**
+   * The tables that are closed at an LSN that readers have seen, or at a later one. The gate hears
+   * of an LSN a moment after the readers, so it is asked until it has. Without a gate, its last
+   * report to the replica has to do.
+   */
+  public Optional<ClosedTables> closedSince(Lsn reached) throws InterruptedException {
+    Optional<Config> config = replicator.get();
+    for (long began = System.nanoTime(); config.isPresent(); Thread.sleep(ASK_MILLIS)) {
+      Optional<Status.Site> known =
+          StatusClient.ask(config.get()).flatMap(all -> all.site(site.name()));
+      if (known
+          .map(Status.Site::consistentLsn)
+          .map(Lsn::parse)
+          .filter(lsn -> lsn.covers(reached))
+          .isPresent()) {
+        return known.map(Status.Site::closed);
+      } else if (known.isEmpty() || System.nanoTime() - began > SILENCE.toNanos()) {
+        break;
+      }
+    }
+    try (Scope scope = new Scope()) {
+      return StatusTable.trace(scope, answering.orElseThrow()).closed();
+    } catch (SQLException e) {
+      return Optional.empty(); // A mere reader may not see the report.
+    }
+  }
+
+  private Optional<ClosedTables> closedIn(Status known) {
+    return known.sites().isEmpty()
+        ? Optional.ofNullable(known.closed())
+        : known.site(site.name()).map(Status.Site::closed);
+  }
+
+  private double fraction(Optional<Lsn> first, Optional<Lsn> now, Lsn target) {
+    if (first.isEmpty() || now.isEmpty()) {
+      return status.map(Status::copying).map(copying -> copying.percent() / 100.0).orElse(0.0);
+    }
+    long start = first.get().bits();
+    return (double) (now.get().bits() - start) / (double) (target.bits() - start);
+  }
+
+  private void keepInformed() throws InterruptedException {
+    for (long pause = STATUS_MILLIS / 4; ; pause = STATUS_MILLIS) {
+      Thread.sleep(pause);
+      Optional<Config> config = replicator.get();
+      if (config.isPresent()) {
+        status = Optional.of(StatusClient.report(config.get()).status());
+      }
+    }
+  }
+
+  private void keepAsking(Scope parent, DatabaseUri uri) throws InterruptedException {
+    Database database = Database.replica(uri);
+    AtomicReference<Scope> current = new AtomicReference<>(new Scope());
+    parent.own(() -> current.get().close());
+    for (; ; Thread.sleep(RETRY_MILLIS)) {
+      current.getAndSet(new Scope()).close();
+      try {
+        keepAsking(database.open(current.get(), "wait").withNetworkTimeout(SILENCE), uri);
+      } catch (SQLException e) {
+        if (!Database.isAway(e) && !PASSING.contains(Objects.toString(e.getSQLState()))) {
+          throw new ConfigException(List.of(database.cannotUse(e)));
+        }
+        refusal = Database.firstLine(e).replaceFirst("^[A-Z]+: ", "Not yet: ");
+      }
+    }
+  }
+
+  private void keepAsking(Session session, DatabaseUri uri)
+      throws SQLException, InterruptedException {
+    for (; ; Thread.sleep(ASK_MILLIS)) {
+      Lsn lsn = session.lsn("SELECT tidemark.consistent_lsn()::text");
+      answering = Optional.of(uri);
+      Optional<Lsn> before = seen.getAndUpdate(known -> Optional.of(known.orElse(lsn).max(lsn)));
+      if (!before.equals(seen.get())) {
+        news.raise();
+      }
+    }
+  }
+}

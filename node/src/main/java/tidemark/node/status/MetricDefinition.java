@@ -1,0 +1,53 @@
+package tidemark.node.status;
+
+import java.util.Locale;
+
+/** The metrics at {@code /metrics}. Dashboards and alerts rely on their names. */
+public enum MetricDefinition {
+  GATE_UP("Whether a gate answers. Without one, nothing is published"),
+  PAUSED("Whether an operator has paused replication"),
+  STATE("1 for the site's state, and 0 for the others"),
+  READABLE("Whether the site answers readers"),
+  WAITING_FOR("1 for the cause that holds the site back, if any"),
+  WAITING_FOR_CHANNEL("The number of the channel that holds the site back, if one does"),
+  CLOSED_TABLES("How many tables the site refuses to show, or waits for"),
+  TABLE_CLOSED("1 for each closed table, up to 100 of a site, with the reason and the fix"),
+  WHOLE_LSN_BYTES("The last LSN at which every table of the site was whole"),
+  LAG_SECONDS("How far the site is behind the source. While no gate answers, an upper bound"),
+  LAG_BYTES("The source's log beyond the site's consistent LSN"),
+  SOURCE_LSN_BYTES("Where the source's log ends"),
+  READ_LSN_BYTES("How far capture has read"),
+  GATE_LSN_BYTES("The gate: how far every channel is durably queued"),
+  CONSISTENT_LSN_BYTES("The site's consistent LSN"),
+  SOURCE_RETAINED_BYTES("The log that the source keeps for Tidemark's slot"),
+  SOURCE_RETAINED_LIMIT_BYTES("The source's max_slot_wal_keep_size, if it is set"),
+  QUEUE_BYTES("What the queues hold that some copy has yet to apply"),
+  QUEUE_CAP_BYTES("How much of that throttles capture"),
+  THROTTLED("Whether capture has stopped reading in the last second"),
+  WARNINGS("How many warnings the status shows, other than of types kept as text"),
+  COPIED_RATIO("How much of the first copy, or of a rebuild, is done"),
+  CHANNEL_LAG_SECONDS("How far the channel is behind the source, at the first site"),
+  CHANNEL_QUEUE_BYTES("What the channel's queue holds that the first site has yet to apply"),
+  CHANNEL_TROUBLED("Whether the status gives a trouble for the channel"),
+  NODE_UP("Whether the member is running"),
+  NODE_TROUBLED("Whether the member runs, but cannot do its work"),
+  NODE_CHANNELS("How many channels the member applies, to all copies"),
+  COPY_FOLLOWING(
+      "Whether the copy applies from the queues: it is not away, given up or being built"),
+  COPY_LAG_SECONDS("How far the copy is behind the source");
+
+  private final String help;
+
+  MetricDefinition(String help) {
+    this.help = help;
+  }
+
+  String help() {
+    return help;
+  }
+
+  @Override
+  public String toString() {
+    return "tidemark_" + name().toLowerCase(Locale.ROOT);
+  }
+}

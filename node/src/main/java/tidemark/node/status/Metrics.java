@@ -1,0 +1,196 @@
+package tidemark.node.status;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.TextColumns;
+
+/**
+ * A status in Prometheus's format. Nothing is counted on the way of a transaction: rates come from
+ * how the LSNs move. What is not known is left out, never given as zero.
+ */
+final class Metrics {
+  static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+  private static final PrometheusRegistry PROCESS = new PrometheusRegistry();
+
+  static {
+    ProcessMetrics.builder().register(PROCESS);
+    JvmMemoryMetrics.builder().register(PROCESS);
+    JvmGarbageCollectorMetrics.builder().register(PROCESS);
+  }
+
+  private final Map<MetricDefinition, GaugeSnapshot.Builder> gauges =
+      new EnumMap<>(MetricDefinition.class);
+
+  private Metrics() {}
+
+  /** {@code firstSite} labels what there is to say while the gate lists no sites. */
+  static byte[] of(Status status, String firstSite) throws IOException {
+    Metrics metrics = new Metrics();
+    metrics.whole(status);
+    if (status.sites().isEmpty()) {
+      metrics.standing(
+          Labels.of("site", firstSite),
+          status.consistentLsn(),
+          status.lagMs(),
+          status.waitingFor(),
+          status.closed());
+    }
+    status.sites().forEach(site -> metrics.site(site, status));
+    status.channels().forEach(metrics::channel);
+    status.nodes().forEach(metrics::node);
+    status.copies().forEach(metrics::copy);
+
+    MetricSnapshots.Builder all = MetricSnapshots.builder();
+    metrics.gauges.values().forEach(gauge -> all.metricSnapshot(gauge.build()));
+    PROCESS.scrape().forEach(all::metricSnapshot);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(out, all.build());
+    return out.toByteArray();
+  }
+
+  private void whole(Status status) {
+    Labels none = Labels.EMPTY;
+    flag(MetricDefinition.GATE_UP, none, status.state() != Status.State.DOWN);
+    flag(MetricDefinition.PAUSED, none, status.state() == Status.State.PAUSED);
+    Status.Source source = status.source();
+    set(
+        MetricDefinition.SOURCE_LSN_BYTES,
+        none,
+        bits(source.lsn()).or(() -> bits(source.readLsn())));
+    set(MetricDefinition.READ_LSN_BYTES, none, bits(source.readLsn()));
+    set(MetricDefinition.GATE_LSN_BYTES, none, bits(status.gateLsn()));
+    set(MetricDefinition.SOURCE_RETAINED_BYTES, none, Optional.ofNullable(source.retainedBytes()));
+    set(
+        MetricDefinition.SOURCE_RETAINED_LIMIT_BYTES,
+        none,
+        Optional.ofNullable(source.limitBytes()));
+    if (status.queues() != null) {
+      set(MetricDefinition.QUEUE_BYTES, none, status.queues().bytes());
+      set(MetricDefinition.QUEUE_CAP_BYTES, none, status.queues().capBytes());
+      flag(MetricDefinition.THROTTLED, none, status.throttled() != null);
+      set(
+          MetricDefinition.WARNINGS,
+          none,
+          status.warnings().stream().filter(each -> !TextColumns.isWarning(each)).count());
+    }
+    if (status.copying() != null) {
+      set(MetricDefinition.COPIED_RATIO, none, status.copying().percent() / 100.0);
+    }
+  }
+
+  private void site(Status.Site site, Status status) {
+    Labels labels = Labels.of("site", site.name());
+    standing(labels, site.consistentLsn(), site.lagMs(), site.waitingFor(), site.closed());
+    flag(MetricDefinition.READABLE, labels, site.readable());
+    Optional<Long> end = bits(status.source().lsn()).or(() -> bits(status.source().readLsn()));
+    set(
+        MetricDefinition.LAG_BYTES,
+        labels,
+        end.flatMap(to -> bits(site.consistentLsn()).map(from -> Math.max(0, to - from))));
+  }
+
+  private void standing(
+      Labels site, String consistentLsn, Long lagMs, Status.Wait wait, ClosedTables closed) {
+    set(MetricDefinition.CONSISTENT_LSN_BYTES, site, bits(consistentLsn));
+    set(MetricDefinition.LAG_SECONDS, site, Optional.ofNullable(lagMs).map(Metrics::seconds));
+    for (Status.State state : Status.State.values()) {
+      flag(
+          MetricDefinition.STATE,
+          site.add("state", state.toString()),
+          state == Status.State.of(wait, closed));
+    }
+    for (Status.Cause cause : Status.Cause.values()) {
+      flag(
+          MetricDefinition.WAITING_FOR,
+          site.add("cause", cause.toString()),
+          wait != null && cause == wait.cause());
+    }
+    set(
+        MetricDefinition.WAITING_FOR_CHANNEL,
+        site,
+        Optional.ofNullable(wait).map(Status.Wait::channel));
+    set(
+        MetricDefinition.WHOLE_LSN_BYTES,
+        site,
+        bits(closed == null ? consistentLsn : closed.wholeLsn()));
+    if (closed != null || bits(consistentLsn).isPresent()) {
+      set(MetricDefinition.CLOSED_TABLES, site, closed == null ? 0 : closed.count());
+    }
+    if (closed != null) {
+      closed.tables().forEach(table -> closedTable(site, table));
+    }
+  }
+
+  private void closedTable(Labels site, ClosedTables.Table table) {
+    Labels labels =
+        site.add("table", table.name())
+            .add("cause", table.cause())
+            .add("reason", table.reason())
+            .add("fix", table.fix());
+    flag(MetricDefinition.TABLE_CLOSED, labels, true);
+  }
+
+  private void channel(Status.Channel channel) {
+    Labels labels = Labels.of("channel", Integer.toString(channel.channel()));
+    set(MetricDefinition.CHANNEL_LAG_SECONDS, labels, seconds(channel.lagMs()));
+    set(MetricDefinition.CHANNEL_QUEUE_BYTES, labels, channel.queuedBytes());
+    flag(MetricDefinition.CHANNEL_TROUBLED, labels, channel.trouble() != null);
+  }
+
+  private void node(Status.Node node) {
+    Labels labels = Labels.of("member", node.name());
+    if (node.up() != null) {
+      flag(MetricDefinition.NODE_UP, labels, node.up());
+    }
+    flag(MetricDefinition.NODE_TROUBLED, labels, node.trouble() != null);
+    if (node.roles().contains("apply")) {
+      set(MetricDefinition.NODE_CHANNELS, labels, node.channels());
+    }
+  }
+
+  private void copy(Status.Copy copy) {
+    Labels labels = Labels.of("copy", copy.name());
+    flag(MetricDefinition.COPY_FOLLOWING, labels, copy.state().equals("following"));
+    set(MetricDefinition.COPY_LAG_SECONDS, labels, seconds(copy.lagMs()));
+  }
+
+  /** A new gate says 0/0 until it has heard, which would show as a leap. */
+  private static Optional<Long> bits(String lsn) {
+    return Optional.ofNullable(lsn).map(text -> Lsn.parse(text).bits()).filter(bits -> bits > 0);
+  }
+
+  private static double seconds(long millis) {
+    return (double) millis / 1000;
+  }
+
+  private void flag(MetricDefinition metric, Labels labels, boolean value) {
+    set(metric, labels, value ? 1 : 0);
+  }
+
+  private void set(MetricDefinition metric, Labels labels, Optional<? extends Number> value) {
+    value.ifPresent(known -> set(metric, labels, known));
+  }
+
+  private void set(MetricDefinition metric, Labels labels, Number value) {
+    gauges
+        .computeIfAbsent(metric, it -> GaugeSnapshot.builder().name(it.toString()).help(it.help()))
+        .dataPoint(
+            GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                .labels(labels)
+                .value(value.doubleValue())
+                .build());
+  }
+}

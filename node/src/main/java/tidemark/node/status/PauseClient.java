@@ -1,0 +1,56 @@
+package tidemark.node.status;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import tidemark.core.ProblemException;
+import tidemark.core.log.Lsn;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.cluster.Message;
+import tidemark.node.io.cluster.NodeLink;
+
+/** Has the gate's leader begin or end a pause. Either may be repeated. */
+public final class PauseClient {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private PauseClient() {}
+
+  /** Returns the LSN at which the gate is held. */
+  public static Lsn pause(Config config) throws InterruptedException {
+    return ask(config, true);
+  }
+
+  /** Returns the LSN at which the gate was held, if it was. */
+  public static Optional<Lsn> resume(Config config) throws InterruptedException {
+    return Optional.of(ask(config, false)).filter(lsn -> !lsn.equals(Lsn.ZERO));
+  }
+
+  private static Lsn ask(Config config, boolean pause) throws InterruptedException {
+    String failure = pause ? "cannot pause" : "cannot resume";
+    Message.PauseAnswer answer =
+        GateClient.askLeader(config, gate -> ask(config, gate, pause))
+            .orElseThrow(
+                () ->
+                    new ProblemException(
+                        failure,
+                        "No gate answers.",
+                        "Tidemark has to be running. See \"tidemark status\"."));
+    if (!answer.refusal().isEmpty()) {
+      throw new ProblemException(
+          failure, answer.refusal(), "See \"tidemark status\", and then try again.");
+    }
+    return answer.at();
+  }
+
+  private static Message.PauseAnswer ask(Config config, NodeConfig gate, boolean pause)
+      throws IOException {
+    try (Scope scope = new Scope()) {
+      NodeLink link = NodeLink.connect(scope, config, gate);
+      link.send(new Message.PauseRequest(pause));
+      link.expectWithin(PATIENCE);
+      return link.receive(Message.PauseAnswer.class);
+    }
+  }
+}

@@ -1,0 +1,297 @@
+package tidemark.node.status;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.node.io.cluster.CopyProgress;
+import tidemark.node.io.source.WalPositionProbe;
+
+/**
+ * The answer to {@code tidemark status}, from which the page, the metrics and the SQL views are all
+ * made. It is written as JSON, so what is absent is null. {@code docs/monitoring.md} explains each
+ * field.
+ *
+ * @param lagMs of the first site, which the LSNs, {@code waitingFor} and the channels describe too
+ * @param closed null while every table of that site is whole
+ * @param copying the first copy, or a rebuild, that is under way
+ * @param throttled why capture has stopped reading, if it has in the last second
+ * @param capture the node that leads capture
+ */
+@JsonPropertyOrder({"state", "summary"})
+public record Status(
+    String consistentLsn,
+    String gateLsn,
+    Long lagMs,
+    Long lagBytes,
+    Wait waitingFor,
+    ClosedTables closed,
+    CopyProgress copying,
+    String throttled,
+    List<String> warnings,
+    Source source,
+    Queues queues,
+    String capture,
+    List<Channel> channels,
+    List<Node> nodes,
+    List<Site> sites,
+    List<Copy> copies) {
+
+  /** How a site is doing, in a word. Only the first is a green light. */
+  public enum State {
+    FOLLOWING,
+    DEGRADED,
+    BEHIND,
+    WAITING,
+    COPYING,
+    PAUSED,
+    PROMOTED,
+    DOWN;
+
+    static State of(Wait wait, ClosedTables closed) {
+      if (wait == null) {
+        return closed == null ? FOLLOWING : DEGRADED;
+      }
+      return switch (wait.cause()) {
+        case SOURCE, CAPTURE, QUEUE, APPLY, REPLICA -> wait.moving() ? BEHIND : WAITING;
+        case CLOSED_TABLE -> WAITING;
+        case COPY -> COPYING;
+        case PAUSE -> PAUSED;
+        case PROMOTED -> PROMOTED;
+        case DOWN -> DOWN;
+      };
+    }
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** The stage on the way of a transaction that holds it up, or why none is on its way. */
+  public enum Cause {
+    SOURCE,
+    CAPTURE,
+    QUEUE,
+    APPLY,
+    REPLICA,
+    CLOSED_TABLE,
+    COPY,
+    PAUSE,
+    PROMOTED,
+    DOWN;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /**
+   * What holds the consistent LSN back. Without a channel, it is something that all depend on.
+   *
+   * @param moving the LSN moves all the same, only late
+   */
+  public record Wait(
+      Integer channel, List<String> tables, String reason, Cause cause, boolean moving) {
+    public static Wait of(Cause cause, String reason) {
+      return new Wait(null, List.of(), reason, cause, false);
+    }
+
+    public Wait whileMoving() {
+      return new Wait(channel, tables, reason, cause, true);
+    }
+  }
+
+  /**
+   * The source's log.
+   *
+   * @param readLsn how far capture has read it
+   * @param retainedBytes what the source keeps because of our slot
+   * @param limitBytes beyond which the source gives the slot up, if it has a limit
+   * @param trouble why the other figures are missing
+   */
+  public record Source(
+      String lsn, String readLsn, Long retainedBytes, Long limitBytes, String trouble) {
+    public static Source of(
+        Optional<WalPositionProbe.Reading> reading, Optional<Lsn> read, Optional<String> trouble) {
+      return new Source(
+          reading.map(known -> known.flushed().max(read.orElse(Lsn.ZERO)).toString()).orElse(null),
+          read.map(Lsn::toString).orElse(null),
+          reading.flatMap(WalPositionProbe.Reading::retainedBytes).orElse(null),
+          reading.flatMap(WalPositionProbe.Reading::limitBytes).orElse(null),
+          trouble.orElse(null));
+    }
+  }
+
+  /**
+   * All queues together.
+   *
+   * @param bytes what they hold that some copy has yet to apply
+   */
+  public record Queues(long bytes, long capBytes) {}
+
+  /**
+   * One channel.
+   *
+   * @param queuedBytes what its queue holds that the replica has not durably applied
+   */
+  public record Channel(
+      int channel,
+      List<String> tables,
+      String mark,
+      String reach,
+      long lagMs,
+      long queuedBytes,
+      String node,
+      String trouble) {}
+
+  /**
+   * One member of the cluster.
+   *
+   * @param up null while coordination does not say
+   * @param leads those of its roles that have one leader, and are its own now
+   * @param channels how many it applies, to all copies
+   */
+  public record Node(
+      String name,
+      String host,
+      List<String> roles,
+      Boolean up,
+      List<String> leads,
+      int channels,
+      String trouble) {}
+
+  /**
+   * One site.
+   *
+   * @param consistentLsn null until a server has proved that it has all that was published
+   * @param gateLsn how far it may apply: the gate, unless it stops short of a closed table
+   * @param head the active one, if any
+   * @param readable whether it answers readers
+   * @param lagMs null while a new gate has nothing to judge it by
+   */
+  public record Site(
+      String name,
+      String consistentLsn,
+      String gateLsn,
+      String head,
+      boolean readable,
+      Long lagMs,
+      Wait waitingFor,
+      ClosedTables closed) {
+    boolean isReady(Duration lag) {
+      return readable && lagMs != null && lagMs <= lag.toMillis();
+    }
+
+    @JsonProperty
+    public State state() {
+      return State.of(waitingFor, closed);
+    }
+
+    @JsonProperty
+    public String summary() {
+      return StatusSummary.of(consistentLsn, lagMs, waitingFor, closed);
+    }
+  }
+
+  /**
+   * One copy of a shard.
+   *
+   * @param read whether its site's readers get their rows from it
+   */
+  public record Copy(
+      String name, String state, String consistentLsn, long lagMs, boolean read, String trouble) {}
+
+  @JsonProperty
+  public State state() {
+    return State.of(waitingFor, closed);
+  }
+
+  /** The answer in one line. */
+  @JsonProperty
+  public String summary() {
+    return StatusSummary.of(consistentLsn, lagMs, waitingFor, closed);
+  }
+
+  /** What else is wrong, in a sentence each. */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public List<String> concerns() {
+    return StatusWarnings.of(this);
+  }
+
+  public Optional<Site> site(String name) {
+    return sites.stream().filter(site -> site.name().equals(name)).findAny();
+  }
+
+  /** The status before there are queues. */
+  public static Status preparing(
+      Wait wait, Optional<CopyProgress> copying, Source source, List<Node> nodes) {
+    return new Status(
+        null,
+        null,
+        null,
+        null,
+        wait,
+        null,
+        copying.orElse(null),
+        null,
+        List.of(),
+        source,
+        null,
+        null,
+        List.of(),
+        nodes,
+        List.of(),
+        List.of());
+  }
+
+  /** What the databases alone can tell. */
+  static Status withoutGate(
+      String consistentLsn, Long lagMs, Wait wait, ClosedTables closed, Source source) {
+    return new Status(
+        consistentLsn,
+        null,
+        lagMs,
+        null,
+        wait,
+        closed,
+        null,
+        null,
+        List.of(),
+        source,
+        null,
+        null,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of());
+  }
+
+  /** Without the one part that can be large. */
+  public Status withoutChannels() {
+    return new Status(
+        consistentLsn,
+        gateLsn,
+        lagMs,
+        lagBytes,
+        waitingFor,
+        closed,
+        copying,
+        throttled,
+        warnings,
+        source,
+        queues,
+        capture,
+        List.of(),
+        nodes,
+        sites,
+        copies);
+  }
+}

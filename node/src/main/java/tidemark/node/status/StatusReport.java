@@ -1,0 +1,19 @@
+package tidemark.node.status;
+
+import java.util.List;
+
+/** What the gate answers: the status now, and its last minutes for the page's charts. */
+public record StatusReport(Status status, List<Sample> history) {
+  /**
+   * One second. Rates are in bytes of the source's log a second.
+   *
+   * @param at in seconds since 1970
+   * @param written by the source
+   * @param replicated by which the consistent LSN has moved
+   */
+  public record Sample(long at, long lagMs, long written, long replicated, long queuedBytes) {}
+
+  public static StatusReport of(Status status) {
+    return new StatusReport(status, List.of());
+  }
+}

@@ -1,0 +1,119 @@
+package tidemark.node.status;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+import tidemark.node.Json;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Site;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.replica.Installation;
+import tidemark.node.io.replica.PromotedCheck;
+import tidemark.node.io.replica.view.ReaderSchema;
+
+/**
+ * The row behind {@code tidemark.status} and its sister views, on one server that readers connect
+ * to. Nothing but those views depends on it.
+ */
+public final class StatusTable {
+  private static final Duration SILENCE = Duration.ofSeconds(10);
+
+  /**
+   * Writes only where Tidemark still may. A first copy has no queues yet, and a head always has.
+   */
+  private static final String POST =
+      """
+      INSERT INTO tidemark_data.notice AS old
+      SELECT true, clock_timestamp(), pg_backend_pid(), ?, clock_timestamp(), ? FROM tidemark_data.%s
+      WHERE (queues IS NULL OR queues = ?) AND to_regclass('tidemark.promotion') IS NULL
+      ON CONFLICT (one) DO UPDATE SET posted_at = excluded.posted_at, pid = excluded.pid, brief = excluded.brief,
+        channels_at = CASE excluded.channels WHEN '' THEN old.channels_at ELSE excluded.channels_at END,
+        channels = CASE excluded.channels WHEN '' THEN old.channels ELSE excluded.channels END
+      RETURNING channels <> ''
+      """;
+
+  /**
+   * What a server shows of a Tidemark that does not answer.
+   *
+   * @param stored the LSN on its disk
+   * @param readable it answers readers, so that LSN is the latest that was published
+   * @param lagMs at most
+   * @param connected a gate's session is still there
+   * @param reporting and it has posted lately
+   * @param closed as of the last post
+   */
+  public record Trace(
+      boolean promoted,
+      Optional<Lsn> stored,
+      boolean readable,
+      Optional<Long> lagMs,
+      boolean connected,
+      boolean reporting,
+      Optional<ClosedTables> closed) {}
+
+  private final Session session;
+  private final boolean head;
+  private boolean installed;
+
+  public StatusTable(Scope scope, Site site, DatabaseUri server) throws SQLException {
+    head = !site.heads().isEmpty();
+    session = Database.replica(server).open(scope, "report").withNetworkTimeout(SILENCE);
+    session.execute("SET synchronous_commit = off; SET lock_timeout = '200ms'");
+  }
+
+  /**
+   * Returns whether the board now has channels, from this time or an earlier one.
+   *
+   * @param brief the status without them
+   */
+  public boolean post(long queues, String brief, Optional<String> channels) throws SQLException {
+    installed = installed || install();
+    return installed && session.holds(POST.formatted(owner()), brief, channels.orElse(""), queues);
+  }
+
+  /** A replica that an earlier version has set up lacks the views. */
+  private boolean install() throws SQLException {
+    if (!session.has("tidemark_data." + owner()) || PromotedCheck.isSo(session)) {
+      return false;
+    } else if (!session.has("tidemark_data.notice")) {
+      session.execute("BEGIN; " + ReaderSchema.statusViews(head) + " COMMIT");
+    }
+    return true;
+  }
+
+  private String owner() {
+    return head ? "head" : "setup";
+  }
+
+  public static Trace trace(Scope scope, DatabaseUri server) throws SQLException {
+    Session session = Database.replica(server).open(scope, "status").withNetworkTimeout(SILENCE);
+    boolean promoted = PromotedCheck.isSo(session);
+    if (promoted || !session.has("tidemark.status")) {
+      Optional<Lsn> lsn = promoted ? Optional.empty() : new Installation(session).consistent();
+      return new Trace(promoted, lsn, false, Optional.empty(), false, false, Optional.empty());
+    }
+    return session
+        .first(
+            """
+            SELECT (SELECT '0/0'::pg_lsn + nullif(lsn, 0) FROM tidemark.consistent)::text,
+                   (extract(epoch FROM lag) * 1000)::int8,
+                   EXISTS (SELECT FROM tidemark_data.notice, pg_stat_get_activity(notice.pid)), state <> 'down',
+                   (SELECT brief::json ->> 'closed' FROM tidemark_data.notice), readable
+            FROM tidemark.status
+            """,
+            row ->
+                new Trace(
+                    false,
+                    Optional.ofNullable(row.getString(1)).map(Lsn::parse),
+                    row.getBoolean(6),
+                    Optional.ofNullable(row.getObject(2, Long.class)),
+                    row.getBoolean(3),
+                    row.getBoolean(4),
+                    Optional.ofNullable(row.getString(5))
+                        .map(json -> Json.read(json, ClosedTables.class))))
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,199 @@
+package tidemark.node.status;
+
+import static tidemark.node.base.config.Quantity.showBytes;
+import static tidemark.node.base.config.Quantity.showMillis;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import tidemark.core.log.Lsn;
+
+/** A status for a person: the answer first, then what there are many of, worst first. */
+public final class StatusText {
+  public static final int USUAL_ROWS = 10;
+
+  /** A table's name may hold anything, and a terminal would obey it. */
+  private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
+
+  private static final String PLAIN = "";
+  private static final String BOLD = "1";
+  private static final String FAINT = "2";
+  private static final String RED = "1;31";
+  private static final String GREEN = "1;32";
+  private static final String YELLOW = "1;33";
+
+  private final boolean colour;
+  private final int rows;
+  private final List<String> lines = new ArrayList<>();
+
+  private StatusText(boolean colour, int rows) {
+    this.colour = colour;
+    this.rows = rows;
+  }
+
+  /** {@code rows} is how many channels, nodes or copies are shown at most. */
+  public static String of(Status status, boolean colour, int rows) {
+    StatusText text = new StatusText(colour, rows);
+    text.answer(status);
+    text.figures(status);
+    text.channels(status.channels());
+    text.nodes(status.nodes());
+    text.sites(status.sites());
+    text.copies(status.copies());
+    return String.join("\n", text.lines).stripTrailing() + "\n";
+  }
+
+  public static String printable(String text) {
+    return UNPRINTABLE.matcher(text).replaceAll("?");
+  }
+
+  private void answer(Status status) {
+    Status.Wait wait = status.waitingFor();
+    say(
+        status.state() == Status.State.FOLLOWING ? GREEN : BOLD,
+        StatusSummary.position(status.consistentLsn(), status.lagMs(), wait));
+    if (wait != null) {
+      boolean stuck = List.of(Status.State.WAITING, Status.State.DOWN).contains(status.state());
+      say(stuck ? RED : YELLOW, StatusSummary.reason(wait));
+      wait.reason().lines().skip(1).forEach(line -> say(PLAIN, line));
+    }
+    if (status.closed() != null) {
+      say(RED, status.closed().sentence());
+      status.closed().details(rows).forEach(line -> say(PLAIN, "  " + line));
+    }
+    status.concerns().forEach(concern -> say(YELLOW, concern));
+    for (String warning : status.warnings()) {
+      ("WARNING: " + warning).lines().forEach(line -> say(YELLOW, line));
+    }
+    lines.add("");
+  }
+
+  private void figures(Status status) {
+    Status.Source source = status.source();
+    if (source.lsn() != null) {
+      say(PLAIN, "Source  at " + source.lsn() + ", retains " + retained(source));
+    } else if (source.trouble() != null) {
+      say(PLAIN, "Source  cannot be asked what it retains: " + firstLine(source.trouble()));
+    }
+    if (status.queues() != null) {
+      say(PLAIN, "Gate    at " + status.gateLsn());
+      Status.Queues queues = status.queues();
+      say(
+          PLAIN,
+          "Queues  hold %s of %s"
+              .formatted(showBytes(queues.bytes()), showBytes(queues.capBytes())));
+    }
+  }
+
+  private static String retained(Status.Source source) {
+    if (source.retainedBytes() == null) {
+      return "no log for Tidemark";
+    }
+    return showBytes(source.retainedBytes())
+        + " of log for Tidemark ("
+        + (source.limitBytes() == null ? "no limit" : "at most " + showBytes(source.limitBytes()))
+        + ")";
+  }
+
+  private void channels(List<Status.Channel> channels) {
+    TextTable grid =
+        new TextTable(">channel", ">lag", ">queued", "mark", "reach", "node", "tables", "trouble");
+    channels.stream()
+        .sorted(
+            Comparator.comparing((Status.Channel channel) -> channel.trouble() == null)
+                .thenComparing(channel -> Lsn.parse(channel.reach()))
+                .thenComparing(channel -> -channel.queuedBytes()))
+        .limit(rows)
+        .forEach(
+            channel ->
+                grid.add(
+                    channel.channel(),
+                    showMillis(channel.lagMs()),
+                    showBytes(channel.queuedBytes()),
+                    channel.mark(),
+                    channel.reach(),
+                    Objects.toString(channel.node(), "-"),
+                    StatusSummary.few(channel.tables()),
+                    firstLine(channel.trouble())));
+    show(grid, channels.size(), 1);
+  }
+
+  private void nodes(List<Status.Node> nodes) {
+    TextTable grid = new TextTable("node", "host", "state", "roles", ">channels", "trouble");
+    nodes.stream()
+        .sorted(
+            Comparator.comparing((Status.Node node) -> !Boolean.FALSE.equals(node.up()))
+                .thenComparing(node -> node.trouble() == null))
+        .limit(rows)
+        .forEach(
+            node ->
+                grid.add(
+                    node.name(),
+                    node.host(),
+                    node.up() == null ? "unknown" : node.up() ? "up" : "DOWN",
+                    node.roles().stream()
+                        .map(role -> node.leads().contains(role) ? role + " (leads)" : role)
+                        .collect(Collectors.joining(", ")),
+                    node.roles().contains("apply") ? node.channels() : null,
+                    firstLine(node.trouble())));
+    show(grid, nodes.size(), 2);
+  }
+
+  private void sites(List<Status.Site> sites) {
+    TextTable grid = new TextTable("site", "state", ">lag", "consistent", "read it at");
+    sites.forEach(
+        site ->
+            grid.add(
+                site.name(),
+                site.state(),
+                site.lagMs() == null ? "?" : showMillis(site.lagMs()),
+                site.consistentLsn(),
+                site.head()));
+    show(grid, sites.size(), sites.stream().anyMatch(site -> site.head() != null) ? 1 : 2);
+  }
+
+  private void copies(List<Status.Copy> copies) {
+    TextTable grid = new TextTable("copy", "state", ">lag", "consistent", "read", "trouble");
+    copies.stream()
+        .sorted(
+            Comparator.comparing((Status.Copy copy) -> copy.state().equals("following"))
+                .thenComparing(copy -> copy.trouble() == null))
+        .limit(rows)
+        .forEach(
+            copy ->
+                grid.add(
+                    copy.name(),
+                    copy.state(),
+                    showMillis(copy.lagMs()),
+                    copy.consistentLsn(),
+                    copy.read() ? "yes" : "no",
+                    firstLine(copy.trouble())));
+    show(grid, copies.size(), 2);
+  }
+
+  /** A table of fewer than {@code fewest} rows would only repeat what has been said. */
+  private void show(TextTable grid, int all, int fewest) {
+    if (all < fewest) {
+      return;
+    }
+    List<String> table = grid.lines();
+    lines.add("");
+    say(FAINT, table.get(0));
+    table.stream().skip(1).forEach(line -> say(PLAIN, line));
+    if (all >= table.size()) {
+      say(FAINT, "(and %d more; --all shows them)".formatted(all - table.size() + 1));
+    }
+  }
+
+  private static String firstLine(String text) {
+    return Objects.toString(text, "").lines().findFirst().orElse("");
+  }
+
+  private void say(String style, String line) {
+    boolean styled = colour && !style.isEmpty();
+    lines.add(styled ? "\033[" + style + "m" + printable(line) + "\033[0m" : printable(line));
+  }
+}

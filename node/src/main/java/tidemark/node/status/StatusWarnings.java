@@ -1,0 +1,56 @@
+package tidemark.node.status;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** What is wrong beside the answer, so that a green light does not hide a lost spare. */
+final class StatusWarnings {
+  private final List<String> sentences = new ArrayList<>();
+
+  private StatusWarnings() {}
+
+  static List<String> of(Status status) {
+    StatusWarnings statusWarnings = new StatusWarnings();
+    if (status.throttled() != null) {
+      statusWarnings.sentences.add("Capture is throttled: " + status.throttled() + ".");
+    }
+    status.sites().stream()
+        .skip(1)
+        .filter(
+            site ->
+                isOwn(site.waitingFor(), status.waitingFor())
+                    || isOwn(site.closed(), status.closed()))
+        .forEach(
+            site -> statusWarnings.sentences.add("Site " + site.name() + ": " + site.summary()));
+    statusWarnings.add(
+        "Nodes that are down or in trouble",
+        status.nodes().stream()
+            .filter(node -> Boolean.FALSE.equals(node.up()) || node.trouble() != null)
+            .map(Status.Node::name)
+            .toList());
+    statusWarnings.add(
+        "Copies that are not following",
+        status.copies().stream()
+            .filter(copy -> status.copies().size() > 1 && !copy.state().equals("following"))
+            .map(Status.Copy::name)
+            .toList());
+    statusWarnings.add(
+        "Channels in trouble, which hold nothing back yet",
+        status.channels().stream()
+            .filter(channel -> status.waitingFor() == null && channel.trouble() != null)
+            .map(channel -> Integer.toString(channel.channel()))
+            .toList());
+    return statusWarnings.sentences;
+  }
+
+  /** Whether another site has a trouble, and not the one that has been told of the first site. */
+  private static boolean isOwn(Object trouble, Object ofFirstSite) {
+    return trouble != null && !trouble.equals(ofFirstSite);
+  }
+
+  private void add(String what, List<String> names) {
+    if (!names.isEmpty()) {
+      sentences.add(what + ": " + StatusSummary.few(names) + ".");
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package tidemark.node.embedded.bookkeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.DuplicatedByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
+import org.apache.bookkeeper.bookie.CheckpointSource;
+import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.util.DiskChecker;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PatchedLedgerStorageTest {
+  private static final long LEDGER = 7;
+
+  /** A checkpoint that succeeds releases the journal, which has the entry's only durable copy. */
+  @Test
+  void noCheckpointSucceedsAfterOneHasFailed(@TempDir Path folder) throws Exception {
+    PatchedLedgerStorage storage = open(folder);
+    storage.addEntry(entry(0));
+    Files.move(folder.resolve("current"), folder.resolve("away"));
+    assertThatIOException().isThrownBy(storage::flush);
+    Files.move(folder.resolve("away"), folder.resolve("current"));
+
+    assertThatIOException().isThrownBy(storage::flush);
+
+    storage.close();
+    open(folder).close();
+  }
+
+  @Test
+  void aClosedStorageCannotReleaseTheJournalOfTheNext(@TempDir Path folder) throws Exception {
+    PatchedLedgerStorage storage = open(folder);
+    storage.close();
+
+    assertThatIOException().isThrownBy(() -> storage.checkpoint(CheckpointSource.Checkpoint.MAX));
+  }
+
+  @Test
+  void aStartThatFailsBetweenTheIndexesCanBeRepeated(@TempDir Path folder) throws Exception {
+    Path obstacle = Files.createDirectories(folder.resolve("current")).resolve("locations");
+    Files.createFile(obstacle);
+    assertThatIOException().isThrownBy(() -> open(folder));
+    Files.delete(obstacle);
+
+    open(folder).close();
+  }
+
+  @Test
+  void anEntryOutlivesACheckpointThatOvertakesItsThread(@TempDir Path folder) throws Exception {
+    PatchedLedgerStorage storage = open(folder);
+    storage.addEntry(entry(0));
+    FutureTask<Void> checkpoint =
+        new FutureTask<>(
+            () -> {
+              storage.flush();
+              return null;
+            });
+
+    storage.addEntry(stallingIn(entry(1), new Thread(checkpoint)));
+    checkpoint.get();
+    storage.flush();
+    storage.addEntry(entry(2));
+    storage.addEntry(entry(3));
+    storage.flush();
+
+    for (int id = 0; id <= 3; id++) {
+      assertThat(ByteBufUtil.getBytes(storage.getEntry(LEDGER, id)))
+          .isEqualTo(ByteBufUtil.getBytes(entry(id)));
+    }
+    storage.close();
+  }
+
+  /** While it is being copied into the cache, the other thread runs as far as it can. */
+  @SuppressWarnings("deprecation") // The one wrapper that can be extended.
+  private static ByteBuf stallingIn(ByteBuf entry, Thread other) {
+    return new DuplicatedByteBuf(entry) {
+      @Override
+      public int capacity() {
+        boolean copying =
+            StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("setBytes")));
+        if (copying && other.getState() == Thread.State.NEW) {
+          other.start();
+          while (other.isAlive() && other.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+          }
+        }
+        return super.capacity();
+      }
+    };
+  }
+
+  private static ByteBuf entry(long id) {
+    return Unpooled.buffer().writeLong(LEDGER).writeLong(id).writeLong(id - 1).writeZero(40);
+  }
+
+  private static PatchedLedgerStorage open(Path folder) throws Exception {
+    Files.createDirectories(folder.resolve("current"));
+    ServerConfiguration settings = new ServerConfiguration().setBookieId("test");
+    settings.setLedgerDirNames(new String[] {folder.toString()});
+    settings.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 2);
+    settings.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 2);
+    settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
+    LedgerDirsManager folders =
+        new LedgerDirsManager(
+            settings, new File[] {folder.toFile()}, new DiskChecker(0.999f, 0.999f));
+    PatchedLedgerStorage storage = new PatchedLedgerStorage();
+    storage.open(settings, null, folders, ByteBufAllocator.DEFAULT);
+    storage.setCheckpointSource(CheckpointSource.DEFAULT);
+    storage.start();
+    storage.setMasterKey(LEDGER, new byte[0]);
+    return storage;
+  }
+}

@@ -1,0 +1,130 @@
+package tidemark.node.embedded.bookkeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import java.io.File;
+import java.io.RandomAccessFile;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.bookie.Bookie;
+import org.apache.bookkeeper.bookie.BookieException;
+import org.apache.bookkeeper.bookie.BookieImpl;
+import org.apache.bookkeeper.bookie.Journal;
+import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.discover.RegistrationManager;
+import org.apache.bookkeeper.meta.MetadataDrivers;
+import org.apache.bookkeeper.meta.NullMetadataBookieDriver;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.versioning.LongVersion;
+import org.apache.bookkeeper.versioning.Versioned;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.queue.LedgerClient;
+
+/**
+ * The journal ends inside a new ledger's key, and the rest of the file is the zeros ahead of it.
+ */
+class TornKeyTest {
+  private static final long LEDGER = 7;
+
+  private static Optional<Versioned<byte[]>> cookie = Optional.empty();
+
+  @TempDir private Path folder;
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "12, false", "12, true"})
+  void theNodeStartsAndTakesTheLedgersEntries(int keyBytesWritten, boolean indexed)
+      throws Exception {
+    cookie = Optional.empty();
+    try (Scope scope = new Scope()) {
+      Bookie bookie = start(scope);
+      if (indexed) {
+        bookie.getLedgerStorage().setMasterKey(LEDGER, LedgerClient.key());
+        add(bookie, LEDGER + 1);
+        bookie.getLedgerStorage().flush();
+      }
+    }
+    appendTornKey(keyBytesWritten);
+
+    try (Scope scope = new Scope()) {
+      Bookie bookie = start(scope);
+
+      assertThat(add(bookie, LEDGER)).isZero();
+      assertThat(bookie.fenceLedger(LEDGER, LedgerClient.key()).get()).isTrue();
+    }
+  }
+
+  private static int add(Bookie bookie, long ledger) throws Exception {
+    CompletableFuture<Integer> answer = new CompletableFuture<>();
+    bookie.addEntry(
+        Unpooled.buffer().writeLong(ledger).writeLong(0).writeLong(-1).writeZero(40),
+        false,
+        (code, same, entry, address, context) -> answer.complete(code),
+        null,
+        LedgerClient.key());
+    return answer.get();
+  }
+
+  private void appendTornKey(int keyBytesWritten) throws Exception {
+    ByteBuffer record = ByteBuffer.allocate(44).putInt(40).putLong(LEDGER);
+    record.putLong(BookieImpl.METAENTRY_ID_LEDGER_KEY).putInt(20).put(LedgerClient.key());
+    File journals = folder.resolve("journal/current").toFile();
+    long last = Collections.max(Journal.listJournalIds(journals, any -> true));
+    byte[] header = new byte[512];
+    try (var file =
+        new RandomAccessFile(new File(journals, Long.toHexString(last) + ".txn"), "r")) {
+      file.readFully(header);
+    }
+    try (var file =
+        new RandomAccessFile(new File(journals, Long.toHexString(last + 1) + ".txn"), "rw")) {
+      file.write(header);
+      file.write(Arrays.copyOf(record.array(), 20 + keyBytesWritten));
+      file.setLength(4096);
+    }
+  }
+
+  private Bookie start(Scope scope) throws Exception {
+    MetadataDrivers.registerBookieDriver("standalone", Standalone.class, true);
+    ServerConfiguration settings = new ServerConfiguration().setBookieId("test");
+    settings.setMetadataServiceUri("standalone://none/ledgers");
+    try (ServerSocket free = new ServerSocket(0)) {
+      settings.setAdvertisedAddress("127.0.0.1").setBookiePort(free.getLocalPort());
+    }
+    settings.setAllowLoopback(true).setListeningInterface("default");
+    settings.setDiskUsageThreshold(0.999f).setDiskUsageWarnThreshold(0.999f);
+    settings.setJournalDirName(folder.resolve("journal").toString());
+    settings.setLedgerDirNames(new String[] {folder.resolve("ledgers").toString()});
+    settings.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 2);
+    settings.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 2);
+    EmbeddedBookie server = new EmbeddedBookie(scope, settings);
+    server.start();
+    return server.bookie();
+  }
+
+  /** Stands in for coordination, of which a node on its own needs only its cookie back. */
+  public static final class Standalone extends NullMetadataBookieDriver {
+    @Override
+    public RegistrationManager createRegistrationManager() {
+      return new NullRegistrationManager() {
+        @Override
+        public Versioned<byte[]> readCookie(BookieId node) throws BookieException {
+          return cookie.orElseThrow(() -> new BookieException.CookieNotFoundException("test"));
+        }
+
+        @Override
+        public void writeCookie(BookieId node, Versioned<byte[]> written) {
+          cookie = Optional.of(new Versioned<>(written.getValue(), new LongVersion(1)));
+        }
+      };
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package tidemark.node.embedded.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecoveringQuorumPeerTest {
+  /** A file that is written over is empty for a moment, and stays so if the power fails. */
+  @Test
+  void aSnapshotIsReplacedAndNeverWrittenOver(@TempDir Path folder) throws Exception {
+    RecoveringQuorumPeer peer = new RecoveringQuorumPeer(new CompletableFuture<>());
+    peer.setTxnFactory(new FileTxnSnapLog(folder.toFile(), folder.toFile()));
+    FileTxnSnapLog files = peer.getTxnFactory();
+    Path snapshot = files.save(new DataTree(), new ConcurrentHashMap<>(), false).toPath();
+    Path old = Files.createLink(folder.resolve("old"), snapshot);
+
+    files.save(new DataTree(), new ConcurrentHashMap<>(), false);
+
+    assertThat(snapshot).isEqualTo(folder.resolve("version-2/snapshot.0"));
+    assertThat(Files.isSameFile(snapshot, old)).isFalse();
+  }
+}

@@ -1,0 +1,141 @@
+package tidemark.node.io.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.node.base.config.Config;
+import tidemark.node.base.config.ConfigFile;
+import tidemark.node.base.config.NodeConfig;
+import tidemark.node.base.task.Retry;
+import tidemark.node.base.task.Scope;
+import tidemark.node.embedded.zookeeper.EmbeddedZooKeeper;
+
+/** Two candidates and a real ZooKeeper. */
+@Timeout(120)
+class LeaderElectionTest {
+  /** Longer than both a session and the silence after which a rival takes over. */
+  private static final long LONG_NANOS = Duration.ofMillis(3500).toNanos();
+
+  private static final String CLUSTER =
+      """
+      source = "generator://localhost:1"
+      replica = "postgresql://replica/db"
+      [nodes.z]
+      port = %d
+      roles = ["coordination", "queue", "capture", "apply"]
+      [nodes.a]
+      port = %d
+      roles = ["gate"]
+      [nodes.b]
+      port = %d
+      roles = ["gate"]
+      """;
+
+  private record Node(
+      ZooKeeperSession coordinator, Scope term, CompletableFuture<Leadership> lead) {}
+
+  private final Scope scope = new Scope();
+  private final Scope zooKeeper = scope.own(new Scope());
+  private Config config;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws Exception {
+    String text = CLUSTER.formatted(freePort() - 2, freePort(), freePort());
+    Path file = Files.writeString(folder.resolve("cluster.toml"), text);
+    config = ConfigFile.read(Optional.of(file), ConfigFile.Flags.NONE);
+    EmbeddedZooKeeper.start(zooKeeper, config, config.member("z"));
+  }
+
+  @AfterEach
+  void stop() {
+    scope.close();
+  }
+
+  @Test
+  void aLeaderThatItsRivalHearsStaysSureWithoutZooKeeper() throws Exception {
+    Node first = start("a", true);
+    Leadership leader = first.lead().get();
+    Node second = start("b", true);
+
+    zooKeeper.close();
+    awaitAssuredForLong(leader);
+
+    assertThat(first.term().hasEnded()).isFalse();
+    assertThat(second.lead()).isNotDone();
+  }
+
+  @Test
+  void aLeaderIsReplacedOnlyOnceItIsSilentInBothWays() throws Exception {
+    Node first = start("a", true);
+    Leadership old = first.lead().get();
+    Node second = start("b", false);
+    awaitAssuredForLong(old);
+    assertThat(second.lead()).isNotDone();
+
+    first.coordinator().close();
+    Leadership next = second.lead().get();
+
+    assertThat(first.term().hasEnded()).as("it cannot know").isFalse();
+    assertThat(next.number()).isGreaterThan(old.number());
+    assertThat(old.isInDoubt()).isTrue();
+    assertThat(next.predecessorsAssuredNanos() - old.assuredNanos()).isNotNegative();
+  }
+
+  @Test
+  void theWritesOfAnEarlierTermFail() throws Exception {
+    Node first = start("a", true);
+    Leadership old = first.lead().get();
+    long epoch = old.nextEpoch();
+
+    first.term().close();
+    Leadership next = start("b", true).lead().get();
+
+    assertThatThrownBy(old::nextEpoch).isInstanceOf(LeadershipLostException.class);
+    assertThatThrownBy(old::confirm).isInstanceOf(LeadershipLostException.class);
+    assertThat(next.nextEpoch()).isEqualTo(epoch + 1);
+  }
+
+  private Node start(String name, boolean listens) {
+    NodeConfig self = config.member(name);
+    Node node =
+        new Node(
+            scope.own(new ZooKeeperSession(config)),
+            scope.own(new Scope()),
+            new CompletableFuture<>());
+    NodeLinkServer linkServer = new NodeLinkServer(config);
+    LeaderElection election =
+        new LeaderElection(config, self, NodeConfig.Role.GATE, node.coordinator())
+            .listen(linkServer);
+    if (listens) {
+      linkServer.open(scope, self);
+    }
+    scope.spawnWithRetry(
+        new Retry(name), unused -> node.lead().complete(election.lead(node.term())));
+    return node;
+  }
+
+  private static void awaitAssuredForLong(Leadership leader) throws InterruptedException {
+    long since = System.nanoTime();
+    while (leader.assuredNanos() - since < LONG_NANOS) {
+      Thread.sleep(20);
+    }
+  }
+
+  private static int freePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0)) {
+      return socket.getLocalPort();
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package tidemark.node.io.replica.layout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** No statement for a replica gets around {@link SafeDrop}. */
+class SafeDropTest {
+  @Test
+  void nothingElseSaysCascade() throws IOException {
+    List<String> found = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(Path.of("src/main"))) {
+      for (Path file : files.filter(SafeDropTest::mayRunOnReplica).toList()) {
+        if (Files.readAllLines(file).stream()
+            .anyMatch(line -> line.contains("CASCADE") && !line.contains("CREATE EXTENSION"))) {
+          found.add(file.toFile().getName());
+        }
+      }
+    }
+    assertThat(found).containsExactlyInAnyOrder("SafeDrop.java", "safe-drop.sql");
+  }
+
+  private static boolean mayRunOnReplica(Path file) {
+    return file.toString().matches(".*\\.(java|sql)") && !file.toString().contains("footprint");
+  }
+}
