@@ -27,6 +27,7 @@ class SafeDropTest {
   }
 
   private static boolean mayRunOnReplica(Path file) {
-    return file.toString().matches(".*\\.(java|sql)") && !file.toString().contains("footprint");
+    return file.toString().matches(".*\\.(java|sql)")
+        && !file.toString().contains("io/source/objects");
   }
 }
