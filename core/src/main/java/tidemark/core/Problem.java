@@ -1,12 +1,12 @@
 package tidemark.core;
 
 /**
- * Something an operator has to know, in PostgreSQL's shape: what happened, the facts, and the fix.
+ * Something an operator has to know, in the form of a PostgreSQL error: message, detail and hint.
  *
  * @param hint what to do about it; empty if there is nothing to do but wait
  */
 public record Problem(String message, String detail, String hint) {
-  /** The same, said of one server among many. */
+  /** This problem, attributed to one server among many. */
   public Problem about(String subject) {
     return new Problem(subject + ": " + message, detail, hint);
   }

@@ -9,11 +9,13 @@ import tidemark.core.log.Lsn;
 
 /**
  * Collects the barriers that follow one another in a channel with nothing else between them. Every
- * channel has the same barriers in the same order, so one meeting can serve for as many of them as
- * all channels have found.
+ * channel has the same barriers in the same order, so the workers need to stop only once for as
+ * many of them as all channels have found.
  */
 final class BarrierRun {
-  /** Bounds the work of looking ahead, which every channel repeats at every meeting. */
+  /**
+   * Bounds the work of looking ahead, which every channel repeats each time it stops at a barrier.
+   */
   static final int LONGEST = 128;
 
   private final List<StagedChanges.Barrier> barriers = new ArrayList<>();
@@ -30,7 +32,10 @@ final class BarrierRun {
     return true;
   }
 
-  /** The same for the channel's next item. A streamed part begins with chunks that may be rows. */
+  /**
+   * Takes the barriers of the channel's next item. A streamed part ends the run, since its chunks
+   * may hold rows.
+   */
   boolean add(FrameItem item, ApplyLimit applyLimit) {
     return item instanceof FrameItem.Part part
         && part.stream() == FrameItem.NO_STREAM

@@ -23,11 +23,14 @@ public final class Batch {
   /**
    * A fragment that goes ahead of its row, and so is stored before the writes.
    *
-   * @param until it may go once this is published; {@link Lsn#MAX} if it waits to be {@link #spent}
+   * @param until it may be deleted once this LSN is published; {@link Lsn#MAX} if it is kept until
+   *     it is {@link #spent}
    */
   public record Ahead(ValueFragment fragment, Lsn until) {}
 
-  /** A stored row must be found, and its old version kept. */
+  /**
+   * An update or delete costs more than an insert: the row must be found and its old version kept.
+   */
   private static final int REPLACE_EFFORT = 3;
 
   private record Deferral(int channel, int table) {}
@@ -60,7 +63,9 @@ public final class Batch {
     this.quarantined = quarantined;
   }
 
-  /** Whether the table refuses those who read at this commit, so that it needs none of its rows. */
+  /**
+   * Whether this server has closed the table as of this commit, so that its changes are skipped.
+   */
   boolean skips(int table, Lsn commit) {
     return !quarantined.isEmpty()
         && quarantined.containsKey(table)
@@ -72,8 +77,9 @@ public final class Batch {
   }
 
   /**
-   * Takes a change to a closed table. Its copied rows go in at once. Other changes may be to rows
-   * that are yet to come, so they are deferred; if no copy has begun, its snapshot will have them.
+   * Takes a change to a closed table. Rows from the resync are inserted at once. Other changes may
+   * refer to rows that have not been loaded yet, so they are deferred. If no resync has begun they
+   * are dropped, because its snapshot will include them.
    */
   void addToClosed(int channel, Change change, FrameItem.Part part) {
     boolean copied =
@@ -164,7 +170,10 @@ public final class Batch {
     return alone;
   }
 
-  /** If not, the two batches' writes have the same outcome in either order, and at once. */
+  /**
+   * Whether the two batches touch a common row. If not, they can be written in either order, or
+   * concurrently.
+   */
   public boolean sharesRowsWith(Batch other) {
     return tables.keySet().stream()
         .filter(other.tables::containsKey)

@@ -9,8 +9,8 @@ import tidemark.core.log.TimedLsn;
  * @param applied the commit of the last part that is wholly in the replica
  * @param ordinal how many changes of the next part are there too. With {@code applied} it is the
  *     channel's <em>position</em>, which holds whatever frames the changes come in.
- * @param reach no part is left to apply at or below this. A channel with nothing to write goes
- *     further without storing that.
+ * @param reach the resolved LSN: no part is left to apply at or below it. A channel with nothing to
+ *     write advances it without storing it.
  */
 public record ChannelProgress(TimedLsn applied, long ordinal, TimedLsn reach, Cursor cursor) {
   /** A channel that holds the source's state at {@code copied}, and has read no frame. */

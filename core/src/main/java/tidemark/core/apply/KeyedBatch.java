@@ -12,7 +12,7 @@ import tidemark.core.log.Tuple;
 import tidemark.core.schema.RowKey;
 import tidemark.core.schema.Table;
 
-/** The batch of a table with a key: at most one row has it at a time. */
+/** The batch of a table with a key, where at most one row has a given key at a time. */
 final class KeyedBatch implements TableBatch {
   /** What the batch has done to one key so far. */
   private static final class History {

@@ -20,7 +20,7 @@ import tidemark.core.schema.Table;
 final class KeylessBatch implements TableBatch {
   private final Table table;
 
-  /** For each row that the batch names, those of its like that it inserted and has not deleted. */
+  /** For each distinct row value, the equal rows that the batch has inserted and not deleted. */
   private final Map<RowKey, List<TableWrites.Version>> inserted = new LinkedHashMap<>();
 
   private final List<TableWrites.Version> passing = new ArrayList<>();

@@ -12,7 +12,7 @@ import tidemark.core.log.XidSnapshot;
 import tidemark.core.schema.Table;
 
 /**
- * What earlier, committed batches have set aside in the replica. Keeping it there, in the
+ * The data that earlier, committed batches have staged in the replica. Keeping it there, in the
  * transaction that moves the cursor, lets the queue be trimmed under an open transaction of any
  * size, and lets any worker take over.
  */
@@ -42,7 +42,7 @@ public interface StagedChanges {
     }
   }
 
-  /** How far a copy's channels are with a barrier. */
+  /** How far the workers of a copy have got with a barrier. */
   enum Meeting {
     GATHERING,
     COMPLETE,
@@ -63,12 +63,12 @@ public interface StagedChanges {
   Optional<Staged> nextChunk(int channel, long stream, long after);
 
   /**
-   * The row that another channel, or this one, has handed over under that name, once it has. It has
-   * no columns if that channel did not have it.
+   * The row that a key update moved, once the old key's channel (which may be this one) has saved
+   * it under that id. It has no columns if that channel did not have the row.
    */
   Optional<Tuple> handedOver(long handover);
 
-  /** A change to the stage. A batch makes them in order, after its writes to rows. */
+  /** A change to the staged data. A batch makes them in order, after its writes to rows. */
   sealed interface Step {}
 
   /** Stages a chunk, with nothing rolled back. */
@@ -86,7 +86,7 @@ public interface StagedChanges {
   /** Copies the current row with this key, and keeps it until {@code commit} is published. */
   record HandOver(Table table, Tuple key, long handover, Lsn commit) implements Step {}
 
-  /** Tells the new key's channel not to wait for a row, since its table is in quarantine here. */
+  /** Tells the new key's channel not to wait for a row, since this server has closed its table. */
   record LoseHandover(long handover, Lsn commit) implements Step {}
 
   /** Adds a chunk to the end of a deferred stream. */
@@ -99,12 +99,12 @@ public interface StagedChanges {
    */
   record Arrive(int channel, long barrier, int runLength) implements Step {}
 
-  /** A barrier, with the revision that is made at it. */
+  /** A barrier, with the schema change that is made at it. */
   record Barrier(long name, Lsn commit, String revision) {}
 
   /**
-   * Makes the first revisions of the run and ends the meeting for those, unless another channel has
-   * just done so. It may make as many as the shortest run with which a channel has arrived.
+   * Makes the first schema changes of the run and releases their barriers, unless another channel
+   * has just done so. It may make as many as the shortest run with which any channel has arrived.
    */
   record Revise(List<Barrier> run) implements Step {}
 }

@@ -22,9 +22,12 @@ import tidemark.core.publish.ResolvedLsn;
 import tidemark.core.quarantine.TableFailureException;
 import tidemark.core.schema.ClosureReason;
 
-/** Applies one channel: in order, once, and only what the gate has cleared. */
+/** Applies one channel's changes: in order, exactly once, and only up to the gate. */
 public final class Worker {
-  /** A batch that rows overfill by this much is held in memory one at a time (rule 8). */
+  /**
+   * If large rows overfill a batch by this much, the next is not filled ahead, to bound memory
+   * (rule 8 in ARCHITECTURE.md).
+   */
   private static final long HUGE_BYTES = 1 << 20;
 
   /** Where a list of a part's changes comes from. */
@@ -38,7 +41,7 @@ public final class Worker {
   private final int channel;
   private final PendingFrames pendingFrames;
 
-  // Its progress so far. Progress and its Cursor say what each field means.
+  // The progress so far. ChannelProgress and its Cursor say what each field means.
   private TimedLsn applied;
   private long ordinal;
   private TimedLsn reach;
@@ -51,7 +54,8 @@ public final class Worker {
   private boolean mayFillAhead;
 
   /**
-   * The current batch changes this channel's stage, so reading the stage must wait for the next.
+   * The current batch changes this channel's staged data, so that cannot be read until the next
+   * batch.
    */
   private boolean stageChanged;
 
@@ -64,7 +68,10 @@ public final class Worker {
   /** What the current batch may take. */
   private ApplyLimit cleared = ApplyLimit.NONE;
 
-  /** The barrier at which this worker has said that it waits, and the rest of that run. */
+  /**
+   * The barrier at which this worker has reported that it waits, and the barriers directly after
+   * it.
+   */
   private List<StagedChanges.Barrier> arrivedAt = List.of();
 
   public Worker(int channel, ChannelProgress recovered) {
@@ -95,7 +102,7 @@ public final class Worker {
     pendingFrames.receive(frame);
   }
 
-  /** Whether reading frames or {@link #fill} could get any further under this clearance. */
+  /** Whether reading frames or {@link #fill} could get any further under this apply limit. */
   public boolean hasWork(ApplyLimit applyLimit) {
 
     if (pendingFrames.isEmpty()) {
@@ -104,7 +111,10 @@ public final class Worker {
     return nextPart().map(part -> mayPass(part, applyLimit)).orElse(true);
   }
 
-  /** Goes as far as it can without writing anything. All its batches must have committed. */
+  /**
+   * Advances the resolved LSN as far as possible without writing. All earlier batches must have
+   * committed.
+   */
   public ResolvedLsn coast(ApplyLimit applyLimit) {
     reach = reach.max(reachUnder(applyLimit));
     return new ResolvedLsn(reach, applied.lsn());
@@ -131,9 +141,10 @@ public final class Worker {
   }
 
   /**
-   * Whether the last batch was filled up in the middle of a staged part, with nothing that the next
-   * must read back. That may then be filled at once, and written on another connection if the two
-   * {@linkplain Batch#sharesRowsWith share no row}. They still commit in order.
+   * Whether the last batch filled up in the middle of a staged part, and wrote nothing that the
+   * next batch must read back. The next may then be filled at once, and written on another
+   * connection if the two {@linkplain Batch#sharesRowsWith share no row}. They still commit in
+   * order.
    */
   public boolean mayFillAhead() {
     return mayFillAhead;
@@ -141,7 +152,8 @@ public final class Worker {
 
   /** How far this channel is known to have nothing left to apply, within the gate. */
   private TimedLsn reachUnder(ApplyLimit applyLimit) {
-    // Exactly the tail: a worker that is beyond it may be hearing of queues that were rolled back.
+    // Require an exact match: if the worker is past the reported end, the queues may have been
+    // rolled back.
     DurableWatermark watermark = applyLimit.tail();
     if (pendingFrames.isEmpty()
         && received().frames() == watermark.frames()
@@ -216,8 +228,9 @@ public final class Worker {
   }
 
   /**
-   * The part that opens a table again brings all its deferred changes with it, as if they were one
-   * large transaction. No one could read the table meanwhile, so no one misses their own LSNs.
+   * The part that reopens a table applies all its deferred changes, as if they were one large
+   * transaction. The table was closed meanwhile, so no reader could have seen them at their own
+   * LSNs.
    */
   private boolean replay(FrameItem.Part part, Batch batch, StagedChanges staged) {
     if (part.changes().isEmpty() || part.changes().get(0).kind() != Change.Kind.REPLAY) {
@@ -320,7 +333,8 @@ public final class Worker {
     }
     room -= batch.add(whole, commit);
     ordinal++;
-    // A row that is handed over must be copied as it is now, before the delete that follows.
+    // A row that moves to another channel must be saved as it is now, before the delete that
+    // follows.
     return change.kind() != Change.Kind.HAND_OVER;
   }
 

@@ -1,16 +1,17 @@
 /**
  * Turns a channel's frames into writes to the replica.
  *
- * <p>A {@link tidemark.core.apply.Worker} adds what its clearance allows to a {@link
+ * <p>A {@link tidemark.core.apply.Worker} adds what its apply limit allows to a {@link
  * tidemark.core.apply.Batch} and returns its new {@link tidemark.core.apply.ChannelProgress}. The
- * caller commits the two in one transaction, by compare-and-set on the old progress (rule 5). If
- * that fails, or might have, it throws the worker away and builds another from the replica's
- * progress.
+ * caller commits the two in one transaction, by compare-and-set on the old progress (rule 5 in
+ * ARCHITECTURE.md). If that fails, or might have failed, the caller discards the worker and builds
+ * another from the progress stored in the replica.
  *
- * <p>The batches of one large part may be written side by side if they share no row. Each sets its
- * progress last, after the one before has committed, so a channel still has one position.
+ * <p>The batches of one large part may be written concurrently if they share no row. Each updates
+ * the progress last, after the previous batch has committed, so a channel still has one position.
  *
  * <p>Every committed version of a row is kept, stamped with the LSNs between which it was current
- * (rule 6). So the consistent LSN may land anywhere, and workers need not agree on their batches.
+ * (rule 6 in ARCHITECTURE.md). So the consistent LSN may land anywhere, and workers need not agree
+ * on batch boundaries.
  */
 package tidemark.core.apply;

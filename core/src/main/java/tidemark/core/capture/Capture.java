@@ -17,16 +17,18 @@ import tidemark.core.routing.RoutingPlan;
 import tidemark.core.schema.Catalog;
 import tidemark.core.source.WalEvent;
 
-/** One attempt at reading the source's log into the queues: events in, frames out. */
+/** One attempt at reading the source's WAL into the queues: events in, frames out. */
 public final class Capture {
   /**
-   * How capture behaves. Every buffer has its bound here.
+   * Capture's settings, including the size limit of every buffer.
    *
-   * @param heldBytes what open transactions may hold before the largest is sent ahead in chunks
-   * @param cutBytes what the senders may hold before a cut is made without waiting to be asked
-   * @param unacknowledgedBytes what may wait in memory for the queues' answer before reading stops
-   * @param queueCapBytes what the queues may hold unapplied before reading stops
-   * @param manifests whether manifests vouch for idle channels; otherwise each needs heartbeats
+   * @param heldBytes how much open transactions may hold before the largest is sent ahead in chunks
+   * @param cutBytes how much the senders may hold before frames are flushed automatically
+   * @param unacknowledgedBytes how much may wait in memory for the queues' acknowledgement before
+   *     reading pauses
+   * @param queueCapBytes how much unapplied data the queues may hold before reading pauses
+   * @param manifests whether manifests advance the watermarks of idle channels; otherwise each
+   *     needs heartbeats
    */
   public record Settings(
       long heldBytes,
@@ -44,7 +46,7 @@ public final class Capture {
   public record Subject(
       Catalog catalog, RoutingPlan plan, SourceMessage.Codec notices, CatalogArchive archive) {}
 
-  /** Takes each new catalog, with the revisions that lead to it from the one before. */
+  /** Takes each new catalog, with the schema changes that lead to it from the one before. */
   @FunctionalInterface
   public interface CatalogArchive {
     void add(Lsn commit, Catalog catalog, List<SchemaChange> revisions);
@@ -53,17 +55,20 @@ public final class Capture {
   /**
    * What the queues held when this attempt took them over.
    *
-   * @param ends the end of each of the share's queues, in its order
+   * @param ends the end of each of the capture partition's queues, in the partition's order
    */
   public record Recovered(long attempt, List<QueueOffset> ends, ChannelWatermarks marks) {}
 
-  /** Why reading has to pause (P5). */
+  /** Why reading has to pause. */
   public enum Throttle {
     QUEUES_NOT_ANSWERING,
     QUEUES_FULL
   }
 
-  /** How many channels show at a time that their way is open, however many there are. */
+  /**
+   * How many channels send a heartbeat per flush to test their queues, however many channels there
+   * are.
+   */
   private static final int HEARTBEATS = 40;
 
   private final Settings settings;
@@ -75,10 +80,10 @@ public final class Capture {
   private final SchemaMessageHandler notices;
   private final OpenTransactions open;
 
-  /** The log has been read, and split, up to here. Always a place where reading can resume. */
+  /** The WAL has been read, and split, up to here. Always a place where reading can resume. */
   private TimedLsn read;
 
-  /** The highest mark that an earlier attempt left in a channel's queue. */
+  /** The highest watermark that an earlier attempt left in a channel's queue. */
   private TimedLsn readBefore = TimedLsn.ZERO;
 
   private int nextHeartbeat;
@@ -89,7 +94,10 @@ public final class Capture {
   private long appliedBytes;
   private Optional<Problem> obstacle = Optional.empty();
 
-  /** {@code queues} takes each frame, and must later have it {@link #acknowledged}. */
+  /**
+   * {@code queues} receives each frame. The caller must call {@link #acknowledged} once it is
+   * durable.
+   */
   public Capture(Settings settings, Subject subject, Recovered recovered, Consumer<Frame> queues) {
     this.settings = settings;
     this.queues =
@@ -137,7 +145,7 @@ public final class Capture {
   private void commit(WalEvent.Commit event) {
     Optional<Transaction> transaction = open.remove(event.xid());
     if (read.covers(event.commit())) {
-      // A source that resumes too early repeats what every queue has.
+      // The source resumed too early and is repeating a transaction that every queue has.
       transaction.ifPresent(repeated -> repeated.rollBack(0));
       return;
     }
@@ -145,18 +153,19 @@ public final class Capture {
     if (obstacle.isEmpty()) {
       transaction.ifPresent(committed -> notices.complete(committed, event.commit()));
       transaction.ifPresent(committed -> schema.commit(committed, event.commit().lsn()));
-      // Commit times can step back; a skew in time needs them in the log's order.
+      // Commit times can go backward, but a maximum skew given as a time needs them monotonic.
       read = new TimedLsn(event.commit().lsn(), Math.max(read.micros(), event.commit().micros()));
       transaction.ifPresent(committed -> committed.commit(read, event.xid()));
     }
   }
 
   /**
-   * Frames all that has been read. Cuts go on while throttled: the marks that they carry are what
-   * lets the queues drain.
+   * Flushes all that has been read into frames. Flushes continue while capture is throttled,
+   * because the queues can drain only if the watermarks advance.
    *
-   * @param heartbeats send some also where a manifest would do, to see that the way is open. The
-   *     channels take turns, so that a thousand quiet ones cost no more than a few.
+   * @param heartbeats send heartbeats even where a manifest would do, to test that the queues
+   *     accept writes. The channels take turns, so that a thousand idle ones cost no more than a
+   *     few.
    */
   public void cut(boolean heartbeats) {
     boolean vouching = settings.manifests() && !senders.of(partition.manifests()).isCongested();
@@ -179,7 +188,7 @@ public final class Capture {
     return Math.floorMod(partition.indexOf(channel) - nextHeartbeat, partition.size()) < HEARTBEATS;
   }
 
-  /** The frame is durable. Each queue's frames must be acknowledged in order. */
+  /** Records that the frame is durable. Each queue's frames must be acknowledged in order. */
   public void acknowledged(Frame frame) {
     senders.of(frame.queue()).acknowledged(frame);
     watermarks.durable(frame);
@@ -189,12 +198,17 @@ public final class Capture {
     }
   }
 
-  /** The replica has durably taken this many bytes out of the share's channels since they began. */
+  /**
+   * Records how many bytes of this partition's channels the replica has durably consumed in total.
+   */
   public void applied(long bytes) {
     appliedBytes = bytes;
   }
 
-  /** So much of what is unacknowledged is now kept outside memory. It still counts for the cap. */
+  /**
+   * Records how many unacknowledged bytes have been spilled out of memory. They still count toward
+   * the queue cap.
+   */
   public void parked(long bytes) {
     parkedBytes = bytes;
   }
@@ -204,7 +218,7 @@ public final class Capture {
       return Optional.of(Throttle.QUEUES_NOT_ANSWERING);
     }
     // What an earlier attempt queued above the gate drains only once the other channels have their
-    // parts too. If it fills the cap, stopping short of it would be for ever.
+    // parts too. If that data fills the cap, pausing before it has been reread would deadlock.
     boolean full = unappliedBytes() + unacknowledgedBytes > settings.queueCapBytes();
     return full && read.covers(readBefore) ? Optional.of(Throttle.QUEUES_FULL) : Optional.empty();
   }
@@ -235,17 +249,22 @@ public final class Capture {
     return schema.catalog();
   }
 
-  /** The rows that are to travel with each piece's notice. They are taken out when it is read. */
+  /**
+   * The resync rows to be sent with each piece's logical message. An entry is removed when its
+   * message is read from the WAL.
+   */
   public Map<SourceMessage.Piece, ResyncPiece> offered() {
     return schema.offered();
   }
 
-  /** Whether changes wait for the next cut. */
+  /** Whether any changes are waiting for the next flush. */
   public boolean hasItems() {
     return senders.openBytes() > 0;
   }
 
-  /** Where the source's stream starts for a new attempt, and how far it has come later. */
+  /**
+   * How far the WAL has been read. For a new attempt, this is where the source's stream must start.
+   */
   public TimedLsn read() {
     return read;
   }

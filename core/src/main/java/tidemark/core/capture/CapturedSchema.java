@@ -7,9 +7,7 @@ import tidemark.core.log.Lsn;
 import tidemark.core.routing.Router;
 import tidemark.core.schema.Catalog;
 
-/**
- * The catalog as of the last commit that has been read, and the rows of tables being copied again.
- */
+/** The catalog as of the last commit that has been read, and the rows of tables being resynced. */
 final class CapturedSchema {
   private final Capture.Subject subject;
   private final Map<SourceMessage.Piece, ResyncPiece> offered = new HashMap<>();
@@ -20,12 +18,14 @@ final class CapturedSchema {
     committed = new Router(subject.catalog(), subject.plan());
   }
 
-  /** What routes a transaction's next change, given the revisions that it has made so far. */
+  /**
+   * The router for a transaction's next change, given the schema changes that it has made so far.
+   */
   Router routerOf(Transaction transaction) {
     return transaction.draft().over(committed);
   }
 
-  /** Takes over a committed transaction's revisions. */
+  /** Applies a committed transaction's schema changes to the catalog. */
   void commit(Transaction transaction, Lsn commit) {
 
     UncommittedSchemaChanges schemaChanges = transaction.draft();

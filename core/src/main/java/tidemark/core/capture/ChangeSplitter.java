@@ -69,8 +69,8 @@ final class ChangeSplitter {
   }
 
   /**
-   * Rows of a closed table are passed on too if they fit. Whether it is closed where they commit is
-   * not known yet, and the workers drop them if it is.
+   * Rows of a closed table are also passed on if they match the catalog. It is not yet known
+   * whether the table will be closed at their commit; if it is, the workers drop them.
    */
   private boolean admits(WalEvent.Row event, Transaction into) {
     Optional<Router.Route> route = schema.routerOf(into).route(event.table());
@@ -92,7 +92,10 @@ final class ChangeSplitter {
     drop(table, event, ClosureReason.Cause.UNSEEN_DDL, into);
   }
 
-  /** A table that awaits a copy needs no closing: that copy will wait for this transaction. */
+  /**
+   * A table that awaits a resync need not be closed again: the resync will wait for this
+   * transaction.
+   */
   private void drop(
       int table, WalEvent.Content event, ClosureReason.Cause cause, Transaction into) {
     if (!schema.routerOf(into).catalog().isStale(table)) {
@@ -110,7 +113,10 @@ final class ChangeSplitter {
     }
   }
 
-  /** Old values are needed only to find a keyless row. The rest go where the new row will go. */
+  /**
+   * Old values are needed only to find a row in a keyless table. Other fragments go to the channel
+   * of the new row.
+   */
   private void sendAhead(WalEvent.Ahead ahead, Transaction into) {
     Router.Route route = route(ahead.of(), into);
     Tuple row = ahead.of().row();

@@ -12,14 +12,16 @@ import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.CapturePartition;
 
 /**
- * Each channel's mark, from durable frames only (rule 1).
+ * Tracks each channel's watermark, from durable frames only (rule 1 in ARCHITECTURE.md).
  *
- * <p>A channel's own frames prove its mark. So does the chain of manifests, up to the first range
- * that names the channel and that its own frames have not reached: there the channel <em>owes</em>
- * a frame, and its mark waits for it.
+ * <p>A channel's own frames advance its watermark. So does the chain of manifests, up to the first
+ * LSN range that lists the channel and that the channel's own frames have not reached. There the
+ * channel <em>owes</em> a frame (a {@code Debt}), and its watermark waits for that frame.
  */
 public final class ChannelWatermarks {
-  /** Beyond this, debts are merged. That vouches for less, never for more. */
+  /**
+   * Further debts are merged into the last one. That can only hold a watermark back, which is safe.
+   */
   private static final int MAX_DEBTS = 64;
 
   private record Debt(TimedLsn from, TimedLsn to) {}
@@ -32,7 +34,7 @@ public final class ChannelWatermarks {
   /**
    * Starts from what the queues hold; the caller then replays the manifests that are left.
    *
-   * @param own the mark of the last frame of each of the share's channels
+   * @param own the watermark of the last frame of each of the partition's channels
    * @param firstManifest where the manifests begin. Earlier ones were trimmed, which happens only
    *     below the gate, so no channel owes anything there.
    */
@@ -73,7 +75,7 @@ public final class ChannelWatermarks {
     return lowest;
   }
 
-  /** How far the manifests reach: the least mark of any channel that owes nothing. */
+  /** The watermark of the manifests. Any channel that owes no frame has at least this watermark. */
   public TimedLsn vouched() {
     return vouched;
   }
@@ -83,7 +85,7 @@ public final class ChannelWatermarks {
     return own.get(index).max(first == null ? vouched : first.from());
   }
 
-  /** Whether the channel would still owe a frame after one with this mark. */
+  /** Whether the channel would still owe a frame after one with this watermark. */
   boolean owesBeyond(int channel, TimedLsn mark) {
     Debt last = debts.get(partition.indexOf(channel)).peekLast();
     return last != null && !mark.covers(last.to());

@@ -9,11 +9,11 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 
 /**
- * The tables of which one transaction has had a row that could not be passed on. Its later rows of
- * them are dropped too, and its commit closes them (rule 13).
+ * The tables for which one transaction had a row that could not be passed on. The transaction's
+ * later rows for those tables are dropped too, and its commit closes the tables.
  *
- * <p>That waits for the commit because every capture attempt must raise the same barriers, whether
- * the source streams the transaction early or not.
+ * <p>Closing waits for the commit because every capture attempt must produce the same barriers,
+ * whether or not the source streams the transaction before it commits.
  */
 final class DroppedRows {
   private record FirstDrop(int savepoint, ClosureReason.Cause cause) {}
@@ -37,7 +37,7 @@ final class DroppedRows {
     byTable.values().removeIf(drop -> drop.savepoint() >= savepoint);
   }
 
-  /** Closes those of the tables that this catalog does not yet want copied, cause by cause. */
+  /** Closes those tables that the catalog does not already list for a resync, grouped by cause. */
   List<SchemaChange.Close> closing(Catalog catalog) {
     Map<ClosureReason.Cause, List<Integer>> tables = new TreeMap<>();
     byTable.forEach(

@@ -10,7 +10,10 @@ import tidemark.core.log.TimedLsn;
 
 /** Chains one queue's items into frames, and knows how many of those are durable. */
 final class FrameSender {
-  /** With this many frames unanswered, another that only repeats the news is of no use. */
+  /**
+   * With this many frames unacknowledged, a further one that only advances the watermark is
+   * useless.
+   */
   private static final int CONGESTED_FRAMES = 32;
 
   private final int queue;

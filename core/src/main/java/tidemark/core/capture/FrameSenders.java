@@ -12,8 +12,8 @@ import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.CapturePartition;
 
 /**
- * The sender of every channel of a share and of its manifests, and what they hold between them.
- * What is meant for another channel is dropped: another capture reads it too.
+ * The senders of a capture partition's channels and of its manifests. Items for channels outside
+ * the partition are dropped, because another capture handles them.
  */
 final class FrameSenders {
   private final CapturePartition partition;
@@ -35,7 +35,7 @@ final class FrameSenders {
     }
     manifests = new FrameSender(partition.manifests(), attempt, ends.get(count));
     if (!manifests.hasSent(resumeAt)) {
-      // The next manifest spans log that this attempt will not read, so it can vouch for no one.
+      // The next manifest spans WAL that this attempt will not read, so it must list every channel.
       named.set(0, count);
     }
   }
@@ -61,7 +61,7 @@ final class FrameSenders {
 
   /**
    * Frames all open items. A channel without any gets a heartbeat if {@code wantsHeartbeat} says so
-   * and it has something new to tell.
+   * and its watermark would advance.
    */
   void cut(TimedLsn read, IntPredicate wantsHeartbeat, Consumer<Frame> queues) {
     for (int index = 0; index < channels.size(); index++) {

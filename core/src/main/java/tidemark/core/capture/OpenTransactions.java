@@ -8,7 +8,10 @@ import java.util.Optional;
 import tidemark.core.log.FrameItem;
 import tidemark.core.source.WalEvent;
 
-/** The transactions that have begun and not ended, within one bound on their memory (rule 8). */
+/**
+ * The transactions that have begun and not ended, within one bound on their memory (rule 8 in
+ * ARCHITECTURE.md).
+ */
 final class OpenTransactions {
   private final Map<Integer, Transaction> byXid = new LinkedHashMap<>();
   private final ChangeSplitter splitter;

@@ -4,13 +4,13 @@ import java.util.List;
 import tidemark.core.log.Tuple;
 import tidemark.core.log.ValueFragment;
 
-/** What travels with one piece of a table that is being copied again. */
+/** The data sent with one piece of a table resync. */
 public sealed interface ResyncPiece {
   record Rows(List<Tuple> rows) implements ResyncPiece {}
 
   /**
-   * Part of a large value of a row that a later piece has. No other value may share its name: the
-   * replica keeps it for that row alone, however far the consistent LSN moves meanwhile.
+   * A fragment of a large value whose row comes in a later piece. No other value may share its
+   * name: the replica keeps it for that row alone, however far the consistent LSN moves meanwhile.
    */
   record Ahead(Tuple row, ValueFragment fragment) implements ResyncPiece {}
 }

@@ -15,7 +15,7 @@ import tidemark.core.routing.Router;
 import tidemark.core.schema.ObjectKind;
 import tidemark.core.source.WalEvent;
 
-/** Turns notices and truncations into barriers on every channel. */
+/** Turns Tidemark's logical messages, and truncations, into barriers on every channel. */
 final class SchemaMessageHandler {
   private static final Tuple NOTHING = Tuple.of(List.of());
 
@@ -28,15 +28,16 @@ final class SchemaMessageHandler {
   }
 
   /**
-   * Adds what a transaction gets only once it has committed. If it has made revisions, that
-   * includes a last barrier, whose name is negative so that no place in the log can have it too.
+   * Adds the changes that a transaction gets only at commit. If it made schema changes, these
+   * include a final barrier, whose id is negative so that it cannot collide with a WAL position.
    */
   void complete(Transaction committed, TimedLsn commit) {
     committed.prepare();
-    // A commit record is longer than there are barriers here, so no other commit has these names.
+    // A commit record has more bytes than there are barriers here, so no other commit has these
+    // ids.
     long name = -commit.lsn().bits();
     Set<ObjectKind> kinds = committed.changedNames();
-    // Most sources have no table that prints names, and are spared the barrier.
+    // Most sources have no column that prints object names (regclass etc.) and need no barrier.
     if (!kinds.isEmpty()
         && !Collections.disjoint(schema.routerOf(committed).catalog().printedKinds(), kinds)) {
       raise(new SchemaChange.NamesChanged(List.copyOf(kinds)), 0, ++name, committed);
@@ -103,14 +104,16 @@ final class SchemaMessageHandler {
     }
   }
 
-  /** Each worker judges by the token whether a later revision has overtaken this copy. */
+  /**
+   * Each worker uses the token to tell whether a later schema change has superseded this resync.
+   */
   private void open(SchemaChange.Open open, long name, Transaction into) {
     Change replay = open.snapshot().asReplay(open.table(), open.token());
     IntStream.range(0, subject.plan().channels()).forEach(channel -> into.add(channel, replay));
     raise(open, 0, name, into);
   }
 
-  /** The first channel of each shard carries the revision. The others only have to wait. */
+  /** The first channel of each shard carries the schema change. The others only have to wait. */
   private void raise(SchemaChange schemaChange, int savepoint, long name, Transaction into) {
     Tuple text = Tuple.of(List.of(Optional.of(subject.notices().write(schemaChange))));
     for (int channel = 0; channel < subject.plan().channels(); channel++) {
@@ -121,8 +124,8 @@ final class SchemaMessageHandler {
   }
 
   /**
-   * Names a barrier by the last byte of its notice. The byte after it could be the first of a
-   * TRUNCATE, whose barrier would then have the same name.
+   * A barrier's id is the position of the last byte of its logical message. The next byte could be
+   * the first of a TRUNCATE, whose barrier would then have the same id.
    */
   private static long nameOf(WalEvent.Notice event) {
     return event.at().bits() - 1;

@@ -44,7 +44,7 @@ final class Transaction {
     heldBytes += change.row().sizeBytes() + CHANGE_OVERHEAD_BYTES;
   }
 
-  /** Notes something that cannot be replicated. It matters only if it is committed. */
+  /** Records something that cannot be replicated. It matters only if the transaction commits. */
   void obstruct(int savepoint, Problem problem) {
     if (obstacle.isEmpty() || savepoint < obstacle.get().savepoint()) {
       obstacle = Optional.of(new Obstacle(savepoint, problem));
@@ -81,7 +81,7 @@ final class Transaction {
     return heldBytes;
   }
 
-  /** Frees memory by sending the held changes ahead (rule 9). */
+  /** Frees memory by sending the held changes ahead (rule 9 in ARCHITECTURE.md). */
   void spill() {
     takeByChannel(
         (channel, changes) -> {
@@ -126,7 +126,8 @@ final class Transaction {
   }
 
   private void takeByChannel(BiConsumer<Integer, List<Change>> taker) {
-    held.sort(Comparator.comparingInt(Routed::channel)); // Stable: a channel keeps its order.
+    // The sort is stable, so each channel keeps its order.
+    held.sort(Comparator.comparingInt(Routed::channel));
     for (int next = 0; next < held.size(); ) {
       int channel = held.get(next).channel();
       List<Change> changes = new ArrayList<>(2);

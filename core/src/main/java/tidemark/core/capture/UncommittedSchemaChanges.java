@@ -7,11 +7,11 @@ import tidemark.core.ddl.SchemaChange;
 import tidemark.core.routing.Router;
 import tidemark.core.schema.Catalog;
 
-/** The revisions that an open transaction has made, which only its own changes see so far. */
+/** The schema changes that an open transaction has made, which only its own changes see so far. */
 final class UncommittedSchemaChanges {
   private record Made(int savepoint, SchemaChange revision) {}
 
-  /** The first {@code count} revisions, applied to {@code base}. */
+  /** The first {@code count} schema changes, applied to {@code base}. */
   private record Applied(Router base, int count, Router result) {}
 
   private final List<Made> made = new ArrayList<>(0);
@@ -27,7 +27,7 @@ final class UncommittedSchemaChanges {
     }
   }
 
-  /** Other transactions may revise other tables meanwhile, so the base can change. */
+  /** Other transactions may alter other tables meanwhile, so the base can change. */
   @SuppressWarnings("ReferenceEquality")
   Router over(Router base) {
     if (made.isEmpty()) {

@@ -3,17 +3,18 @@ package tidemark.core.capture;
 import tidemark.core.log.Lsn;
 
 /**
- * How far the source may be told to let go of its log (rule 3): to the gate if the queues have
- * several copies, otherwise only as far as the replica has published.
+ * Decides how far to confirm the slot's flush LSN, which lets the source recycle WAL (rule 3 in
+ * ARCHITECTURE.md). If the queues' replication factor is above one, that is the gate; otherwise
+ * only as far as the replica has published.
  *
- * <p>The answer is always a mark. The consistent LSN itself may fall inside a commit record, and a
- * source that resumed from there would skip that transaction.
+ * <p>The answer is always a watermark. The consistent LSN itself may fall inside a commit record,
+ * and a source that resumed from there would skip that transaction.
  */
 public final class WalReleasePolicy {
   private final boolean queuesAreRedundant;
   private Lsn released = Lsn.ZERO;
 
-  /** An earlier gate, which is released once the consistent LSN has passed it. */
+  /** An earlier gate, which is confirmed to the source once the consistent LSN has passed it. */
   private Lsn candidate = Lsn.ZERO;
 
   public WalReleasePolicy(boolean queuesAreRedundant) {

@@ -7,7 +7,7 @@ import tidemark.core.log.TimedLsn;
  * What a worker may apply.
  *
  * @param limit in-step mode's bound on both a commit's LSN and its time; see {@link MaxSkew}
- * @param tail the worker's own channel, whose mark is at or above the gate
+ * @param tail the durable end of the worker's own channel, whose watermark is at or above the gate
  */
 public record ApplyLimit(TimedLsn gate, TimedLsn limit, DurableWatermark tail) {
   public static final ApplyLimit NONE =

@@ -4,11 +4,11 @@ import java.util.Arrays;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.TimedLsn;
 
-/** The lowest mark of all channels. A late or repeated report changes nothing. */
+/** The lowest watermark of all channels. A late or repeated report changes nothing. */
 public final class Gate {
   private final DurableWatermark[] tails;
 
-  /** Asked for far more often than it changes; -1 when it has to be looked for again. */
+  /** Cached, because it is read far more often than it changes; -1 if it must be recomputed. */
   private int laggard = -1;
 
   public Gate(int channels) {
@@ -21,7 +21,9 @@ public final class Gate {
     laggard = -1;
   }
 
-  /** The frames that have been reported for the channel are all that it has up to this mark. */
+  /**
+   * Raises the channel's watermark: the frames reported so far hold all its parts up to this LSN.
+   */
   public void vouch(int channel, TimedLsn mark) {
     DurableWatermark known = tails[channel];
     if (!known.mark().covers(mark)) {

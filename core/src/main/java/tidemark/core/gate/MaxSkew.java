@@ -5,11 +5,13 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 
 /**
- * How far a channel may apply ahead of the slowest, in bytes of log and in source time.
+ * In in-step mode, how far a channel may apply ahead of the slowest, in bytes of WAL and in source
+ * time.
  *
- * <p>It is counted from the consistent LSN, which is durable, so the bound holds after a crash too.
- * That LSN moves up to just before the next unapplied commit, however far off that is. So the
- * slowest channel's next part is always one byte and no time away: no skew can deadlock or crawl.
+ * <p>It is measured from the consistent LSN, which is durable, so the bound also holds after a
+ * crash. That LSN moves up to just before the next unapplied commit, however far off that is. The
+ * slowest channel's next part is therefore always one byte and zero time ahead, so no setting can
+ * deadlock or make apply crawl.
  */
 public record MaxSkew(long bytes, long micros) {
   public static final MaxSkew UNLIMITED = new MaxSkew(Long.MAX_VALUE, Long.MAX_VALUE);

@@ -1,8 +1,9 @@
 /**
  * Decides how far the replica may apply.
  *
- * <p>The <em>gate</em> is the lowest mark, so no transaction at or below it can be missing a part,
- * and whatever a worker starts, the others can finish. Silence moves nothing, and no channel is
- * ever left out. The gate keeps no state of its own: the marks follow from the queues.
+ * <p>The <em>gate</em> is the lowest watermark of all channels. Every transaction at or below it
+ * has all its parts durably queued, so whatever one worker starts, the others can finish. A silent
+ * channel holds the gate back; no channel is ever left out. The gate needs no durable state,
+ * because the watermarks can be recovered from the queues.
  */
 package tidemark.core.gate;

@@ -13,7 +13,7 @@ public final class ByteReader {
   private final byte[] bytes;
   private int position;
 
-  /** Reads {@code bytes}; errors call them {@code what}. */
+  /** Reads {@code bytes}. Error messages refer to them as {@code what}. */
   public ByteReader(String what, byte[] bytes) {
     this.what = what;
     this.bytes = bytes;
@@ -99,7 +99,7 @@ public final class ByteReader {
     return new String(cStringBytes(), UTF_8);
   }
 
-  /** The same, in whatever encoding it has. */
+  /** The bytes of a zero-terminated string, without decoding them. */
   public byte[] cStringBytes() {
     int from = position;
     while (int8() != 0) {
@@ -123,7 +123,10 @@ public final class ByteReader {
     expectEnd();
   }
 
-  /** Reads the first of some sealed bytes. Only intact ones are said to be another release's. */
+  /**
+   * Reads the version, the first byte of data that ends with a checksum. An unsupported version is
+   * blamed on another release only if the checksum matches; otherwise the data is corrupt.
+   */
   public int version(VersionedFormat format) {
     int version = int8();
     if (!format.reads(version)) {

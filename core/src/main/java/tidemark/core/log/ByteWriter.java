@@ -126,7 +126,10 @@ public final class ByteWriter {
     System.arraycopy(bytes, 0, target, offset, size);
   }
 
-  /** The buffer itself, of which the first {@link #size} bytes count until the next write. */
+  /**
+   * The underlying buffer, not a copy. Its first {@link #size} bytes are valid until the next
+   * write.
+   */
   public byte[] array() {
     return bytes;
   }

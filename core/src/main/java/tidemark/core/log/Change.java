@@ -16,40 +16,46 @@ public record Change(Kind kind, int table, int savepoint, long operand, Tuple ro
     INSERT,
     UPDATE,
     DELETE,
-    /** An update changed this row's key: set its values aside for the new key's channel. */
+    /** An update changed this row's key: save its values for the channel of the new key. */
     HAND_OVER,
-    /** An insert whose kept columns are among the values that were handed over. */
+    /**
+     * An insert that takes its unchanged TOAST values from the row that {@code HAND_OVER} saved.
+     */
     TAKE_OVER,
     /** Not a row, but a {@link ValueFragment} of a value in one that follows. */
     FRAGMENT,
-    /**
-     * Not a row: all channels of a copy meet here, and the revision that one of them holds is made.
-     */
+    /** Not a row: all workers of a copy stop here, and one of them makes the schema change. */
     BARRIER,
-    /** A row of a table that is being copied again. */
+    /** A row of a table that is being resynced. */
     LOAD,
-    /** Not a row: the copy whose token it holds is whole, and the deferred changes are now due. */
+    /**
+     * Not a row: the resync with this token has loaded all rows, so apply the deferred changes now.
+     */
     REPLAY,
-    /** A {@code FRAGMENT} for a {@code LOAD}, which has a later commit. */
+    /** A {@code FRAGMENT} for a {@code LOAD} that comes in a later transaction. */
     LOAD_FRAGMENT
   }
 
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   /**
-   * The name that a {@code HAND_OVER} and its {@code TAKE_OVER} share. It is the place of their
-   * update in the source's log, and so the same whenever that is read again.
+   * The id that pairs a {@code HAND_OVER} with its {@code TAKE_OVER}. It is the position of their
+   * update in the source's WAL, so it is the same whenever that WAL is read again.
    */
   public long handover() {
     return operand;
   }
 
-  /** The name of a {@code BARRIER}, which likewise follows from its place in the log. */
+  /**
+   * The id of a {@code BARRIER}. It is derived from a WAL position, so it is the same on rereading.
+   */
   public long barrier() {
     return operand;
   }
 
-  /** For a {@code REPLAY}, the token of the copy. Its row holds the {@link XidSnapshot}. */
+  /**
+   * For a {@code REPLAY}, the token of the resync. The change's row holds the {@link XidSnapshot}.
+   */
   public long token() {
     return operand;
   }
@@ -59,7 +65,7 @@ public record Change(Kind kind, int table, int savepoint, long operand, Tuple ro
     return (int) operand;
   }
 
-  /** The insert that this {@code TAKE_OVER} is, given the row that was handed over. */
+  /** Turns this {@code TAKE_OVER} into a plain insert, given the row saved under the old key. */
   public Change takenOver(Tuple handedOver) {
     return new Change(Kind.INSERT, table, savepoint, operand, row.filledFrom(handedOver));
   }

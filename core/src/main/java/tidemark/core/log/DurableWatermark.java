@@ -1,14 +1,17 @@
 package tidemark.core.log;
 
 /**
- * A channel's mark with its proof: the first {@code frames} frames of its queue, {@code bytes} in
- * all, are durable and hold every part up to {@code mark}. With a manifest's help, the mark can be
- * higher than that of the last frame.
+ * A channel's watermark and the frames behind it: the first {@code frames} frames of its queue,
+ * {@code bytes} in all, are durable and hold every part up to {@code mark}. With a manifest's help,
+ * the watermark can be higher than that of the last frame.
  */
 public record DurableWatermark(long frames, long bytes, TimedLsn mark) {
   public static final DurableWatermark UNKNOWN = new DurableWatermark(0, 0, TimedLsn.ZERO);
 
-  /** Both are true, and more frames never hold less, so the best of each is true as well. */
+  /**
+   * Combines two reports on one channel. Both are true and a queue only grows, so the maximum of
+   * each field is true as well.
+   */
   public DurableWatermark merge(DurableWatermark other) {
     return new DurableWatermark(
         Math.max(frames, other.frames), Math.max(bytes, other.bytes), mark.max(other.mark));

@@ -3,13 +3,15 @@ package tidemark.core.log;
 import tidemark.core.ProblemException;
 
 /**
- * What a sender appends to its queue. It says: with me, the queue holds every part of its channel
- * up to my mark. A frame with an empty body is a heartbeat.
+ * One entry in a queue. Together with the frames before it, it holds every part of its channel up
+ * to its watermark. A frame with an empty body is a heartbeat.
  *
  * @param queue the channel's number; the manifests' queues come after the last channel
- * @param attempt which reading of the source's log wrote it; a new one voids all open streams
- * @param start where the queue ended before, with the previous mark: the link of the chain
- * @param continues the body goes on in the next frame, as it must for a value larger than a frame
+ * @param attempt the fencing token of the capture attempt that wrote it; a new attempt voids all
+ *     uncommitted streams
+ * @param start where the previous frame ended, with its watermark; this chains the frames
+ * @param continues whether the body goes on in the next frame, as it must for a value larger than a
+ *     frame
  */
 public record Frame(
     int queue, long attempt, QueueOffset start, TimedLsn mark, boolean continues, byte[] body) {
@@ -24,7 +26,9 @@ public record Frame(
     return new QueueOffset(start.frames() + 1, start.bytes() + sizeBytes(), mark);
   }
 
-  /** Rule 2: a frame is taken only if it starts exactly where the one before it ended. */
+  /**
+   * Checks that this frame starts exactly where the previous one ended (rule 2 in ARCHITECTURE.md).
+   */
   public void checkFollows(int expectedQueue, QueueOffset expected) {
     if (queue != expectedQueue || !start.equals(expected)) {
       throw new ProblemException(

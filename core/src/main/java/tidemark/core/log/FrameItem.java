@@ -4,10 +4,11 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * What a frame's body is a sequence of.
+ * One item in a frame's body.
  *
- * <p>A transaction too large to hold in memory is a <em>stream</em>: its changes go ahead in
- * chunks, and its part only names them. Stream numbers belong to the frame's capture attempt.
+ * <p>A transaction too large to hold in memory becomes a <em>stream</em>: its changes are sent
+ * ahead in chunks, and its part refers to them by stream number. Stream numbers are valid only
+ * within the frame's capture attempt.
  */
 public sealed interface FrameItem {
   /** The stream number of a part that holds all its changes itself. */
@@ -53,8 +54,8 @@ public sealed interface FrameItem {
   }
 
   /**
-   * Names every channel that may have a part between the frame's previous mark and its mark, by its
-   * place in its capture's share.
+   * Lists every channel that may have a part between the frame's previous watermark and its new
+   * one. Each channel is given by its index in the capture partition.
    */
   record Manifest(BitSet channels) implements FrameItem {
     @Override

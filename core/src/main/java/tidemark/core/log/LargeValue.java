@@ -8,17 +8,17 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /**
- * What a row holds in place of a value that is too large to be copied about. The value goes ahead
- * in {@link ValueFragment}s, and only the replica puts them together.
+ * A reference that a row holds in place of a value too large to copy around in memory. The value is
+ * sent ahead in {@link ValueFragment}s, and only the replica joins them.
  *
- * @param name in the log's changes it depends on the value alone, so rows that were alike stay
- *     alike, in every attempt
+ * @param name for changes read from the WAL it depends on the value alone, so equal rows stay equal
+ *     in every capture attempt
  */
 public record LargeValue(String name, int length) {
-  /** No entry of an index, and so no key, is this long even as text and uncompressed. */
+  /** No index entry, and therefore no key, is this long, even as uncompressed text. */
   public static final int LEAST_BYTES = 2 << 20;
 
-  /** Names the value in that column. */
+  /** Builds the reference for the value in that column. */
   public static LargeValue of(Tuple row, int column) {
     try {
       int length = row.to(column) - row.from(column);

@@ -2,7 +2,7 @@ package tidemark.core.log;
 
 /**
  * A place in the source's write-ahead log, printed as PostgreSQL prints it. The replica stores it
- * as a {@code bigint}, so the top bit (8 EiB of log) is never set.
+ * as a {@code bigint}, so the top bit (8 EiB of WAL) is never set.
  */
 public record Lsn(long bits) implements Comparable<Lsn> {
   public static final Lsn ZERO = new Lsn(0);

@@ -5,10 +5,10 @@ package tidemark.core.log;
  *
  * @param frames how many frames lie before it, which is also the index of the next one
  * @param bytes their total size
- * @param mark the mark of the last of them
+ * @param mark the watermark of the last of them
  */
 public record QueueOffset(long frames, long bytes, TimedLsn mark) {
-  /** The start of a queue that follows the log from {@code mark} on. */
+  /** The start of a queue that follows the WAL from {@code mark} on. */
   public static QueueOffset start(TimedLsn mark) {
     return new QueueOffset(0, 0, mark);
   }

@@ -1,10 +1,11 @@
 package tidemark.core.log;
 
 /**
- * A point in the source's history. Marks, the gate and positions are moments.
+ * An LSN with its commit time. Watermarks, the gate and channel positions have this type.
  *
- * @param micros the latest commit time up to here, by the source's clock, in microseconds since
- *     1970. It serves lag figures and a skew given as time; it never decides what is visible.
+ * @param micros the latest commit time up to this LSN, by the source's clock, in microseconds since
+ *     1970. It is used for lag figures and for a maximum skew given as a time; it never decides
+ *     what is visible.
  */
 public record TimedLsn(Lsn lsn, long micros) {
   public static final TimedLsn ZERO = new TimedLsn(Lsn.ZERO, 0);
@@ -29,7 +30,7 @@ public record TimedLsn(Lsn lsn, long micros) {
     return new TimedLsn(lsn.min(other.lsn), Math.min(micros, other.micros));
   }
 
-  /** The last moment that does not cover this commit. */
+  /** The highest position that does not include this commit. */
   public TimedLsn justBefore() {
     return new TimedLsn(new Lsn(lsn.bits() - 1), micros);
   }

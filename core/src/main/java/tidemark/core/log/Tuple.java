@@ -14,8 +14,9 @@ import java.util.stream.IntStream;
  * A row's values, as a view of bytes in the {@code TupleData} format of {@code pgoutput}. They pass
  * from source to replica as text, uninterpreted, which is what makes every type work.
  *
- * <p>A column holds a value, is null, or is <em>kept</em>: an update left a large value unchanged,
- * so the source did not send it. A value may be only a reference to a {@link LargeValue}.
+ * <p>A column holds a value, is null, or is <em>kept</em>: an update left a TOASTed value
+ * unchanged, so the source did not send it. A value may be only a reference to a {@link
+ * LargeValue}.
  */
 public final class Tuple {
   private static final int VALUE = 't';

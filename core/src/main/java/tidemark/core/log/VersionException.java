@@ -3,7 +3,7 @@ package tidemark.core.log;
 import tidemark.core.Problem;
 
 /**
- * Bytes that are intact, but in a {@link VersionedFormat}'s version that this release does not
+ * Data that is intact, but in a version of its {@link VersionedFormat} that this release cannot
  * read.
  */
 public final class VersionException extends CorruptException {

@@ -5,18 +5,24 @@ import java.util.Optional;
 import tidemark.core.Problem;
 
 /**
- * Everything that one process writes and another, perhaps of another release, reads.
+ * The formats of everything that one process writes and another, perhaps of another release, reads.
  *
  * <p>A new version is brought in over two releases: the first only reads it, and the second also
  * writes it. So neighbouring releases read each other, and an upgrade can roll either way. {@code
  * docs/upgrading.md} has the rule in full.
  */
 public enum VersionedFormat {
-  /** A message on a link. Its first byte is its version and its last four a checksum, for ever. */
+  /**
+   * A message between nodes. In every version, the first byte is the version and the last four are
+   * a checksum.
+   */
   MESSAGE(1, 1, 1),
-  /** A frame in a queue, with the same first and last bytes. */
+  /** A frame in a queue. Like a message, it starts with its version and ends with a checksum. */
   FRAME(1, 1, 1),
-  /** The values in ZooKeeper, and the functions on the source with the notices that they write. */
+  /**
+   * The values in ZooKeeper, and the functions on the source with the logical messages that they
+   * write.
+   */
   STATE(1, 1, 1),
   /** Tidemark's tables and functions on a copy or a head. */
   LAYOUT(1, 1, 1),
@@ -54,7 +60,7 @@ public enum VersionedFormat {
             "Only neighbouring releases may meet, so go through each in turn. See docs/upgrading.md."));
   }
 
-  /** The versions that are read. */
+  /** The range of versions that this release can read. */
   public String range() {
     return oldest == newest ? Integer.toString(oldest) : oldest + " to " + newest;
   }

@@ -26,7 +26,10 @@ public record XidSnapshot(int xmax, List<Integer> running) {
     return xid - xmax < 0 && !running.contains(xid);
   }
 
-  /** The change that has a worker replay what this snapshot of the table does not have. */
+  /**
+   * The change that tells a worker to replay the table's deferred changes that this snapshot does
+   * not see.
+   */
   public Change asReplay(int table, long token) {
     String ids = running.stream().map(String::valueOf).collect(Collectors.joining(","));
     Tuple row = Tuple.of(List.of(Optional.of(Integer.toString(xmax)), Optional.of(ids)));

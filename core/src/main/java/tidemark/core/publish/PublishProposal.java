@@ -5,13 +5,18 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 
 /**
- * A new consistent LSN, and what the server must find in itself before it publishes that.
+ * A new consistent LSN, with the conditions that the server must check before it publishes that
+ * LSN.
  *
- * @param from its consistent LSN must cover this, which vouches for the channels without a demand
- * @param demands the channels that have had parts since
+ * @param from the server's consistent LSN must be at least this, which covers the channels without
+ *     a demand
+ * @param demands the positions required of the channels that have had parts since {@code from}
  */
 public record PublishProposal(Lsn from, TimedLsn to, List<Demand> demands) {
-  /** Moves nothing. The commit still makes all earlier ones durable. */
+  /**
+   * Does not move the consistent LSN. Its synchronous commit still makes all earlier commits
+   * durable.
+   */
   public static final PublishProposal NONE =
       new PublishProposal(Lsn.ZERO, TimedLsn.ZERO, List.of());
 

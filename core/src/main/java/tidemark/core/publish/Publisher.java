@@ -30,7 +30,7 @@ public final class Publisher {
     hints[channel] = resolved;
   }
 
-  /** A shard has published this. */
+  /** Records that a shard has published this LSN. */
   public void hint(int shard, TimedLsn consistent) {
     hints[shard] = new ResolvedLsn(consistent, consistent.lsn());
   }
@@ -52,7 +52,10 @@ public final class Publisher {
     return Arrays.stream(hints).map(ResolvedLsn::moment).reduce(TimedLsn.MAX, TimedLsn::floor);
   }
 
-  /** The lowest reach. {@code numbers} gives the number under which the server knows a channel. */
+  /**
+   * Proposes the lowest resolved LSN. {@code numbers} gives the number under which the server knows
+   * a channel.
+   */
   public PublishProposal propose(IntUnaryOperator numbers) {
     List<PublishProposal.Demand> demands = new ArrayList<>();
     for (int channel = 0; channel < hints.length; channel++) {
@@ -64,7 +67,7 @@ public final class Publisher {
     return new PublishProposal(consistent.lsn(), lowestHint(), demands);
   }
 
-  /** The channel that has reached least; the lowest-numbered one in a tie. */
+  /** The channel with the lowest resolved LSN; the lowest-numbered one in a tie. */
   public int laggard() {
     int laggard = 0;
     for (int channel = 1; channel < hints.length; channel++) {
@@ -86,9 +89,9 @@ public final class Publisher {
   }
 
   /**
-   * Takes a gate that is no older than the connection to the server. Everything ever published lies
-   * at or below it, so reaching it proves that the server has lost nothing (rule 7). Of several,
-   * the lowest is enough.
+   * Takes a gate that was read after connecting to the server. Everything ever published lies at or
+   * below it, so a server that reaches it has provably lost nothing (rule 7 in ARCHITECTURE.md). If
+   * this is called several times, reaching the lowest is enough.
    */
   public void mustReach(TimedLsn gate) {
     proof = Optional.of(proof.orElse(gate).min(gate));

@@ -6,10 +6,10 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 
 /**
- * What a worker reports: its channel has no part after {@code applied} up to {@code moment}, and it
- * has committed all up to {@code applied}.
+ * What a worker reports: its channel has no part after {@code applied} up to {@code moment}, and
+ * the worker has committed everything up to {@code applied}.
  *
- * <p>The first half is a fact about the source's log, so it stays true whoever says it and however
+ * <p>The first half is a fact about the source's WAL, so it stays true whoever says it and however
  * late. A crash of the replica can undo the second half, so the replica checks that as it
  * publishes. A channel therefore writes nothing for as long as it has no part.
  */

@@ -1,9 +1,9 @@
 /**
- * Decides when to reveal transactions, and when a server may answer at all.
+ * Decides when transactions become visible to readers, and when a server may answer queries at all.
  *
- * <p>The consistent LSN is the lowest {@link tidemark.core.publish.ResolvedLsn}. What workers
- * report is only a hint, since a crash may have taken their commits back. So the replica checks
- * each {@link tidemark.core.publish.PublishProposal} against its own progress rows, in a
- * synchronous commit that also makes those rows durable (rule 4).
+ * <p>The consistent LSN is the lowest {@link tidemark.core.publish.ResolvedLsn} of all channels.
+ * What workers report is only a hint, since a crash of the replica may have lost their commits. So
+ * the replica checks each {@link tidemark.core.publish.PublishProposal} against its own progress
+ * rows, in a synchronous commit that also makes those rows durable (rule 4 in ARCHITECTURE.md).
  */
 package tidemark.core.publish;

@@ -9,9 +9,9 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 
 /**
- * Remembers since when a site's tables have been closed. A table that keeps failing goes from
- * quarantine to a new copy and back, and the stored records soon know only the latest of those
- * steps.
+ * Remembers since when a site's tables have been closed. A table that keeps failing alternates
+ * between being closed locally and being resynced, and the stored records soon show only the latest
+ * of those steps.
  */
 public final class ClosedTableHistory {
   private final Map<Integer, TimedLsn> closedSince = new HashMap<>();
@@ -21,7 +21,10 @@ public final class ClosedTableHistory {
     return lastWhole.isEmpty();
   }
 
-  /** Takes the catalog that readers now find, and the last whole moment by the stored records. */
+  /**
+   * Takes the catalog that readers now find, and the last position at which, by the stored records,
+   * no table was closed.
+   */
   public void observe(Catalog readable, TimedLsn whole) {
     closedSince.keySet().retainAll(readable.closed().keySet());
     readable.closed().forEach((id, closure) -> closedSince.putIfAbsent(id, closure.since()));

@@ -20,7 +20,10 @@ public final class ExponentialBackoff {
     return nowNanos - dueNanos >= 0;
   }
 
-  /** A try has ended. The pauses after a slow one may outgrow the longest, to bound its share. */
+  /**
+   * Records that a try has ended. After a slow try the pause may exceed the maximum, to bound the
+   * fraction of time spent trying.
+   */
   public void tried(long startedNanos, long nowNanos) {
     pauseNanos =
         Math.min(pauseNanos, Math.max(longestNanos, PAUSE_PER_WORK * (nowNanos - startedNanos)));

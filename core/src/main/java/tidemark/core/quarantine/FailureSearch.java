@@ -15,11 +15,11 @@ import tidemark.core.schema.UserType;
 public final class FailureSearch<E extends Exception> {
   /**
    * After so many trials a failing group is reduced as a whole, since all other tables wait for the
-   * search. Those that were not at fault are found by a later search, and copied again.
+   * search. Those that were not at fault are found by a later search, and resynced.
    */
   private static final int MOST_TRIALS = 64;
 
-  /** Takes the server to a catalog and back, and returns the error if there was one. */
+  /** Tries a catalog on the server, undoes it, and returns the error if there was one. */
   @FunctionalInterface
   public interface Trial<E extends Exception> {
     Optional<String> error(ReducedCatalog target) throws E;

@@ -10,10 +10,10 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 
 /**
- * A table or parent that one server could not follow.
+ * A table or parent that one server has closed locally after a failure.
  *
  * @param since the first commit whose changes the server may lack, and when it noticed. Below that
- *     LSN the relation is still whole.
+ *     LSN the relation is still complete.
  * @param until the commit that gave it new storage; {@link Lsn#MAX} while it has none
  * @param error what the server said
  */
@@ -34,9 +34,9 @@ public record QuarantinedRelation(
   }
 
   /**
-   * The last moment up to {@code reached} at which no relation was closed, by the source or by a
-   * quarantine; zero if there was none. A quarantine ends in a new copy, which may end in another
-   * quarantine, so this follows the chain back.
+   * The last position up to {@code reached} at which no relation was closed, whether by the source
+   * or locally; zero if there was none. A local closure ends in a resync, which may end in another
+   * closure, so this follows the chain back.
    */
   public static <E extends Exception> TimedLsn lastWhole(
       TimedLsn reached, Collection<QuarantinedRelation> quarantined, CatalogHistory<E> catalogs)

@@ -41,7 +41,10 @@ public final class ReducedCatalog {
     return new ReducedCatalog(source, Map.of(), Map.of());
   }
 
-  /** What a server has stored: the source's catalog, the one it holds, and its quarantine. */
+  /**
+   * Builds it from what a server has stored: the source's catalog, the one it holds, and the
+   * relations that it has closed.
+   */
   public static ReducedCatalog of(
       Catalog source, Catalog held, Collection<QuarantinedRelation> quarantined) {
     Map<Integer, Reduction> reductions = new TreeMap<>();
@@ -77,7 +80,7 @@ public final class ReducedCatalog {
     return new ReducedCatalog(later, requested, omittedTypes);
   }
 
-  /** Asks for these relations in full again, and with them for all types. */
+  /** Requests the full form of these relations again, and of all types. */
   public ReducedCatalog restoring(Set<Integer> relations) {
     Map<Integer, Reduction> rest = reductions();
     return rest.keySet().removeAll(relations) ? new ReducedCatalog(source, rest, Map.of()) : this;

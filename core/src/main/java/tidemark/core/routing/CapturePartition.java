@@ -4,13 +4,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The queues that one of {@code count} captures writes: the channels are dealt out to the captures
- * in turn, and each has a queue of manifests besides. Those are numbered on from the last channel.
+ * The queues that one of {@code count} captures writes. The channels are assigned to the captures
+ * round-robin. Each capture also has a queue of manifests, numbered after the last channel.
  *
  * @param all the number of channels of all captures together
  */
 public record CapturePartition(int number, int count, int all) {
-  /** That of a capture that is the only one. */
+  /** The partition of a single capture that has all channels. */
   public static CapturePartition whole(int channels) {
     return new CapturePartition(0, 1, channels);
   }
@@ -32,7 +32,7 @@ public record CapturePartition(int number, int count, int all) {
     return all + number;
   }
 
-  /** Its channels come first, and then its manifests. */
+  /** The queue at this index: the partition's channels come first, and then its manifests. */
   public int queue(int index) {
     return index == size() ? manifests() : index * count + number;
   }
@@ -42,7 +42,10 @@ public record CapturePartition(int number, int count, int all) {
     return queue >= all ? size() : queue / count;
   }
 
-  /** Numbers the attempts so that no two captures have the same, and each tells its share. */
+  /**
+   * The fencing token of a capture attempt. It is unique among all captures and identifies the
+   * partition.
+   */
   public long attempt(long epoch) {
     return epoch * count + number;
   }

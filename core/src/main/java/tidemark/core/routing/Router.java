@@ -8,9 +8,9 @@ import tidemark.core.log.Tuple;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 
-/** Follows a plan. */
+/** Finds the channel of each row, according to a {@link RoutingPlan}. */
 public final class Router {
-  /** A table, and the way to the channel of each of its rows. */
+  /** A table, with what is needed to find the channel of each of its rows. */
   public record Route(Table table, PartitionHash hash, List<Integer> slices) {
     public int channel(Tuple row) {
       return slices.get(slices.size() == 1 ? 0 : hash.slice(row, slices.size()));

@@ -17,12 +17,12 @@ import tidemark.core.schema.Table;
 public record RoutingPlan(Lsn since, int channels, int shards, Map<Integer, List<Integer>> slices) {
   public static final int MAX_CHANNELS = 1000;
 
-  /** On so many channels of each shard lies a table that was created after the plan. */
+  /** A table created after the plan was made is spread over this many channels of each shard. */
   private static final int SLICES_OF_A_NEWCOMER = 8;
 
   /**
    * The channel of each of the table's slices. It follows from the table alone, so that a schema
-   * change needs no new plan, and everyone who reads the log comes to the same answer.
+   * change needs no new plan, and everyone who reads the WAL comes to the same answer.
    */
   public List<Integer> slicesOf(Table table) {
     List<Integer> chosen = slices.getOrDefault(table.id(), List.of());

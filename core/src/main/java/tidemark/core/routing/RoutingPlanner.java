@@ -23,7 +23,9 @@ import tidemark.core.schema.Table;
  * on shard n modulo their number, which is where a head that hashes the key will look for it.
  */
 public final class RoutingPlanner {
-  /** When tables must share channels anyway, slicing each a little insures against a hot one. */
+  /**
+   * When tables must share channels anyway, each is still split a little, in case it becomes busy.
+   */
   private static final int SLICES_WHEN_SHARING = 4;
 
   private final int channels;

@@ -3,7 +3,7 @@ package tidemark.core.routing;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** One of {@code count} parts of a replica. Channels are dealt out to them in turn. */
+/** One of {@code count} parts of a replica. Channels are assigned to them round-robin. */
 public record Shard(int number, int count) {
   /** A replica that is one server. */
   public static final Shard WHOLE = new Shard(0, 1);

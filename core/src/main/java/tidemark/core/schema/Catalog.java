@@ -11,10 +11,10 @@ import java.util.stream.Collectors;
 import tidemark.core.log.TimedLsn;
 
 /**
- * What is replicated, as it stood at some place in the source's log.
+ * What is replicated, as it stood at some place in the source's WAL.
  *
  * @param types each after those that it is built from
- * @param closed the relations that refuse readers until they have been copied again
+ * @param closed the relations that refuse readers until they have been resynced
  * @param incompleteSince the commit since which some relation has been closed without a break;
  *     {@link TimedLsn#ZERO} if none is closed
  */
@@ -70,7 +70,7 @@ public record Catalog(
     return closed.values().stream().anyMatch(closure -> closure.token() != STALE);
   }
 
-  /** Dates the closures of the transaction that has just committed. */
+  /** Stamps the tables that the transaction closed with its commit LSN and time. */
   public Catalog committedAt(TimedLsn commit) {
     Map<Integer, ClosureReason> dated = new TreeMap<>(closed);
     dated.replaceAll(
@@ -80,7 +80,7 @@ public record Catalog(
         tables, parents, types, dated, closed.isEmpty() ? TimedLsn.ZERO : since, source);
   }
 
-  /** For the catalog in force at {@code now}: the last moment at which no relation was closed. */
+  /** For the catalog in force at {@code now}: the last position at which no relation was closed. */
   public TimedLsn lastWhole(TimedLsn now) {
     if (closed.isEmpty()) {
       return now;
@@ -99,7 +99,7 @@ public record Catalog(
     return new Catalog(tables, parents, types, closed, incompleteSince, source);
   }
 
-  /** The same, with these closures in place of any that those relations have. */
+  /** A catalog with these relations closed, replacing any earlier reasons that they had. */
   public Catalog closing(Map<Integer, ClosureReason> closures) {
     if (closures.isEmpty()) {
       return this;

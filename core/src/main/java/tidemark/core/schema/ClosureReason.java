@@ -7,8 +7,7 @@ import tidemark.core.log.TimedLsn;
  *
  * @param detail whole sentences that add to the cause's own reason; may be empty
  * @param since the commit that closed it; {@link TimedLsn#ZERO} until that transaction has ended
- * @param token names the copy of the table that is under way; {@link Catalog#STALE} if there is
- *     none
+ * @param token identifies the resync that is under way; {@link Catalog#STALE} if there is none
  */
 public record ClosureReason(Cause cause, String detail, TimedLsn since, long token) {
   private static final String WAIT = "Nothing to do: Tidemark copies the table again by itself.";
@@ -68,7 +67,7 @@ public record ClosureReason(Cause cause, String detail, TimedLsn since, long tok
     }
   }
 
-  /** A closure by the transaction at hand, with no copy under way. */
+  /** A closure by the transaction at hand, with no resync under way. */
   public static ClosureReason of(Cause cause, String detail) {
     return new ClosureReason(cause, detail, TimedLsn.ZERO, Catalog.STALE);
   }

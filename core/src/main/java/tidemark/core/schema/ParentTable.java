@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * A name under which readers see the rows of several tables: a partitioned table, or one that
- * others inherit from. The log never mentions it, and on the replica it is only a view.
+ * others inherit from. The WAL never mentions it, and on the replica it is only a view.
  *
  * @param columns all that a reader sees; each member has them too, under the same names
  * @param members the ids of the tables below it at any depth, and its own if it holds rows. A

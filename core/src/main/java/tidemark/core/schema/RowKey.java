@@ -5,8 +5,8 @@ import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Tuple;
 
 /**
- * The identity of a row: its key columns, or all of them in a keyless table, compared as the source
- * spelled them.
+ * The identity of a row: its key columns, or all of them in a keyless table, compared by the text
+ * that the source sent.
  */
 public final class RowKey {
   private final Table table;

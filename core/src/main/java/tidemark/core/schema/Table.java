@@ -13,10 +13,10 @@ import tidemark.core.log.Tuple;
  * A replicated table that holds rows. A partition is one; a partitioned table is a {@link
  * ParentTable}.
  *
- * @param id the source's OID for it, which is also its name in the log and in frames
- * @param columns those whose values the log carries, in its order
+ * @param id the source's OID for it, which is also its name in the WAL and in frames
+ * @param columns those whose values the WAL carries, in its order
  * @param key the columns that identify a row, in the order of their index; none if it is keyless
- * @param computed the generated columns that the log leaves out
+ * @param computed the generated columns that the WAL leaves out
  * @param indexes the other indexes, each as it would follow {@code CREATE INDEX ON t USING}
  * @param writes how busy it has been, in any unit common to all tables; guides the plan
  */

@@ -36,7 +36,7 @@ public final class PgOutput {
   private int xid;
   private final RowTranscoder transcoder;
 
-  /** For a source in UTF-8, or for one who looks at no names and values. */
+  /** For a source in UTF-8, or for a caller that reads no names or values. */
   public PgOutput() {
     this(RowTranscoder.NONE);
   }
@@ -61,8 +61,8 @@ public final class PgOutput {
   }
 
   /**
-   * In place of {@link #decode}, for one who follows only the streamed transactions. It reads no
-   * row, and nothing at all of a transaction that is sent at its commit.
+   * An alternative to {@link #decode} for a caller that follows only the streamed transactions. It
+   * reads no row, and nothing at all of a transaction that is sent at its commit.
    */
   public Optional<StreamedMessageInfo> glance(byte[] message) {
     int tag = tagOf(message);
@@ -117,7 +117,7 @@ public final class PgOutput {
     return message.length < at + 8 ? 0 : ByteBuffer.wrap(message).getLong(at) + EPOCH_MICROS;
   }
 
-  /** What a walsender would make of the output plugin's {@code data}, but without a time. */
+  /** Wraps the output plugin's {@code data} as a walsender would, but without a send time. */
   public static byte[] asSent(long lsn, ByteBuffer data) {
     return ByteBuffer.allocate(HEADER_BYTES + data.remaining())
         .put((byte) 'w')
@@ -134,8 +134,10 @@ public final class PgOutput {
 
   private Optional<WalEvent> keepalive(ByteReader in) {
     Lsn lsn = lsn(in);
-    in.skip(9); // The source's clock, and whether it wants a reply.
-    // In the middle of a committed transaction, nothing promises that the LSN lies below it.
+    // Skips the source's clock and its request for a reply. In the middle of a committed
+    // transaction the keepalive is ignored, since nothing guarantees that its LSN lies below that
+    // commit.
+    in.skip(9);
     return state == State.IN_COMMITTED
         ? Optional.empty()
         : Optional.of(new WalEvent.Keepalive(lsn));
@@ -143,7 +145,7 @@ public final class PgOutput {
 
   private Optional<WalEvent> data(ByteReader in) {
     Lsn at = lsn(in);
-    in.skip(16); // The log's end and the source's clock.
+    in.skip(16); // The WAL's end and the source's clock.
     int tag = in.int8();
     switch (tag) {
       case 'B' -> {

@@ -18,10 +18,15 @@ public record RowTranscoder(SourceEncoding encoding, long largestChangeBytes) {
   public static final RowTranscoder NONE =
       new RowTranscoder(new SourceEncoding.Utf8(), Long.MAX_VALUE);
 
-  /** Begins the body of a notice that the source could not convert, and has written in hex. */
+  /**
+   * Begins the body of a logical message that the source could not convert, and has written in hex.
+   */
   private static final String UNCONVERTED = "Unconverted ";
 
-  /** For an event that has been admitted, since a notice is signed as it was written. */
+  /**
+   * Call this only after the signature check, since a logical message is signed in its original
+   * encoding.
+   */
   public WalEvent convertNotice(WalEvent event) {
     if (encoding instanceof SourceEncoding.Utf8
         || !(event instanceof WalEvent.Notice notice)

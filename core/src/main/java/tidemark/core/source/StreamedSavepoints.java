@@ -6,18 +6,18 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The savepoints whose changes the source has streamed, and not taken back.
+ * The savepoints whose changes the source has streamed and has not reported as rolled back.
  *
  * <p>PostgreSQL does not report the rollback of a savepoint whose changes it had spilled to disk
- * before it streamed them, as it does when reading begins inside one. So the source is asked before
- * each block of a transaction and before its commit. A rollback can only lie between two blocks,
- * and takes all later savepoints so far with it: hence the rolled-back ones are the highest.
+ * before it streamed them, as it does when reading begins inside one. So the source is queried
+ * before each block of a transaction and before its commit. A rollback can only lie between two
+ * blocks, and also undoes all later savepoints so far, so the rolled-back ones are the highest.
  *
- * <p>The answer may tell of a rollback that is further on in the log. That does no harm: whatever
- * else comes of that savepoint is asked about again.
+ * <p>The answer may reveal a rollback that lies further on in the WAL. That does no harm: if more
+ * changes of that savepoint arrive, the source is queried again.
  */
 public final class StreamedSavepoints {
-  /** Asks the source. */
+  /** Asks the source whether a subtransaction has been rolled back. */
   @FunctionalInterface
   public interface Fate<E extends Exception> {
     boolean isRolledBack(int subXid) throws E;
@@ -46,7 +46,7 @@ public final class StreamedSavepoints {
     return streamed.isEmpty();
   }
 
-  /** The oldest that has been rolled back without a word, if any. It then counts as ended. */
+  /** The oldest savepoint whose rollback was not reported, if any. It then counts as ended. */
   public <E extends Exception> Optional<WalEvent.Context> findRolledBack(int xid, Fate<E> fate)
       throws E {
     BitSet live = streamed.get(xid);

@@ -9,7 +9,7 @@ import tidemark.core.log.Tuple;
 import tidemark.core.log.ValueFragment;
 import tidemark.core.schema.ClosureReason;
 
-/** Something that happened in the source's log. */
+/** Something that happened in the source's WAL. */
 public sealed interface WalEvent {
   /** Where in a transaction something happened. See {@link Change#savepoint}. */
   record Context(int xid, int savepoint) {}
@@ -65,8 +65,8 @@ public sealed interface WalEvent {
   /** A transactional {@code pg_logical_emit_message}. Only a signed one may be given to capture. */
   record Notice(Context context, Lsn at, String prefix, String content) implements Content {
     /**
-     * Its text begins with that, because PostgreSQL streams a message under the id of the whole
-     * transaction, and would not say that it has been rolled back.
+     * The savepoint in which the message was written. The text begins with it, because PostgreSQL
+     * streams a message under the top-level transaction's id and would not report its rollback.
      */
     public int savepoint() {
       int blank = content.indexOf(' ');
@@ -76,7 +76,7 @@ public sealed interface WalEvent {
       return Integer.parseInt(content.substring(0, blank));
     }
 
-    /** Where it was written, as opposed to where PostgreSQL files it. */
+    /** The context in which it was written, as opposed to the one that PostgreSQL reports. */
     public Context origin() {
       return new Context(context.xid(), savepoint());
     }
