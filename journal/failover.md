@@ -1,77 +1,79 @@
 # Failover without waiting for ZooKeeper
 
 ## The problem
-On 24 machines a lost gate cost 3.9 to 7.3 s of lag against a goal of 3, and a lost capture up to 5.9 against 5. A silent
-coordination server cost 2.6 to 7 s though it had no part in the data's way. The waits were these:
+On 24 machines, losing the gate node caused 3.9 to 7.3 s of lag against a goal of 3, and losing the capture node up to 5.9 against 5.
+An unresponsive ZooKeeper server caused 2.6 to 7 s, although no data passes through ZooKeeper. The time went into these steps:
 
 | Step | Before | Now |
 |---|---|---|
-| Noticing that a leader is gone | Its session expires: 2.5 s and up to a tick | It is silent for 1 s |
-| A leader whose ZooKeeper server is silent | Loses its session, and with it the lead | Nothing happens |
-| Finding the new gate | 2 s of silence on the old link, then ask ZooKeeper and connect | The link is there already |
-| Workers | Reconnect, claim, reopen the queues | Go on, if they are given the same channels |
-| The head | A new turn: fence, proof, and 2.2 s more if any copy is away | The turn is resumed; reads are not refused |
+| Noticing that a leader is gone | Its ZooKeeper session expires: 2.5 s and up to one ZooKeeper tick | It sends no heartbeat for 1 s |
+| A leader whose ZooKeeper server is unresponsive | Loses its session, and with it the leadership | Nothing happens |
+| Finding the new gate | 2 s of silence on the old connection, then ask ZooKeeper and connect | The connection is already open |
+| Apply workers | Reconnect, claim their channels, reopen the queues | Keep running, if they are assigned the same channels |
+| The head | Gets a new lease: the copies are fenced, the head must prove that it has all that was published, and 2.2 s more pass if any copy is unreachable | Its lease is resumed; reads are not refused |
 
 ## Who decides that a leader is gone
 | Option | What goes wrong |
 |---|---|
-| A shorter session | Every hiccup of ZooKeeper becomes a failover |
-| Silence on a link to the spare | If only that link is cut, the two take the lead from each other for ever |
-| A beat in ZooKeeper | A leader on a silent server looks dead for the seconds that its client needs to move |
-| **Both must be silent** | Chosen. A leader that has lost only ZooKeeper is replaced after 15 s, since it cannot place workers |
+| A shorter ZooKeeper session | Every brief ZooKeeper delay becomes a failover |
+| Heartbeats sent directly to the spare node | If only that connection is cut, the two nodes take the leadership from each other for ever |
+| Heartbeats written to ZooKeeper | A leader whose ZooKeeper server is unresponsive looks dead for the seconds that its client needs to move to another server |
+| **Both kinds of heartbeat must stop** | Chosen. A leader that has lost only ZooKeeper is replaced after 15 s, since it cannot assign channels to workers |
 
-The lead is a plain record, taken by a compare-and-set that also checks that no beat has come since (`LeaderRecord`, `LeaderElection`).
+The leader is named in an ordinary ZooKeeper record. A spare takes over with a compare-and-set, which also checks that the leader has written
+no heartbeat in the meantime (`LeaderRecord`, `LeaderElection`).
 
-**This broke the heads' lease, on paper.** A gate that is cut off together with a head and some copies used to stop when its session
-did. Now it goes on, and would renew that head's lease for ever. So a lease runs from the last moment at which the gate was *sure*
-to lead: its last beat, or the last pulse that every rival has confirmed. A successor has heard of either, and counts the old lease
-from then. That also closes the older hole of a deposed gate that wakes and renews once. The price: with two heads, reads stop 3 s
-after the gate has lost both ZooKeeper and a spare. And a node that is a gate must be one in every node's cluster file.
+**In theory, this broke the heads' lease.** A gate that is cut off together with a head and some copies used to stop when its ZooKeeper session
+expired. Now it keeps running, and would renew that head's lease for ever. So a lease is counted from the last time at which the gate was *certain*
+to be the leader: its last heartbeat in ZooKeeper, or the last direct heartbeat that every other candidate has acknowledged. Its successor has seen either,
+and works out from that time when the old lease expires. This also fixes an older defect, in which a replaced gate wakes up and renews the lease once.
+There are two costs. With two heads, reads stop 3 s after the gate has lost contact with both ZooKeeper and a spare. And a node with the gate role
+must have that role in every node's cluster file.
 
 ## Measured
 Seconds from `SIGSTOP`, with 40 channels, 2 shards of 2 copies and 20 transactions a second, on 4 cores of a machine at a load
 average near 80. One run each.
 
-| | Takes over | Workers placed, or queues fenced | Head open, or log followed | First new row |
+| Role that fails; the JVM that replaces it | Spare takes over | Channels assigned (gate), or queues fenced (capture) | Head open (gate), or WAL streaming (capture) | First new row |
 |---|---|---|---|---|
 | Gate, a JVM that has led before | 0.86 | 0.95 | 1.17 | 1.25 |
 | Gate, a fresh one (two runs) | 0.91, 0.96 | 1.52, 1.22 | 3.04, 1.94 | 3.36, 2.24 |
 | Capture, has led before | 0.91 | 1.73 | 2.09 | 2.25 |
 | Capture, fresh (two runs) | 0.97, 0.97 | 2.39, 2.41 | 3.13, 3.32 | 3.55, 3.79 |
 
-What is left is cold code: some 400 classes are loaded on the way. Since these runs, chores such as collecting wait until the takeover
-is done, and a head whose tables are up to date is left alone; that was not timed by itself. With TLS, a fresh capture on 2 cores
-at the bank's load fell behind for 45 s. Java's cipher is fast only once it is compiled, which is the likely cause, so a spare now
-writes 20,000 entries to a ledger of its own; its cipher code was compiled at our first look, 15 s later.
+The remaining time goes into code that has not run before: some 400 classes are loaded during a takeover. Since these runs, background work such as removing old row versions
+waits until the takeover is done, and a head whose tables are up to date is left alone; that change was not timed separately. With TLS, a fresh capture process on 2 cores
+at the bank's load fell behind for 45 s. The likely cause is that Java's cipher is fast only once the JIT has compiled it. So a spare now warms up by
+writing 20,000 entries to a ledger of its own; its cipher code had been compiled when we first looked, 15 s later.
 
-`scenario failover --variant blackout`: pausing each coordination server in turn gave a worst lag of 0.46 s, and 8 s without a
-quorum 0.20 s. Gate, head and a copy paused together gave 4.1 s, and 3.8 s without an answer. [The other cells](../docs/cluster.md#what-a-fault-costs).
+In `scenario failover --variant blackout`, pausing each ZooKeeper server in turn gave a worst lag of 0.46 s, and 8 s without a ZooKeeper
+quorum gave 0.20 s. Pausing the gate, a head and a copy together gave 4.1 s of lag, and readers had no answer for 3.8 s. See also [the cost of other faults](../docs/cluster.md#what-a-fault-costs).
 
 ## Readers of a lost copy
-The gate asks every copy a question *through the head* (`CopyHealthProbe`), so it sees what readers see. It moves them when the answer is
-200 ms late, and to another head when this one reaches no copy of a shard. Readers that are already waiting are harder. Time until
-the error reached a JDBC client, with PostgreSQL 15 / 18:
+The gate queries every copy *through the head* (`CopyHealthProbe`), so it sees what readers see. It moves readers to another copy when the answer is
+200 ms late, and to another head when this head can reach no copy of a shard. Readers that are already waiting for the lost copy are harder: their sessions have to be terminated.
+The table gives the seconds until the error reached a JDBC client, with PostgreSQL 15 / 18:
 
-| The reader | Copy frozen; ended after 0.37 s | Packets dropped; ended after 0.37 s | Dropped; `tcp_user_timeout` 100 ms, ended after 0.58 s |
+| The reader | Copy frozen; session terminated after 0.37 s | Packets dropped; terminated after 0.37 s | Packets dropped; `tcp_user_timeout` 100 ms, terminated after 0.58 s |
 |---|---|---|---|
 | Begins its remote transaction | 0.38 / 0.38 | 0.38 / 0.38 | 1.56 / 0.59 |
 | Is in the middle of it | Over 5 / over 5 | 1.42 / 1.39 | 0.54 / 0.52 |
 
-An ended reader first tries to cancel its remote statement, and cannot be interrupted in that. So those that began after the copy fell
-silent are ended at once, and the others after their connection has had time to fail. **A frozen copy still holds the reads that
-were under way on it**, until the client's own timeout, so the goal of 0.5 s is missed for a reader that is never idle.
+A terminated session first tries to cancel its remote statement, and cannot be interrupted while it does so. Therefore readers that began after the copy stopped
+responding are terminated at once, and the others only after their connection has had time to fail. **Reads that were already running on a frozen copy
+still hang** until the client's own timeout, so the goal of 0.5 s is missed for a reader that is never idle.
 
 ## What went wrong
-- Moving readers after a fixed 200 ms fed on itself on 2 cores: each move has every reader connect and plan again, and short-lived
-  backends took half of PostgreSQL's time. The limit is now three times the slowest recent wait (`AdaptiveTimeout`).
-- A lost head's transactions stayed open on the copies, and within minutes their dead rows had slowed the site down. Raising the fence now ends them.
-- On 2 starved cores, `crash random` once stood still with capture's heap full. In another such run, 122,000 writes of small frames
-  were waiting in the queue client's own thread: they timed out there, and were sent again. The window is now bounded in frames too.
-- A copy counted as alive while *any* channel took frames, so one with a blocked channel was never given up.
-- The "refusal of 21 s" that the lab's checker once reported was probably its own. Its last comparison gives up on a long read after
-  1, 2, 4 and 8 s, with no other reader running, and that was timed as an outage. This is from reading the code; it is no longer timed.
+- Moving readers after a fixed 200 ms caused a feedback loop on 2 cores: each move makes every reader reconnect and plan again, and short-lived
+  backends took half of PostgreSQL's time. The timeout is now three times the slowest recent wait (`AdaptiveTimeout`).
+- A lost head's transactions stayed open on the copies, and within minutes the dead rows that they kept had slowed the site down. Fencing the old head now terminates them.
+- On 2 overloaded cores, the scenario `crash random` once stalled with capture's heap full. In another such run, 122,000 writes of small frames
+  were waiting in the BookKeeper client's own thread, where they timed out and were sent again. The number of frames in flight is now limited, as well as their bytes.
+- A copy counted as alive while *any* of its channels consumed frames, so a copy with one blocked channel was never dropped from queue retention.
+- The lab's checker once reported that reads were refused for 21 s, and probably caused that itself. Its final comparison abandons a long read after
+  1, 2, 4 and 8 s, with no other reader running, and that was timed as an outage. We inferred this from the code; the final comparison is no longer timed.
 
 ## Not changed
-A first start still needs all three coordination nodes. Two that have nothing cannot tell a first start from one of them having lost
-its disk while the other had never joined, and the same goes for two that restart with old logs ([old disks](old-disks.md)).
-A machine that is both the gate and ZooKeeper's leader costs ZooKeeper's election on top; that was not measured.
+A first start still needs all three ZooKeeper servers. Two empty servers cannot tell a first start from the case in which one of them has lost
+its disk and the other had never joined. The same is true of two that restart with old transaction logs ([old disks](old-disks.md)).
+Losing a machine that is both the gate and ZooKeeper's leader adds the time of a ZooKeeper election; that was not measured.

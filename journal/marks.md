@@ -1,7 +1,7 @@
 # How channels agree on what is safe to show
 
 ## The problem
-Once a transaction is cut into parts on 40 channels, no channel knows whether the other parts have arrived. Several
+Once a transaction is split into parts on 40 channels, no channel knows whether the other parts have arrived. Several
 production replicators face the same question, so we read their documentation, source and bug trackers first. None of
 them was run for this entry: figures and defaults below are their authors', as published up to mid-2026.
 
@@ -18,19 +18,19 @@ They all take a minimum over channels. They differ in what the minimum protects.
 | FoundationDB [6] | The durable version of each log; every log is sent every version, empty if need be | Not a replicator, but an idle log is no special case there |
 | Flink [7] | The watermarks of the inputs, less those that have been silent for a while | A throttled input was taken for an idle one, and records were dropped |
 
-PostgreSQL's own subscriptions need no mark, since each applies one stream. Several at once have none between them:
-with four, [60 of 71 reads](experiments/peers/RESULTS.md) of our ledger did not balance.
+A PostgreSQL subscription needs no watermark, since it applies one stream. Several subscriptions share no watermark:
+with four, [60 of 71 reads](experiments/peers/RESULTS.md) of the bank's accounts did not balance.
 
 ## What we chose
-1. **Two minimums.** The *gate*, the lowest durably received mark, says that every transaction below it can be
-   finished. The *consistent LSN*, the lowest durably applied position, says that it has been.
+1. **Two minimums.** The *gate*, the lowest watermark of durably queued changes, says that every transaction below it can be
+   applied in full. The *consistent LSN*, the lowest durably applied position, says that it has been.
 2. **Readers get a mechanism of their own:** row versions, read as of the consistent LSN
    ([the replica's layout](replica-layout.md)). The other ways in the field are to stop all workers for a snapshot, which
    lasts only as long as one connection in PostgreSQL, or to apply each transaction whole, which is the single stream
    that is too slow.
 3. **A heartbeat is a frame in the channel's own queue**, chained to the one before. It is a statement about the
-   source's log. A clock never moves a mark, and a silent channel is never left out of the minimum.
-4. **Marks are pushed when they change.** The systems above that give whole reads lag by a second or more, and their
+   source's WAL. The passing of time never moves a watermark, and a silent channel is never left out of the minimum.
+4. **Watermarks are pushed when they change, not polled.** The systems above that show whole transactions lag by a second or more, and their
    timers (1 s for YugabyteDB's safe time, 10 s for saving CockroachDB's frontier) account for much of it.
 5. **The replica fences workers**, by a compare-and-set of the position in the transaction that writes the rows. A
    lease alone has let two writers through in TiCDC [8].
@@ -41,7 +41,7 @@ with four, [60 of 71 reads](experiments/peers/RESULTS.md) of our ledger did not 
   still shows torn transactions, because channels commit at different moments. That is where choices 1 and 2 come from.
 - We found no public description of an in-step mode for a replicator. The nearest thing is Flink's watermark alignment,
   whose bugs serve as warnings: catch-up capped by the announcement interval, and a hang [10].
-- IBM's US patents 9,858,305 and 9,875,266 describe applying up to the lowest received mark. We have not checked their
+- IBM's US patents 9,858,305 and 9,875,266 describe applying up to the lowest received watermark. We have not checked their
   legal status.
 
 ## Sources

@@ -1,58 +1,58 @@
 # A node distrusts its disk at every start
 
 ## The problem
-BookKeeper and ZooKeeper both assume that what a node has synced stays. A volume restored from a snapshot breaks that.
-Of three nodes, let one miss some writes and a second forget them: those two are a majority, and agree that the writes
-never happened. With three copies the source has released its log by then, so the changes are gone. `OldDiskTest` stages
-this for each of the two systems. Before this work both of its tests ended in "the source has released log that is in
-neither the queues nor the replica's reach", and a queue node with an empty disk never came back. The coordination test
-also fails that way with only `RecoveringQuorumPeer` switched off.
+BookKeeper and ZooKeeper both assume that data which a node has fsynced stays on its disk. A volume restored from a snapshot breaks that assumption.
+Suppose that one of three nodes misses some writes, and a second loses them in such a restore. Those two form a majority, and agree that the writes
+never happened. With a replication factor of three, the source has been allowed to recycle that WAL by then, so the changes are gone. `OldDiskTest` sets
+this up for each of the two systems. Before this work, both of its tests ended with the error "the source has released log that is in
+neither the queues nor the replica's reach", and a bookie with an empty disk never came back. The ZooKeeper test
+also fails in that way when only `RecoveringQuorumPeer` is switched off.
 
 ## Options
-- **Notice the old disk**, by a cookie, a clean-shutdown mark or a boot counter kept in ZooKeeper too. A snapshot of a
-  running node has the right cookie and counter, and looks just like a power loss. A counter that ticks narrows the gap,
-  but for ZooKeeper it would be kept by the very member that has missed the writes.
-- **Distrust every start, by the systems' own switches.** ZooKeeper's `initialize` marker covers only an empty disk.
-  BookKeeper's integrity check leaves limbo by ledger recovery, which needs two nodes that are not in limbo. By our
-  reading of the code, neither would come back after all nodes lost power.
-- **Distrust every start, and believe a majority of the others**, whether or not they have just started too. Chosen. If
-  at most one disk is bad, either it is ours and the others have the write, or ours has it.
+- **Detect the old disk**, by a cookie, a clean-shutdown flag or a boot counter that is also kept in ZooKeeper. But a snapshot of a
+  running node has the right cookie and counter, and looks just like a power loss. A counter that advances periodically narrows the gap,
+  but for ZooKeeper itself it would be kept by the very server that has missed the writes.
+- **Distrust the disk at every start, using the systems' own options.** ZooKeeper's `initialize` marker covers only an empty disk.
+  BookKeeper's integrity check puts ledgers into a state called *limbo*, and ends it by ledger recovery, which needs two bookies that are not in limbo. By our
+  reading of the code, neither system would come back after all nodes lost power.
+- **Distrust the disk at every start, and believe a majority of the other nodes**, whether or not they have just started too. Chosen. If
+  at most one disk is bad, then either it is this node's and the others have the write, or this node has the write.
 
 ## How it works
-**Coordination** (`RecoveringQuorumPeer`, `RecoveryVotes`). Until it has synced with a leader once, a member leaves an election only
-when a majority without itself is known to have nothing newer than the candidate.
+**ZooKeeper** (`RecoveringQuorumPeer`, `RecoveryVotes`). Until a server has synced with a leader once, it accepts the result of an election only
+when it knows of a majority, not counting itself, that has nothing newer than the candidate.
 
-**Queues** (`LedgerRepair`, `LedgerCopy`). Before it answers, a node puts its open ledgers into BookKeeper's limbo, where it takes entries
-but never denies one, and fences those that coordination does not list as open. Writers change ledgers when a node comes or goes
-(`BookieHealthCheck`). Once a ledger is closed, the node fetches all that the others have and leaves limbo; if no writer closes it, the node
-fences it first. Afterwards it fills the holes in its other ledgers, and takes on those that are short of a copy. BookKeeper's
-auto-recovery only moves copies to a spare node, and three nodes have none.
-Replace the next disk only after the log says "queue: this node has caught up".
+**BookKeeper** (`LedgerRepair`, `LedgerCopy`). Before a bookie serves requests, it puts its open ledgers into limbo, in which it accepts entries
+but never answers that an entry does not exist. It fences the ledgers that ZooKeeper does not list as open. Writers roll over to a new ledger whenever a bookie comes or goes
+(`BookieHealthCheck`). Once a ledger is closed, the bookie fetches all the entries that the others have, and takes the ledger out of limbo; if no writer closes the ledger, the bookie
+fences it first. Afterwards it fills the gaps in its other ledgers, and takes on those that are under-replicated. BookKeeper's own
+auto-recovery only re-replicates to a spare bookie, and a cluster of three has none.
+Replace the next disk only after the node's log says "queue: this node has caught up".
 
-**One copy.** Queues that are empty, or end before what the replica has applied, stop capture with an error. Its hint,
-to remove the data directory, has them rebuilt from the source. Each capture attempt needs the replica once for this check.
+**A replication factor of one.** If the queues are empty, or end before what the replica has applied, capture stops with an error. The error's hint is
+to remove the data directory, after which the queues are rebuilt from the source. For this check, capture must reach the replica once each time that it starts.
 
 ## The price
-A first start needs all three coordination nodes. If two or three went down together, all must come back; one that is
-gone for good is started with an empty data directory. Five nodes should need four, but that was not tried. Letting two start without the third
-is the very case that this guards against, so it stays.
+A first start needs all three ZooKeeper servers. If two or three went down together, all must come back; replace one that is
+gone for good by starting it with an empty data directory. A cluster of five should need four, but that was not tried. Letting two servers start without the third
+is exactly the case that this design guards against, so the restriction stays.
 
 ## Measured
-What a node's loss and return cost is in [a lost queue node](lost-queue-node.md). With a node paused, a new capture process took 0.7 and
-3.7 s from reaching the gate to following the log.
+[A lost queue node](lost-queue-node.md) gives the cost of a bookie's loss and return. With one node paused, a new capture process took 0.7 and
+3.7 s from connecting to the gate to streaming WAL.
 
 ## What cannot be detected
-- Two bad disks at once, or a second before the first has caught up. An empty disk counts as one. Capture then stops
-  if the source has released what is missing; that check does not cover frames that are lost but not yet released.
-- A disk that changes under a running process, or a virtual machine restored with its memory: there is no start.
-- An old disk on the only coordination node. Three copies of the queues need three coordination nodes.
-- With one copy on a node of its own: lost frames that a surviving apply node has read, but commits only after the
-  next capture attempt's check.
+- Two bad disks at once, or a second one before the first has caught up. An empty disk counts as bad. Capture then stops
+  if the missing WAL has already been confirmed to the source's slot; that check does not cover lost frames that have not been confirmed yet.
+- A disk that changes under a running process, or a virtual machine restored with its memory: the checks run only when a process starts.
+- An old disk on the only ZooKeeper server. A replication factor of three needs three ZooKeeper servers.
+- With a replication factor of one and the bookie on a node of its own: lost frames that a surviving apply node has already read, but commits only after the
+  restarted capture has made its check.
 
 ## What went wrong on the way
-- The client's version 2 protocol has no case for limbo's error code. `PatchedLedgerStorage` sends a failed read instead.
-- A node that came back from a long pause stayed unregistered for 20 s, BookKeeper's default wait before it retries.
-  Pausing a second node in that time stalled the two-copy ledgers for as long as the pause lasted, 10 s.
-- Recovery that read 16 entries at a time waited out a paused node's 5 s timeout: the client asks no further node once
-  it has heard from one about any entry of the batch. It reads one at a time again.
-- The bound on what piles up for a paused node (96 MB) comes from reading the client. No test reaches it.
+- Version 2 of the BookKeeper client's protocol does not handle limbo's error code. `PatchedLedgerStorage` reports a failed read instead.
+- A bookie that came back from a long pause stayed unregistered for 20 s, BookKeeper's default wait before it retries.
+  Pausing a second bookie in that time stalled the ledgers that were on only two bookies for as long as the pause lasted, 10 s.
+- When recovery read 16 entries at a time, it waited for a paused bookie's 5 s timeout, because the client asks no further bookie once
+  one has answered for any entry of the batch. Recovery again reads one entry at a time.
+- The limit on the data that can accumulate for a paused bookie (96 MB) comes from reading the client's code. No test reaches it.

@@ -17,15 +17,15 @@ PostgreSQL 19 on a shared machine, where repeats differed by up to 40%.
 | **1, bulk reads every 20 ms through a small TCP window** | **308-344** | **1.0** |
 | 1, through an SQL function, with no socket | 593 | one backend |
 
-Each slot decodes the whole log and filters afterwards. So four of them gave 1.6 times the rows for 3.8 times the CPU,
-all of it taken from the database that we are meant not to harm.
+Each slot decodes the whole WAL and filters afterwards. So four slots gave 1.6 times the rows for 3.8 times the CPU,
+all of it taken from the source, which Tidemark is meant not to slow down.
 
 ## The choice
-One slot and one reader, which cuts transactions into parts and hands them to a sender for each channel. One reader
-also knows, for any range of the log, which channels had nothing in it, and that is what makes a heartbeat true.
+Tidemark uses one slot and one reader, which splits transactions into parts and hands them to a sender for each channel. A single reader
+also knows, for any range of the WAL, which channels had no changes in it. That is what lets a heartbeat advance an idle channel's watermark safely.
 
-The single stream is not what holds native replication at 18,000-22,000 transactions a second: in those runs the apply
-worker used a whole core and the walsender 0.3. Apply is the part to spread out.
+The single stream is not what limits native replication to 18,000-22,000 transactions a second: in those runs the apply
+worker used a whole core and the walsender 0.3. It is apply that needs to run in parallel.
 
 ## Wrong guesses and limits
 - Decoding looked like the walsender's limit, but most of its time goes into the socket, one `send` for each message. A

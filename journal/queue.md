@@ -1,13 +1,13 @@
 # The queue is BookKeeper
 
 ## The problem
-A channel's mark may be announced only when its frame is on disk, and the gate is the lowest of 40 marks. So every
-transaction waits for the slowest of 40 fsynced appends, and a queue that stalls stalls the whole replica. We did not
-want a replication protocol of our own, which left the choice of someone else's log.
+A channel's watermark may be announced only when its frame is on disk, and the gate is the lowest of 40 watermarks. So every
+transaction waits for the slowest of 40 fsynced appends, and one stalled queue stalls the whole replica. We did not
+want to write a replication protocol of our own, so we had to choose an existing replicated log.
 
 ## Options
-[The trial](experiments/queue/RESULTS.md) appended a frame to each of 40 channels every 5 ms, at 120,000 rows a second,
-with three copies. It timed each tick until all 40 frames were acknowledged and read back. Most figures are single runs;
+[The trial](experiments/queue/RESULTS.md) appended a frame to each of 40 channels every 5 ms (one *tick*), at 120,000 rows a second,
+with a replication factor of three. It timed each tick until all 40 frames were acknowledged and read back. Most figures are single runs;
 medians repeated well, and p99 varied by a factor of two.
 
 | | p50 / p99, one host | p50 / p99, three VMs | Worst lag with one server gone |
@@ -25,21 +25,21 @@ each partition in turn. BookKeeper goes on with any two of three answers; Kafka 
 timeout removes one.
 
 ## The choice
-BookKeeper, with a chain of ledgers for each channel: three copies and two acknowledgements, or one embedded copy on a
-single machine. The ZooKeeper that it needs also gives us leases and membership.
+We chose BookKeeper, with a chain of ledgers for each channel. Each frame goes to three bookies and needs two acknowledgements; on a
+single machine there is one embedded bookie. The ZooKeeper that BookKeeper needs also gives us leases and membership.
 
-Kafka is quick only if it gives up fsync, so that one power cut could take back an announced mark, or if channels share
+Kafka is fast only if it gives up fsync, so that one power cut could undo an announced watermark, or if channels share
 partitions, so that a stalled channel has to re-read its neighbours' data. For someone who can accept a freeze of
-seconds at each server failure it is the easier system to operate, and on three partitions it has the better tail.
+seconds at each server failure it is the easier system to operate, and on three partitions it has the better tail latency.
 
-We pay by building rollover, trimming and recovery of the chains ourselves, and with 107 MB of jars against 43.
+The cost is that we build rollover, trimming and recovery of the ledger chains ourselves, and ship 107 MB of jars against Kafka's 43.
 
 ## What went wrong on the way
-- With exactly three bookies and default settings, killing one failed the writer. `delayEnsembleChange` mends that, but a
-  new three-copy ledger still needs three live bookies.
+- With exactly three bookies and default settings, killing one made the writer fail. `delayEnsembleChange` fixes that, but
+  creating a ledger with a replication factor of three still needs three live bookies.
 - A reader that long-polls learns of an entry only from the next one, a tick late (6.1 ms against 2.5). Explicit
   confirmations, which looked like the cure, were slower still (29 ms). The writer has to tell the readers.
-- A speculative read after 20 ms suited 40 channels and made 400 collapse, twice.
+- A speculative read (asking a second bookie) after 20 ms worked with 40 channels, but made throughput collapse with 400, twice.
 - ZooKeeper would not start after a power loss, because its first snapshot had never been synced.
 - With a bookie down, the client logged 6.8 million lines in about 40 s.
 - BookKeeper's p99 of about 50 ms was not explained. Rollover, trimming, fencing and catch-up reads were not in the trial.

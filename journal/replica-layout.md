@@ -17,14 +17,14 @@ differed by up to 25%:
 | **Current rows, and an undo table** | **3.0** | **805** | **0.27 ms** | **73 ms** | **0 of 772** |
 | Append only | 3.1 | 630-688 | 0.23 ms | 576 ms | 0 of 56 |
 
-Append-only reads too slowly. The other two were close until the table grew to ten million accounts: collecting old
-versions then took 11.8 s of CPU in 23 s for the single table (4.2 s with one more index), and 0.9 s for the undo table,
+The append-only layout is too slow to read. The other two were close until the table grew to ten million accounts: removing old
+row versions then took 11.8 s of CPU in 23 s for the single table (4.2 s with one more index), and 0.9 s for the undo table,
 whose size follows the rate of change and not the size of the data.
 
 ## The choice
 Rows are updated in place, the replaced version goes to an undo table, and a view under the source table's name unites
-them. Collection needs no lock and no grace period, since a snapshot that sees old versions deleted also sees the LSN
-that made them useless.
+the two. Removing old versions needs no lock and no grace period, since a snapshot that sees them deleted also sees the consistent LSN
+that made them unnecessary.
 
 Channels share connections: on 8 in place of 40, the same load took 1.4 cores and not 3.0, because each commit costs the
 server about 100 µs. Workers do not wait for fsync. The publisher's synchronous commit flushes their work before anyone
@@ -36,7 +36,7 @@ can see it.
 - **The planner misjudges joins through the trial's view:** 18 to 46 million rows for a true 80,000. A later try, whose
   code was not kept, had both tables inherit from one empty, analyzed parent and hid the LSN test in a `CASE`. It
   estimated 79,374 rows and ran in 103 ms, against 98 on plain tables, but cannot use the LSNs as index bounds.
-- An undo table without indexes applies a quarter faster, and a key look-up then takes 58 ms once the consistent LSN has
+- Without indexes on the undo table, apply is a quarter faster, but a key look-up takes 58 ms once the consistent LSN has
   been held for 30 s.
 - With the filter inside each branch of the union, a small join took 74 ms and not 1.3.
 - We expected `COPY` to be the cheap way to insert. At the bank's pace it cost 3.6 cores against 3.0, for its round trips.

@@ -1,0 +1,105 @@
+# The design journal
+
+Each entry records one decision: the problem, the options, what was measured, and what went wrong. An entry describes the code as it was
+when the entry was written, so its figures may be out of date. [ARCHITECTURE.md](../ARCHITECTURE.md) describes the present design and defines
+Tidemark's own terms, and [docs/performance.md](../docs/performance.md) has the final figures. The programs behind the measurements are in
+[experiments/](experiments/README.md).
+
+"The bank" is the test workload, a ledger of accounts and transfers. "The bank's load" is 25,000 transactions (120,000 rows) a second.
+"The generator" is a synthetic source that stands in for PostgreSQL. "Rule 6" and the like are the numbered rules in ARCHITECTURE.md.
+
+## The basic design
+Start here.
+
+| Entry | Subject |
+|---|---|
+| [marks](marks.md) | How watermarks decide what is safe to apply and to show, and what other replicators do |
+| [one-reader](one-reader.md) | Why there is one replication slot, and not one for each channel |
+| [queue](queue.md) | Why the queues are in BookKeeper and not in Kafka |
+| [replica-layout](replica-layout.md) | How a table, an undo table and a view show readers the state at one LSN |
+| [manifests](manifests.md) | How an idle channel's watermark advances without writes to its queue |
+| [lanes](lanes.md) | How channels share a pool of connections to the replica |
+| [in-step](in-step.md) | How far one channel may apply ahead of the slowest |
+| [large-transactions](large-transactions.md) | Where a large transaction's changes wait until it commits |
+| [shards](shards.md) | Spreading a replica over several servers, and reading it through `postgres_fdw` |
+
+## Tables and values
+| Entry | Subject |
+|---|---|
+| [values-as-text](values-as-text.md) | How values are encoded and written, including TOASTed and very large ones |
+| [keyless-tables](keyless-tables.md) | Finding a row in a table that has no key |
+| [partitions](partitions.md) | Replicating partitioned tables |
+| [types-and-locales](types-and-locales.md) | Types, collations and encodings that the replica lacks |
+| [generated-columns](generated-columns.md) | Keeping generated columns equal to the source's |
+| [names-in-values](names-in-values.md) | `regclass` and similar values, whose text changes after a rename |
+| [huge-messages](huge-messages.md) | Logical messages and rows that do not fit in the heap |
+| [what-views-answer](what-views-answer.md) | Row locks, `WHERE` conditions and users' own views on top of Tidemark's views |
+
+## Schema changes
+| Entry | Subject |
+|---|---|
+| [schema-changes](schema-changes.md) | Applying DDL at its own LSN on all channels; the first design |
+| [schema-tracking](schema-tracking.md) | The present way of detecting schema changes on the source |
+| [following-ddl](following-ddl.md) | The cost of DDL when there are thousands of tables |
+| [ddl-in-groups](ddl-in-groups.md) | Applying consecutive schema changes together |
+| [quarantine](quarantine.md) | Closing only the affected table when a row or DDL fails on the replica |
+| [waiting-for-closed-tables](waiting-for-closed-tables.md) | Holding a site at the last LSN at which no table was closed |
+| [dropping-on-a-replica](dropping-on-a-replica.md) | Dropping Tidemark's objects without losing users' data to `CASCADE` |
+
+## Initial sync and resync
+| Entry | Subject |
+|---|---|
+| [resumable-copy](resumable-copy.md) | Resuming the initial sync after a crash |
+| [giving-way](giving-way.md) | Keeping a sync's locks from blocking DDL on the source |
+| [resync](resync.md) | Resyncing one table while the others keep replicating |
+| [recopy-snapshots](recopy-snapshots.md) | Getting a snapshot for a resync without waiting for unrelated transactions |
+| [full-resync](full-resync.md) | Resyncing everything in place after the replication slot is lost |
+| [rebuilding-from-the-source](rebuilding-from-the-source.md) | Rebuilding a replica database that has no peer to be filled from |
+
+## Failures
+| Entry | Subject |
+|---|---|
+| [failover](failover.md) | Replacing a lost gate or capture node without waiting for a ZooKeeper session to expire |
+| [lost-queue-node](lost-queue-node.md) | Losing a bookie without a pause in replication |
+| [old-disks](old-disks.md) | A bookie or ZooKeeper server that restarts with an outdated or empty disk |
+| [full-disks](full-disks.md) | A bookie whose disk fills up |
+| [source-history](source-history.md) | Detecting a source whose WAL has diverged after a restore or failover |
+| [silent-rollbacks](silent-rollbacks.md) | Savepoint rollbacks that logical decoding does not report |
+
+## Operation and security
+| Entry | Subject |
+|---|---|
+| [why-it-waits](why-it-waits.md) | How `status` measures lag and names its cause |
+| [pause-and-wait](pause-and-wait.md) | The `pause` and `wait` commands |
+| [verify](verify.md) | Comparing source and replica at one LSN while both keep changing |
+| [promotion](promotion.md) | Turning the replica into an ordinary writable database |
+| [definitions-from-outside](definitions-from-outside.md) | Collecting the defaults, constraints, views and grants that promotion needs |
+| [telling-replicators-apart](telling-replicators-apart.md) | Keeping a command from reaching the wrong Tidemark process |
+| [security](security.md) | TLS and authentication, and the gaps in the libraries' own |
+| [other-peoples-code](other-peoples-code.md) | Keeping users' functions from running with Tidemark's privileges |
+| [hosted-sources](hosted-sources.md) | Running without a superuser on the source |
+
+## Performance
+| Entry | Subject |
+|---|---|
+| [baseline](baseline.md) | The first complete version's figures, against which later ones are compared |
+| [hot-path](hot-path.md) | A profile of lag and CPU at the bank's load, and four optimizations |
+| [reading-the-walsender](reading-the-walsender.md) | Getting more throughput from one walsender by limiting the TCP window |
+| [catching-up](catching-up.md) | Decoding a WAL backlog in several SQL sessions |
+| [large-parts](large-parts.md) | Applying one channel's share of a large transaction on several connections |
+| [log-records](log-records.md) | Writing fewer WAL records on the replica for a large transaction |
+| [old-snapshots](old-snapshots.md) | Limiting the slowdown that a reader's long transaction causes |
+| [fan-out](fan-out.md) | Pushing aggregates down to the shards |
+| [many-machines](many-machines.md) | The bottlenecks on the way to ten times the bank's load |
+| [bank-day](bank-day.md) | The first run of `bench --day` |
+
+## Testing
+| Entry | Subject |
+|---|---|
+| [simulation](simulation.md) | The seeded simulation of the protocol |
+| [generator](generator.md) | The synthetic source |
+| [loading-the-source](loading-the-source.md) | Making a real PostgreSQL commit 25,000 transactions a second |
+| [fuzzer](fuzzer.md) | Random DDL, with the replica's answers checked against the source |
+| [checking-the-tests](checking-the-tests.md) | Checking that each known defect has a test |
+| [postgresql-versions](postgresql-versions.md) | Testing on PostgreSQL 15 to 19 |
+| [suite-time](suite-time.md) | Where the test suite spends its time |
