@@ -28,9 +28,9 @@ import tidemark.core.schema.Table;
 import tidemark.core.schema.UserType;
 
 /**
- * A catalog while one revision is applied to it. Each relation knows only its direct parents, and
- * {@link #finish} works out every parent's members from those. So no description of one relation
- * can be out of date about another.
+ * A catalog while one schema change is applied to it. Each relation knows only its direct parents,
+ * and {@link #finish} works out every parent's members from those. So no description of one
+ * relation can be out of date about another.
  */
 final class CatalogDraft {
   /** The tables, and the partitioned tables in the same form. */
@@ -65,7 +65,7 @@ final class CatalogDraft {
     incompleteSince = before.incompleteSince();
   }
 
-  /** Makes the relation refuse readers, and gives up any copy of it that is under way. */
+  /** Makes the relation refuse readers, and abandons any resync of it that is under way. */
   void close(int relation, Cause cause, String detail) {
     if (relations.containsKey(relation)) {
       ClosureReason closure = ClosureReason.of(cause, detail);
@@ -74,7 +74,7 @@ final class CatalogDraft {
     }
   }
 
-  /** The same, but a relation that is already waiting for a copy keeps its first reason. */
+  /** Closes the relation, but one that is already waiting for a resync keeps its first reason. */
   void requireCopy(int relation, Cause cause) {
     if (isAwaitingCopy(relation)) {
       emptied.add(relation);
@@ -84,8 +84,8 @@ final class CatalogDraft {
   }
 
   /**
-   * Closes the tables whose values can print the name of an object of these kinds. Their new copies
-   * will have the new names, so the old digests no longer count.
+   * Closes the tables whose values can print the name of an object of these kinds. A resync will
+   * bring the new names, so the old digests no longer count.
    */
   void invalidateNames(Collection<ObjectKind> kinds) {
     if (kinds.isEmpty()) {
@@ -105,7 +105,7 @@ final class CatalogDraft {
     return closed.containsKey(relation) && closed.get(relation).token() == Catalog.STALE;
   }
 
-  /** The table is known to have no rows. A copy that is under way may still bring some. */
+  /** The table is known to have no rows. A resync that is under way may still bring some. */
   void truncate(int table) {
     emptied.add(table);
     closed.computeIfPresent(table, (id, closure) -> closure.withToken(Catalog.STALE));

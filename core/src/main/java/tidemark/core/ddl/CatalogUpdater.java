@@ -21,12 +21,12 @@ import tidemark.core.schema.Table;
 
 /**
  * Brings a catalog up to date with what a {@link SchemaChange.Ddl} describes, and closes each
- * relation that is not proven unchanged (rule 12).
+ * relation that is not proven unchanged.
  *
- * <p>Descriptions arrive in commit order, but each was read earlier, in some snapshot. So one
- * counts only if that snapshot saw the last change to the same relation. Otherwise a user's
- * transaction closes the relation, and Tidemark's own look at the catalogs is ignored and made
- * again.
+ * <p>Descriptions arrive in commit order, but each was read earlier, in some snapshot. So a
+ * description counts only if that snapshot saw the last change to the same relation. If it did not,
+ * a description from a user's transaction closes the relation, and one from Tidemark's own
+ * comparison is ignored and taken again.
  */
 final class CatalogUpdater {
   /** A snapshot that missed an older transaction missed these later ones too. */
@@ -112,7 +112,7 @@ final class CatalogUpdater {
           .forEach(parent -> draft.requireCopy(parent, Cause.CONCURRENT_DDL));
       return;
     } else if (!ddl.isFromTrigger() && ddl.snapshot().missesAny(draft.droppers)) {
-      return; // It may be the very relation that has been dropped since.
+      return; // The described relation may be one that has been dropped since.
     }
     boolean isNew =
         state.has(Flag.EMPTY) && state.has(Flag.CURRENT) && !state.has(Flag.HAS_CHILDREN);
@@ -142,7 +142,7 @@ final class CatalogUpdater {
     } else if (lost.isPresent()) {
       draft.requireCopy(id, lost.get());
     } else if (draft.closed.containsKey(id) && !before.hasShapeOf(after)) {
-      draft.truncate(id); // The rows of a copy that is under way have the old columns.
+      draft.truncate(id); // The rows of a resync that is under way have the old columns.
     }
     checkUsable(state);
   }
@@ -262,7 +262,8 @@ final class CatalogUpdater {
     if (closure != null && closure.cause() == Cause.UNSUPPORTED) {
       return;
     } else if (draft.partitioned.contains(relation)) {
-      draft.closed.remove(relation); // It has no rows, and its partitions came with this notice.
+      // A partitioned table has no rows, and its partitions came with this message.
+      draft.closed.remove(relation);
     } else if (draft.tracked.get(relation).storage().publishedAs() != 0) {
       draft.beginCopy(relation, token);
     }

@@ -78,7 +78,8 @@ public record RelationState(
     /** The transaction wrote one of its columns, perhaps more than once under the same version. */
     OWN_COLUMNS,
     /**
-     * The snapshot shows all of it: that is a fresh one, or the transaction created the relation.
+     * The snapshot shows the relation's latest state: either the snapshot is fresh, or the
+     * transaction created the relation.
      */
     CURRENT,
     /** A generated column is a plain one in some ancestor, which only PostgreSQL 15 allows. */

@@ -11,10 +11,10 @@ import tidemark.core.schema.Catalog;
 import tidemark.core.schema.Table;
 
 /**
- * Consecutive revisions that a copy can make in one transaction, although they may come from many
- * transactions of the source.
+ * Consecutive schema changes that a copy can make in one transaction, although they may come from
+ * many transactions of the source.
  *
- * <p>A revision is left to be made alone if it
+ * <p>A schema change is left to be made alone if it
  *
  * <ul>
  *   <li>changes a type: a new enum label cannot be used in the transaction that adds it;
@@ -24,7 +24,7 @@ import tidemark.core.schema.Table;
  * </ul>
  */
 public final class RevisionGroup {
-  /** One revision of the group, with the catalog that it leads to. */
+  /** One schema change of the group, with the catalog that it leads to. */
   public record Member(SchemaChange revision, Lsn commit, SchemaChange.Outcome outcome) {}
 
   private final List<Member> members = new ArrayList<>();
@@ -37,7 +37,7 @@ public final class RevisionGroup {
     remainingChanges = mostChanges;
   }
 
-  /** Adds the next revision if it can join. Once one cannot, no later one may be offered. */
+  /** Adds the next schema change if it can join. Once one cannot, no later one may be offered. */
   public boolean offer(SchemaChange schemaChange, Lsn commit) {
     if (schemaChange instanceof SchemaChange.Open) {
       return false;

@@ -23,7 +23,7 @@ import tidemark.core.schema.UserType;
 public sealed interface SchemaChange extends SourceMessage {
 
   /**
-   * A catalog after a revision.
+   * A catalog after a schema change.
    *
    * @param emptied the tables whose rows so far no longer count
    */
@@ -35,7 +35,7 @@ public sealed interface SchemaChange extends SourceMessage {
     TRIGGER,
     /** Tidemark's own connection, at some time afterwards. */
     COMPARISON,
-    /** The snapshot of a first copy, which has the rows of every published table too. */
+    /** The snapshot of an initial sync, which has the rows of every published table too. */
     FIRST_SNAPSHOT
   }
 
@@ -47,7 +47,7 @@ public sealed interface SchemaChange extends SourceMessage {
    * @param types the altered ones and those of the relations, with all that they are made of
    * @param alteredTypes the types that may differ from what is known of them
    * @param schemas by OID, the names of the schemas that may be new or renamed
-   * @param tokens the relations that are to be copied again from here on, each with its token
+   * @param tokens the relations that are to be resynced from here on, each with its token
    */
   record Ddl(
       Origin origin,
@@ -91,7 +91,7 @@ public sealed interface SchemaChange extends SourceMessage {
       return Stream.concat(relations.stream().map(RelationState::id), dropped.stream()).toList();
     }
 
-    /** The same, to begin copying a relation again. */
+    /** This description, with a token that begins the resync of a relation. */
     public Ddl beginningCopy(int relation, long token) {
       return with("the copying of a table", relations, Map.of(relation, token));
     }
@@ -160,7 +160,7 @@ public sealed interface SchemaChange extends SourceMessage {
     }
   }
 
-  /** These tables have to be copied again. */
+  /** These tables have to be resynced. */
   record Close(List<Integer> tables, ClosureReason.Cause cause, String detail)
       implements SchemaChange {
     @Override
@@ -231,7 +231,9 @@ public sealed interface SchemaChange extends SourceMessage {
     }
   }
 
-  /** All rows of the table, as {@code snapshot} saw them, have gone before in pieces. */
+  /**
+   * Reopens a table. All its rows, as {@code snapshot} saw them, have already been sent in pieces.
+   */
   record Open(int table, long token, XidSnapshot snapshot) implements SchemaChange {
     @Override
     public Outcome applyTo(Catalog catalog) {
@@ -244,8 +246,8 @@ public sealed interface SchemaChange extends SourceMessage {
   }
 
   /**
-   * Ends every transaction that has made revisions. Only now do readers get the new names and
-   * columns, so that they never meet those from the middle of it.
+   * Ends every transaction that has made schema changes. Only now do readers get the new names and
+   * columns, so that they never see an intermediate state of the transaction.
    */
   record End(TimedLsn commit) implements SchemaChange {
     @Override

@@ -1,10 +1,10 @@
 package tidemark.core.ddl;
 
-/** What Tidemark's functions on the source have to say to capture, by way of the log. */
+/** A logical message that Tidemark's functions on the source send to capture through the WAL. */
 public sealed interface SourceMessage
     permits SchemaChange, SourceMessage.Piece, SourceMessage.Obstacle {
 
-  /** Turns notices into text and back. The format is the caller's. */
+  /** Turns logical messages into text and back. The format is the caller's. */
   interface Codec {
     SourceMessage read(String text);
 
@@ -12,11 +12,11 @@ public sealed interface SourceMessage
   }
 
   /**
-   * Gives some rows of a table that is being copied again a commit to travel with. The rows are not
-   * in the log: only the capture attempt that chose the token has them.
+   * Provides a commit to which some rows of a resync are attached. The rows are not in the WAL:
+   * only the capture attempt that chose the token has them.
    */
   record Piece(int table, long token, long number) implements SourceMessage {}
 
-  /** Something that no copying would mend. */
+  /** A problem that no resync would fix. */
   record Obstacle(String detail) implements SourceMessage {}
 }

@@ -99,7 +99,8 @@ final class TypeUpdater {
   /**
    * A change to a table or view is reported as one to its row type only once a committed column
    * uses that. So the transaction that adds the first such column may miss a change, and its
-   * description does not count. Its table is closed, and the type is described again for the copy.
+   * description does not count. Its table is closed, and the type is described again for the
+   * resync.
    */
   private static boolean isRowTypeOfRelation(UserType type) {
     return !type.own() && !type.definition().isEmpty();
@@ -173,7 +174,7 @@ final class TypeUpdater {
 
   /**
    * Closes the relations whose values or definition rest on a type that has changed, or that may
-   * have. {@code redescribed} are those that this notice has described.
+   * have. {@code redescribed} are those that this logical message has described.
    */
   void closeUsersOfBrokenTypes(Set<Integer> redescribed) {
     Map<Integer, Table> earlier = before.tablesById();
@@ -193,7 +194,7 @@ final class TypeUpdater {
     }
   }
 
-  /** False if this notice left the relation with stand-ins for its types. */
+  /** False if this logical message left the relation with stand-ins for its types. */
   boolean areKnownFor(int relation) {
     return !stripped.contains(relation);
   }

@@ -10,7 +10,7 @@ import tidemark.core.schema.TypeOid;
 
 /**
  * The proof that the rows which the replica has of a table are still right after a schema change.
- * It is an allow-list: a table without this proof is copied again.
+ * It is an allow-list: a table without this proof is resynced.
  */
 final class UnchangedRows {
   private static final Set<Integer> TEXTS = Set.of(TypeOid.TEXT, TypeOid.VARCHAR);

@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps asking the queue nodes whether they are there, to tell the writers when to change ledgers.
- * Nothing but timing depends on it.
+ * Polls the bookies to see whether they are up, to tell the writers when to change ledgers. Only
+ * timing depends on it, not correctness.
  */
 public final class BookieHealthCheck {
   private static final Logger LOG = LoggerFactory.getLogger(BookieHealthCheck.class);
@@ -38,8 +38,8 @@ public final class BookieHealthCheck {
   }
 
   /**
-   * Grows when a node comes or goes. A ledger from before lacks a node, or that node lacks entries,
-   * and only a closed ledger is repaired.
+   * Grows when a bookie comes or goes. An older ledger then lacks a bookie, or that bookie lacks
+   * entries, and only a closed ledger can be repaired.
    */
   synchronized long changes() {
     return changes;

@@ -7,11 +7,11 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
-/** What coordination says of the queue nodes, for one who has no client of the queues. */
+/** Reads the bookies' registrations in ZooKeeper, for callers that have no BookKeeper client. */
 public final class BookieRegistrations {
   private BookieRegistrations() {}
 
-  /** Why each queue node that takes no frames does not, by its name. */
+  /** For each bookie that accepts no frames, by name, the reason. */
   public static Map<String, String> troubles(Config config, ZooKeeperSession zooKeeper)
       throws Exception {
     List<String> writable = zooKeeper.childrenOfPath("/ledgers/available");

@@ -90,7 +90,10 @@ final class ClaimedLedgerChain {
     }
   }
 
-  /** A change of our own may have been stored though its answer was lost. This one replaces it. */
+  /**
+   * Stores the chain. An earlier write of ours may have succeeded although its reply was lost; this
+   * one replaces it.
+   */
   private void store(LedgerChain next) throws Exception {
     ZooKeeperSession zooKeeper = ledgers.coordinator();
     OptionalInt stored = zooKeeper.replace(path, version, next);

@@ -9,7 +9,7 @@ import io.netty.buffer.UnpooledHeapByteBuf;
  * Has BookKeeper's client receive into plain arrays, which the garbage collector frees.
  *
  * <p>The client (4.18) never releases the answer to a batch read that comes second or too late.
- * With pooled buffers, a node that drains a backlog from slow queue nodes runs out of direct memory
+ * With pooled buffers, a node that drains a backlog from slow bookies runs out of direct memory
  * within a minute, and then cannot read at all.
  */
 final class HeapBuffers extends AbstractByteBufAllocator {

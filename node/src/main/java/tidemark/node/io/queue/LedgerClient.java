@@ -40,10 +40,12 @@ public final class LedgerClient implements AutoCloseable {
   private static final byte[] NO_PASSWORD = {};
   private static final int WARM_UP_ENTRIES = 20_000;
 
-  /** Marks a ledger as ours, with the number of the capture attempt that made it. */
+  /**
+   * Labels a ledger as Tidemark's, with the fencing token of the capture attempt that created it.
+   */
   private static final String ATTEMPT = "tidemark.attempt";
 
-  /** Tells replicators apart that share a BookKeeper: the place of each in coordination. */
+  /** Distinguishes replicators that share a BookKeeper cluster, by each one's path in ZooKeeper. */
   private static final String OWNER = "tidemark.owner";
 
   private final Config config;
@@ -63,7 +65,8 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   /**
-   * A ledger with all its copies if there are the nodes for it, else with the acknowledged ones.
+   * Creates a ledger with the full replication factor if there are enough bookies, otherwise with
+   * fewer, down to the ack quorum.
    */
   LedgerHandle create(long attempt) throws Exception {
     int copies = config.queue().copies();
@@ -106,7 +109,9 @@ public final class LedgerClient implements AutoCloseable {
     }
   }
 
-  /** What a queue node asks of whoever writes to a ledger. It is the same for all of ours. */
+  /**
+   * The master key that a bookie requires of a ledger's writer. It is the same for all our ledgers.
+   */
   public static byte[] key() throws GeneralSecurityException {
     return DigestManager.generateMasterKey(NO_PASSWORD);
   }
@@ -120,7 +125,7 @@ public final class LedgerClient implements AutoCloseable {
         true);
   }
 
-  /** The nodes that the ledger names; none if that cannot be found out. */
+  /** The bookies in the ledger's metadata; none if that cannot be read. */
   CompletableFuture<List<BookieId>> nodesOf(long ledger) throws Exception {
     return client()
         .getLedgerManager()
@@ -139,9 +144,9 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   /**
-   * Tidies up after a share's earlier attempts, which may have ended half way through a change of
-   * ledgers: deletes their ledgers that are in no chain, and closes the others, so that they can be
-   * repaired.
+   * Cleans up after a capture partition's earlier attempts, which may have ended half way through a
+   * change of ledgers: deletes their ledgers that are in no chain, and closes the others, so that
+   * they can be repaired.
    */
   public void sweep(CapturePartition partition, long attempt, List<QueueWriter> writers)
       throws Exception {
@@ -204,7 +209,7 @@ public final class LedgerClient implements AutoCloseable {
     }
   }
 
-  /** A compare-and-set. */
+  /** Replaces a ledger's metadata by compare-and-set. */
   public Versioned<LedgerMetadata> replace(Versioned<LedgerMetadata> found, LedgerMetadata next)
       throws Exception {
     return client()
@@ -221,7 +226,10 @@ public final class LedgerClient implements AutoCloseable {
     return new LedgerRepairAssignment(config.queue().copies(), present, writable);
   }
 
-  /** It follows coordination by itself, so this never waits once there is a connection. */
+  /**
+   * The placement policy tracks ZooKeeper by itself, so this never waits once there is a
+   * connection.
+   */
   public LedgerPlacementPolicy register() throws Exception {
     return (LedgerPlacementPolicy) context().getPlacementPolicy();
   }
@@ -243,7 +251,10 @@ public final class LedgerClient implements AutoCloseable {
     client();
   }
 
-  /** Does to a ledger of its own what a takeover will do, so that the code and links are ready. */
+  /**
+   * Runs the steps of a takeover on a scratch ledger, so that the code is loaded and the
+   * connections are open.
+   */
   public void rehearse(BooleanSupplier hasTime) throws Exception {
     LedgerHandle written = create(0);
     try {
@@ -261,8 +272,9 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   /**
-   * Java encrypts at the processor's speed only in code that it has optimized. A capture that takes
-   * over before then is slower than its source, and too busy for the compiler to get its turn.
+   * Java encrypts at full speed only in code that the JIT compiler has optimized. A capture that
+   * takes over before then is slower than its source, and too busy for the compiler to get CPU
+   * time.
    */
   private static void warmUp(LedgerHandle ledger, BooleanSupplier hasTime) throws Exception {
     for (int entry = 1; entry <= WARM_UP_ENTRIES && hasTime.getAsBoolean(); entry++) {
@@ -284,7 +296,7 @@ public final class LedgerClient implements AutoCloseable {
         if (connected.isEmpty()) {
           UnpackedLibraries.remove();
           if (config.existing().isEmpty()) {
-            zooKeeper.awaitPath("/ledgers/INSTANCEID"); // The first queue node makes it.
+            zooKeeper.awaitPath("/ledgers/INSTANCEID"); // The first bookie creates this path.
           }
           connected = Optional.of(scope.own(new QueueClient(config)));
         }

@@ -16,17 +16,21 @@ import org.apache.bookkeeper.client.RackawareEnsemblePlacementPolicy;
 import org.apache.bookkeeper.net.BookieId;
 
 /**
- * The queue nodes as coordination last listed them, and those that have left lately. Public because
- * BookKeeper makes it by name, to place new ledgers.
+ * Tracks the bookies as ZooKeeper last listed them, and those that have left recently. Public
+ * because BookKeeper instantiates it by name, to place new ledgers.
  *
- * <p>Ledgers go round fixed groups of nodes. The gate waits for every ledger, and a ledger waits
- * whenever two of its nodes pause at once. Placed at random, some ledger has any two nodes.
+ * <p>Ledgers are placed round-robin on fixed groups of bookies. The gate waits for every ledger,
+ * and a ledger stalls whenever two of its bookies pause at once. With random placement, any two
+ * bookies would share some ledger.
  *
- * <p>If no spare node is at hand, a new ledger names one that has left. It can then acknowledge
- * frames the moment that it is back, which may be the moment that the next is restarted.
+ * <p>If no spare bookie is available, a new ledger includes one that has left. That bookie can then
+ * acknowledge frames as soon as it is back, which may be just when the next one is restarted.
  */
 public final class LedgerPlacementPolicy extends RackawareEnsemblePlacementPolicy {
-  /** Each frame is offered to a node that is named, so one that stays away is forgotten. */
+  /**
+   * Every frame is sent to each bookie of its ledger, so a bookie that stays down this long is
+   * forgotten.
+   */
   private static final long MEMORY_NANOS = Duration.ofMinutes(10).toNanos();
 
   private final Map<BookieId, Long> leftAtNanos = new HashMap<>();
@@ -58,7 +62,7 @@ public final class LedgerPlacementPolicy extends RackawareEnsemblePlacementPolic
     return PlacementResult.of(nodes, PlacementPolicyAdherence.MEETS_STRICT);
   }
 
-  /** A node that is away keeps its place, so the other groups stay as they are. */
+  /** A bookie that is down keeps its position, so the other groups stay as they are. */
   private List<BookieId> nextGroup(int size, int wanted) {
     List<BookieId> ring = all().stream().sorted(Comparator.comparing(BookieId::toString)).toList();
     int first = (int) ((long) Math.floorMod(placed++, ring.size()) * size % ring.size());
@@ -73,12 +77,12 @@ public final class LedgerPlacementPolicy extends RackawareEnsemblePlacementPolic
     return writable;
   }
 
-  /** A queue node registers as read-only while its disk is down to the reserve. */
+  /** A bookie registers as read-only while its disk is down to the reserve. */
   synchronized Set<BookieId> full() {
     return full;
   }
 
-  /** Every node that may answer a read. */
+  /** Every bookie that may answer a read. */
   synchronized List<BookieId> all() {
     return Stream.of(writable, full, absent()).flatMap(nodes -> nodes.stream()).toList();
   }

@@ -15,7 +15,7 @@ import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.apache.bookkeeper.util.ByteBufList;
 
 /**
- * One read of acknowledged entries. An entry never changes, so any node that has it will do: the
+ * One read of acknowledged entries. An entry never changes, so any bookie that has it will do: the
  * next is asked as soon as one fails or is slow, and the first good answer counts.
  */
 final class LedgerRead {

@@ -10,20 +10,20 @@ import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
 
 /**
- * Decides which node takes on a closed ledger that is short of copies: it was made while a node was
- * away, or one of its nodes has gone since.
+ * Decides which bookie takes on a closed, under-replicated ledger: one that was created while a
+ * bookie was down, or that has since lost a bookie.
  *
- * @param present the registered nodes, those with a full disk included
+ * @param present the registered bookies, including those with a full disk
  */
 public record LedgerRepairAssignment(int copies, Set<BookieId> present, Set<BookieId> writable) {
-  /** Whether the ledger lists the node among those that hold it. */
+  /** Whether the ledger lists the bookie among those that hold it. */
   public static boolean lists(LedgerMetadata ledger, BookieId node) {
     return ledger.getAllEnsembles().values().stream().anyMatch(nodes -> nodes.contains(node));
   }
 
   /**
-   * The node that is to take on a copy of the ledger, if it lacks one. Every node works out the
-   * same one, and ledgers are spread among them.
+   * The bookie that is to take on a replica of the ledger, if it lacks one. Every bookie computes
+   * the same answer, and ledgers are spread among them.
    */
   public Optional<BookieId> heir(LedgerMetadata ledger) {
     if (ledger.getEnsembleSize() < copies
@@ -39,7 +39,7 @@ public record LedgerRepairAssignment(int copies, Set<BookieId> present, Set<Book
     return Optional.empty();
   }
 
-  /** The ledger with one more copy, on a node that holds all its entries already. */
+  /** The ledger with one more replica, on a bookie that holds all its entries already. */
   public LedgerMetadata with(LedgerMetadata ledger, BookieId heir) {
     int size = ledger.getEnsembleSize() + (ledger.getEnsembleSize() < copies ? 1 : 0);
     LedgerMetadataBuilder wider =
@@ -66,7 +66,7 @@ public record LedgerRepairAssignment(int copies, Set<BookieId> present, Set<Book
   private List<BookieId> with(List<BookieId> nodes, BookieId heir, int size) {
     List<BookieId> changed = new ArrayList<>(nodes);
     if (nodes.size() < size) {
-      // All ensembles of a ledger have one size. A node that is named fetches what it lacks.
+      // All ensembles of a ledger have one size. A bookie that is listed fetches what it lacks.
       changed.add(nodes.contains(heir) ? spare(nodes).get(0) : heir);
     } else if (!nodes.contains(heir)) {
       nodes.stream()

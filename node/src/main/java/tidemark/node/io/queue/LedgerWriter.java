@@ -7,7 +7,7 @@ import tidemark.core.log.QueueOffset;
 
 /** Writes a queue's frames to one ledger. Guarded by the lock of its {@link QueueWriter}. */
 final class LedgerWriter {
-  /** Hears BookKeeper's code for each frame, and when that frame was sent. */
+  /** Receives BookKeeper's return code for each frame, and the time when that frame was sent. */
   interface Listener {
     void answered(int code, long sentNanos);
   }
@@ -62,7 +62,10 @@ final class LedgerWriter {
     }
   }
 
-  /** The ledger is closed apart, by {@link #release}, which must not be called under the lock. */
+  /**
+   * Stops writing. The ledger is closed separately by {@link #release}, which must not be called
+   * under the lock.
+   */
   void stop() {
     stopped = true;
   }

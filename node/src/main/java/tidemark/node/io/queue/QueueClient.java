@@ -23,10 +23,10 @@ import tidemark.node.io.cluster.ZooKeeperSession;
 public final class QueueClient implements AutoCloseable {
   private static final int TIMEOUT_SECONDS = 5;
 
-  /** It sets how soon the client leaves a coordination server that is paused or cut off. */
+  /** It sets how soon the client leaves a ZooKeeper server that is paused or cut off. */
   private static final int SESSION_MILLIS = 4000;
 
-  /** Above what capture has on its way, so only a node that is left behind reaches it. */
+  /** More than capture has in flight, so only a bookie that falls behind reaches it. */
   private static final int UNSENT_BYTES = 96 << 20;
 
   private static final int THREADS =
@@ -41,7 +41,8 @@ public final class QueueClient implements AutoCloseable {
   QueueClient(Config config) throws Exception {
     metadata = URI.create(metadataUri(config));
     try {
-      // BookKeeper's own would rest for a whole session's length before it repeats a request.
+      // BookKeeper's own ZooKeeper client would wait a whole session timeout before it retries a
+      // request.
       zooKeeper =
           scope.own(
               ZooKeeperClient.newBuilder()
@@ -85,7 +86,7 @@ public final class QueueClient implements AutoCloseable {
     return bookKeeper;
   }
 
-  /** What is read after this is not older than what anyone had written before it. */
+  /** Syncs with ZooKeeper, so that later reads see all that was written before this call. */
   void catchUp() throws Exception {
     CompletableFuture<Integer> result = new CompletableFuture<>();
     zooKeeper.sync(metadata.getPath(), (code, path, context) -> result.complete(code), null);
@@ -95,7 +96,8 @@ public final class QueueClient implements AutoCloseable {
     }
   }
 
-  @SuppressWarnings("deprecation") // With a ZooKeeper client of ours, it ignores the URI's path.
+  // Given our own ZooKeeper client, BookKeeper ignores the URI's path.
+  @SuppressWarnings("deprecation")
   private ClientConfiguration settings(Config config) {
     ClientConfiguration settings = new ClientConfiguration();
     settings.setMetadataServiceUri(metadata.toString());
@@ -105,12 +107,13 @@ public final class QueueClient implements AutoCloseable {
     settings.setThrottleValue(0);
     settings.setAddEntryTimeout(TIMEOUT_SECONDS).setReadEntryTimeout(TIMEOUT_SECONDS);
     settings.setClientConnectTimeoutMillis(2000);
-    // With no spare node to change to, two acknowledgements of three must simply do.
+    // With no spare bookie to change to, two acknowledgements of three must simply do.
     settings.setDelayEnsembleChange(true);
-    // Our own nodes are named by their address, except for a lone one, which changes its port.
+    // Embedded bookies are identified by their address, except in single-node mode, where the port
+    // changes.
     settings.setBookieAddressResolverEnabled(config.isAlone() || config.existing().isPresent());
     settings.setFirstSpeculativeReadTimeout(50).setMaxSpeculativeReadTimeout(400);
-    // What is meant for a paused node would otherwise pile up in memory without end.
+    // Writes to a paused bookie would otherwise pile up in memory without end.
     settings.setClientWriteBufferHighWaterMark(UNSENT_BYTES);
     settings
         .setClientWriteBufferLowWaterMark(UNSENT_BYTES / 2)

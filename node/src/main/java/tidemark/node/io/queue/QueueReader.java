@@ -17,13 +17,13 @@ import tidemark.node.io.cluster.ZooKeeperSession;
 /**
  * Reads one queue, for one thread at a time. It asks only for frames that the writer has reported
  * as acknowledged, so it need not wait for BookKeeper to pass that news along with the next entry.
- * It opens no ledger either, which would have it wait for coordination.
+ * It opens no ledger either, which would have it wait for ZooKeeper.
  */
 public final class QueueReader {
   private static final int MAX_FRAMES = 2000;
   private static final int GIVE_UP_SECONDS = 20;
 
-  /** {@code nodes} is a hint at who has the ledger. It is used once it has arrived. */
+  /** {@code nodes} is a hint at which bookies have the ledger. It is used once it has arrived. */
   private record Opened(
       long ledger, DigestManager digest, CompletableFuture<List<BookieId>> nodes) {}
 
@@ -71,7 +71,8 @@ public final class QueueReader {
   }
 
   /**
-   * The last place at which a reader could begin, between two bodies; none if that is the start.
+   * The last offset at which a reader could begin, outside any body that spans frames; none if that
+   * is the start.
    */
   public Optional<QueueOffset> lastBreak(QueueEnd end) throws Exception {
     for (long index = end.tail().frames() - 1; index >= 0; index--) {
@@ -93,7 +94,7 @@ public final class QueueReader {
     return fresh;
   }
 
-  /** Readers begin at different nodes, and each stays with the one that serves it. */
+  /** Readers begin at different bookies, and each stays with the one that serves it. */
   private List<BookieId> nodesToAsk(Opened ledger) throws Exception {
     List<BookieId> named = ledger.nodes().getNow(List.of());
     List<BookieId> nodes = new ArrayList<>(named.isEmpty() ? ledgers.register().all() : named);
@@ -106,7 +107,7 @@ public final class QueueReader {
     if (failure == null) {
       lastToAnswer = Optional.of(answer.node());
     } else {
-      opened = Optional.empty(); // Its copies may have moved.
+      opened = Optional.empty(); // The ledger may have moved to other bookies.
     }
   }
 

@@ -9,8 +9,8 @@ public final class QueueReset {
   private QueueReset() {}
 
   /**
-   * The queues are left to an attempt of their own, so that no earlier one can claim them. Only
-   * valid with one capture, whose attempts are numbered by its epochs.
+   * The queues are assigned a new fencing token, so that no earlier attempt can claim them. Only
+   * valid with a single capture, whose attempts use the leader's epochs as tokens.
    */
   public static void run(ZooKeeperSession zooKeeper, Leadership capture) throws Exception {
     List<String> queues = zooKeeper.children(ClaimedLedgerChain.FOLDER);

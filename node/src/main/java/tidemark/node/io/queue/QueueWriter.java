@@ -25,7 +25,7 @@ import tidemark.node.io.cluster.QueueEnd;
  * Appends to one queue. It keeps each frame until it is durable, however long that takes.
  *
  * <p>While the next ledger is being added to the chain, frames go to both, and are durable once
- * both have them. Either may then be the last in the chain, so no frame waits for coordination.
+ * both have them. Either may then be the last in the chain, so no frame waits for ZooKeeper.
  */
 public final class QueueWriter implements AutoCloseable {
   private static final long RETRY_NANOS = Duration.ofMillis(250).toNanos();
@@ -46,9 +46,9 @@ public final class QueueWriter implements AutoCloseable {
    * What all writers of one attempt share.
    *
    * @param background runs the slow steps
-   * @param acknowledged hears each durable frame, in its queue's order; it must not block
-   * @param ended hears why a writer cannot go on, as when another attempt has taken the queues
-   * @param windowBytes what each writer may have on its way. BookKeeper makes two copies of that
+   * @param acknowledged receives each durable frame, in its queue's order; it must not block
+   * @param ended is told why a writer cannot go on, as when another attempt has taken the queues
+   * @param windowBytes what each writer may have in flight. BookKeeper makes two copies of that
    */
   public record Shared(
       LedgerClient ledgers,
@@ -121,12 +121,15 @@ public final class QueueWriter implements AutoCloseable {
     }
     unsent.add(frame);
     if (isOvertakenWithin(Long.MAX_VALUE)) {
-      unsent.park(); // If all queues stall, there is nothing to read on for.
+      unsent.park(); // Spill only if other queues advance: if all stall, reading on is pointless.
     }
     sendMore();
   }
 
-  /** Deletes the ledgers whose end is {@code finished}, and leaves one that does badly. */
+  /**
+   * Deletes the ledgers whose end is {@code finished}, and switches to a new ledger if the current
+   * one is stuck.
+   */
   public void trim(Predicate<QueueOffset> finished) throws Exception {
     synchronized (this) {
       if (current.filter(writer -> isOvertakenWithin(writer.ageNanos())).isPresent()) {
@@ -136,7 +139,10 @@ public final class QueueWriter implements AutoCloseable {
     chain.trim(finished);
   }
 
-  /** Begins to leave a ledger that is old, or older than a change of nodes. Returns whether so. */
+  /**
+   * Starts switching to a new ledger if the current one is old, or predates a change of bookies.
+   * Returns whether it did.
+   */
   public synchronized boolean renew() {
     boolean due =
         current.filter(QueueWriter::isOld).isPresent()
@@ -158,9 +164,9 @@ public final class QueueWriter implements AutoCloseable {
   }
 
   /**
-   * Whether this queue waits while others have had answers to frames that were sent much later,
-   * counting at most so much of its wait. Then it is this ledger that is stuck, and not the nodes
-   * that are slow, so a new one is worth trying before BookKeeper's timeout.
+   * Whether this queue is waiting while others have had acknowledgements for frames that were sent
+   * much later. At most {@code nanos} of its wait is counted. If so, this ledger is stuck, rather
+   * than the bookies being slow, and a new one is worth trying before BookKeeper's timeout.
    */
   private boolean isOvertakenWithin(long nanos) {
     long waited = Math.min(nanos, System.nanoTime() - waitingSinceNanos);

@@ -3,7 +3,10 @@ package tidemark.node.io.queue;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Where one attempt's stalled writers keep their frames, and how much is there. */
+/**
+ * The directory to which one attempt's stalled writers spill their frames, and how many bytes it
+ * holds.
+ */
 public final class SpillArea {
   private final Path folder;
   private final AtomicLong bytes = new AtomicLong();

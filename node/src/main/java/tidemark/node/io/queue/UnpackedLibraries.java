@@ -31,7 +31,7 @@ public final class UnpackedLibraries {
         }
       }
     } catch (IOException e) {
-      // Not Linux. The files stay until the system clears its temporary folder.
+      // Not Linux. The files stay until the system clears its temporary directory.
     }
   }
 }

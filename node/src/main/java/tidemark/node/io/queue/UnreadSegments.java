@@ -9,7 +9,10 @@ import tidemark.node.io.cluster.QueueEnd.Segment;
 final class UnreadSegments {
   private final List<Segment> segments = new ArrayList<>(List.of(Segment.NONE));
 
-  /** Takes in what the writer has announced. After a gap, what was known is of no use. */
+  /**
+   * Records the segment that the writer has announced. After a gap, the earlier segments are
+   * discarded.
+   */
   void announced(Segment latest) {
     long known = last().number();
     if (latest.number() > known) {
@@ -21,8 +24,8 @@ final class UnreadSegments {
   }
 
   /**
-   * Fills in the way to the latest announced segment. What a stored chain has beyond that is left
-   * out, since its writer may not know that it was stored, and may take it back.
+   * Fills in the segments up to the latest announced one. Any later segments of the stored chain
+   * are left out, since their writer may not know that they were stored, and may replace them.
    */
   void complete(LedgerChain stored) {
     Segment latest = last();

@@ -11,8 +11,8 @@ import java.util.Optional;
 import tidemark.core.log.Frame;
 
 /**
- * The frames of one queue that are not on their way yet, oldest first. While the queue stands still
- * they can be parked in a file, so that memory does not grow with the stall. The file has no name
+ * The frames of one queue that have not been sent yet, oldest first. While the queue is stalled
+ * they can be spilled to a file, so that memory does not grow with the stall. The file has no name
  * and is never synced: the source still has all that is in it.
  */
 final class UnsentFrames implements AutoCloseable {

@@ -17,7 +17,7 @@ final class BacklogPlanner {
 
   /**
    * Stretches begin short, so that the first comes soon. They grow, since for each the source has
-   * to read some log from before it.
+   * to read some WAL from before it.
    */
   private static final long FIRST_STRETCH_BYTES = 32 << 20;
 
@@ -60,14 +60,17 @@ final class BacklogPlanner {
     return read.covers(planned) && plan(session, slot, read, LONGEST_STRETCH_BYTES).isPresent();
   }
 
-  /** Decoders would find a large transaction there only after decoding all of it. */
+  /**
+   * Leaves the WAL just after this LSN to the walsender. Parallel decoders would discover a large
+   * transaction there only after decoding all of it.
+   */
   synchronized void shunFrom(Lsn lsn) {
     shunned = shunned.max(new Lsn(lsn.bits() + LONGEST_STRETCH_BYTES));
   }
 
   /**
-   * Leaves that stretch to the walsender, and after each failure more of the log behind it, so that
-   * failed tries never cost much.
+   * Leaves that stretch to the walsender, together with an amount of following WAL that doubles
+   * with each failure, so that failed tries never cost much.
    */
   synchronized void failedIn(Stretch stretch) {
     shunned = new Lsn(stretch.to().bits() + penaltyBytes);

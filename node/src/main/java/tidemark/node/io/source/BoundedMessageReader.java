@@ -28,10 +28,13 @@ final class BoundedMessageReader {
    */
   private static final int PIECE_BYTES = 256 << 10;
 
-  /** Enough for everything that precedes a row, or the content of one of Tidemark's notices. */
+  /**
+   * Enough for everything that precedes a row, or the content of one of Tidemark's logical
+   * messages.
+   */
   private static final int HEAD_BYTES = 256;
 
-  /** Decoding a notice makes several copies of it. */
+  /** Decoding a logical message makes several copies of it. */
   private static final long LARGEST_NOTICE_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   /** Called between the pieces of a large message, which may take longer than the source waits. */

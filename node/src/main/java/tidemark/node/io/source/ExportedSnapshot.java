@@ -11,10 +11,10 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 
 /**
- * A snapshot that other sessions can take on, with the LSN that it stands for. Only the making of a
- * slot gives the two together. It lasts as long as the scope that it was taken in.
+ * An exported snapshot that other sessions can import, with the LSN that it corresponds to. Only
+ * creating a slot gives the two together. It lasts as long as the scope that it was taken in.
  *
- * @param holder is in a transaction with that snapshot, and must stay so
+ * @param holder a session in a transaction with that snapshot, which must stay open
  */
 public record ExportedSnapshot(Lsn lsn, String name, Session holder) {
   static ExportedSnapshot ofNewSlot(Scope scope, Database database, String slot)
@@ -29,7 +29,7 @@ public record ExportedSnapshot(Lsn lsn, String name, Session holder) {
         slot + " LOGICAL pgoutput (SNAPSHOT 'export'" + (failover ? ", FAILOVER)" : ")"));
   }
 
-  /** The slot is gone again at once, so that it keeps none of the source's log. */
+  /** Uses a temporary slot that is dropped at once, so that it retains none of the source's WAL. */
   public static ExportedSnapshot ofPresent(Scope scope, Database database) throws SQLException {
     String slot = "tidemark_snapshot_" + Long.toHexString(new SecureRandom().nextLong());
     Session holder = database.open(scope, "snapshot");
@@ -37,8 +37,8 @@ public record ExportedSnapshot(Lsn lsn, String name, Session holder) {
   }
 
   /**
-   * A snapshot that waits for no one. It stands for no LSN: it sees only commits up to the one that
-   * it is given, but perhaps not all of them.
+   * A snapshot that waits for no transaction. It corresponds to no exact LSN: it sees only commits
+   * up to its {@code lsn}, but perhaps not all of them.
    */
   static ExportedSnapshot plain(Scope scope, Database database) throws SQLException {
     Session holder = database.open(scope, "snapshot");

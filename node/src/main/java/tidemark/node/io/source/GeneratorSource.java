@@ -33,14 +33,16 @@ final class GeneratorSource implements Source {
   private static final int PIECES = 4;
   private static final int POLL_MILLIS = 100;
 
-  /** Before its first row, the generator plays its log from the start. */
+  /** Before its first row, the generator plays its WAL from the start. */
   private static final int COPY_SILENCE_MILLIS = 300_000;
 
   private record Description(String system, Lsn released, Catalog catalog) {}
 
   private final SourceUri.Generator uri;
 
-  /** What follows the LSN in a request for one share of the log; empty for all of it. */
+  /**
+   * What follows the LSN in a request for one capture partition of the WAL; empty for all of it.
+   */
   private final byte[] limit;
 
   GeneratorSource(SourceUri.Generator uri) {
@@ -108,7 +110,7 @@ final class GeneratorSource implements Source {
 
       @Override
       public void checkContinues(WalFingerprint fingerprint, Lsn resume, Path dataDir) {
-        // A generator's log follows from its seed, which is part of its identity.
+        // A generator's WAL follows from its seed, which is part of its identity.
       }
 
       @Override
@@ -228,7 +230,10 @@ final class GeneratorSource implements Source {
       return 1;
     }
 
-    /** Its rows have no places, so they are of use only at the very same LSN. */
+    /**
+     * A generator's rows have no physical positions, so they can be reused only at exactly the same
+     * LSN.
+     */
     @Override
     public String stamp(Table table) {
       return start.system() + "/" + lsn;

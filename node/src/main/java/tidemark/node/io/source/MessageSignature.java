@@ -10,8 +10,8 @@ import tidemark.core.source.WalEvent;
 import tidemark.node.base.postgres.Session;
 
 /**
- * Checks the signature that {@code announce.sql} puts in a notice's prefix. The secret is read from
- * the source at each connection, and is kept neither in the queues nor on the replica.
+ * Checks the signature that {@code announce.sql} puts in a logical message's prefix. The secret is
+ * read from the source at each connection, and is kept neither in the queues nor on the replica.
  */
 final class MessageSignature {
   private static final int SIGNATURE_DIGITS = 64;
@@ -42,7 +42,7 @@ final class MessageSignature {
     return prefix.length() + SIGNATURE_DIGITS;
   }
 
-  /** Whether a message with this prefix claims to be one of Tidemark's notices. */
+  /** Whether a message with this prefix claims to be one of Tidemark's logical messages. */
   boolean isClaimedBy(String messagePrefix) {
     return messagePrefix.startsWith(prefix);
   }
@@ -55,7 +55,7 @@ final class MessageSignature {
         .putBytes(Longs.toByteArray(Integer.toUnsignedLong(xid)));
   }
 
-  /** The hash is nested, as in HMAC, so that a signed notice cannot be extended. */
+  /** The hash is nested, as in HMAC, so that a signed logical message cannot be extended. */
   boolean matches(String messagePrefix, Hasher content) {
     Hasher outer = Hashing.sha256().newHasher().putBytes(secret);
     return messagePrefix.equals(prefix + outer.putBytes(content.hash().asBytes()).hash());

@@ -18,8 +18,9 @@ import java.util.Optional;
 import java.util.Queue;
 
 /**
- * Messages that are all added and then all taken: the first in memory, the rest in a temporary file
- * without a name. It is only a short cut, so it gives up when it, or the disk, is full.
+ * A buffer of messages that are all added and then all taken: the first ones in memory, the rest in
+ * an unlinked temporary file. It is only an optimization, so it gives up when it, or the disk, is
+ * full.
  */
 final class MessageSpool implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;

@@ -8,10 +8,10 @@ import tidemark.core.log.TimedLsn;
 import tidemark.core.source.WalEvent;
 
 /**
- * Gives each commit a time by which a mark can later prove which commits lie below it.
+ * Gives each commit a time by which a watermark can later prove which commits lie below it.
  *
  * <p>That time is the commit's own, or a microsecond after the last if the clock has not moved on.
- * So it changes with every commit, and comes out the same whenever the same log is read. Only
+ * So it changes with every commit, and comes out the same whenever the same WAL is read. Only
  * commits with a change count: one without is sent only if the source happened to stream it early.
  */
 public final class MonotonicCommitClock {
@@ -31,8 +31,8 @@ public final class MonotonicCommitClock {
   }
 
   /**
-   * Returns the event as capture is to see it. For one thread only. It must not be a notice that
-   * the stream does not admit: such a one names no savepoint, so its rollback would go unseen.
+   * Returns the event as capture is to see it. For one thread only. Do not pass a logical message
+   * that the stream does not admit: it names no savepoint, so its rollback would go unseen.
    */
   public WalEvent see(WalEvent event) {
     if (event instanceof WalEvent.Content content) {

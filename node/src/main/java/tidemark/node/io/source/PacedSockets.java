@@ -15,15 +15,15 @@ import tidemark.core.source.PgOutput;
 import tidemark.node.base.postgres.AbortableSockets;
 
 /**
- * Sockets that read a busy walsender on the same machine in bulk.
+ * Sockets that read in bulk from a busy walsender on the same machine.
  *
  * <p>A walsender sends each message by itself. While the TCP window is open each becomes a packet,
- * and on loopback the walsender pays for receiving it too: two thirds of its time. Behind a shut
- * window its messages are merely appended to a buffer. So the window is small, and the reader stays
- * a few milliseconds behind the sender, which keeps it shut. Across a network a small window would
- * cap the rate instead.
+ * and on loopback the walsender also pays for receiving it: two thirds of its time. While the
+ * window is closed, its messages are merely appended to a buffer. So the window is kept small, and
+ * the reader stays a few milliseconds behind the sender, which keeps the window closed. Across a
+ * network a small window would cap the rate instead.
  *
- * <p>Public because the driver makes it by name.
+ * <p>Public because the JDBC driver instantiates it by name.
  */
 public final class PacedSockets extends AbortableSockets {
   private static final int WINDOW_BYTES = 12 << 10;
@@ -47,7 +47,7 @@ public final class PacedSockets extends AbortableSockets {
   /** The driver keeps the socket to itself, but reads it on the thread that takes the messages. */
   private static final ThreadLocal<long[]> LAST_SENT = ThreadLocal.withInitial(() -> new long[1]);
 
-  /** To be told of each message, by the thread that has read it. */
+  /** Must be called for each message, by the thread that read it. */
   public static void arrived(byte[] message) {
     LAST_SENT.get()[0] = PgOutput.sentMicros(message);
   }
@@ -57,7 +57,7 @@ public final class PacedSockets extends AbortableSockets {
     return new Abortable() {
       private boolean paced;
 
-      /** Only before connecting are the two sizes bounds. */
+      /** SO_RCVBUF and TCP_MAXSEG limit the window only if set before connect(). */
       @Override
       public void connect(SocketAddress address, int timeout) throws IOException {
         paced =

@@ -251,7 +251,7 @@ final class PostgresSnapshot implements Source.Snapshot {
         });
   }
 
-  /** A row ends in "(page,item)" and a newline, after a tab if it has any columns. */
+  /** A row ends in its ctid, "(page,item)", and a newline, after a tab if it has any columns. */
   private static void passOn(byte[] row, PageRanges pages, Source.Rows rows) throws IOException {
     int at = row.length - 3;
     int item = 0;
@@ -291,7 +291,7 @@ final class PostgresSnapshot implements Source.Snapshot {
     Session session = reader();
     try {
       session.execute(export.begin() + "; LOCK ONLY " + Sql.name(table) + " IN ACCESS SHARE MODE");
-      checkUnaltered(table); // Another's table may have taken the name.
+      checkUnaltered(table); // Another user's table may have taken the name.
       RestrictedTableReader tableReader = RestrictedTableReader.enter(session, access(table));
       reading.from(session, tableReader, range.condition());
       checkUnaltered(table);
@@ -316,8 +316,9 @@ final class PostgresSnapshot implements Source.Snapshot {
   }
 
   /**
-   * Rows are read by the names and the file that the table has now, whatever the snapshot. So they
-   * count only if those are still the same, as seen from outside it while the lock is held.
+   * PostgreSQL reads rows by the table's current names and file, whatever the snapshot. So the rows
+   * are valid only if those are unchanged, as seen from outside the snapshot while the lock is
+   * held.
    */
   private void checkUnaltered(Table table) throws SQLException {
     synchronized (present) {

@@ -120,7 +120,7 @@ final class PostgresSource implements Source {
 
   static Lsn released(Session session, Slot slot) throws SQLException {
     SlotProblems.checkSystem(slot, system(session));
-    // From 17 on a slot can be invalid for other reasons than lost log, in a column of its own.
+    // From 17 on a slot can be invalid for other reasons than lost WAL, in a column of its own.
     Lsn released =
         session
             .first(

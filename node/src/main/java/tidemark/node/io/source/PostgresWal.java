@@ -17,8 +17,9 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.objects.SourceObjects;
 
 /**
- * A PostgreSQL server's log. The next connection to the same address may reach another server, or
- * this one set back. So the connection that examined it has to outlive the making of all others.
+ * A PostgreSQL server's WAL. The next connection to the same address may reach another server, or
+ * this one restored to an earlier state. So the connection that examined the server must stay open
+ * until all other connections have been made.
  */
 final class PostgresWal implements Source.Log {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresWal.class);
@@ -89,7 +90,7 @@ final class PostgresWal implements Source.Log {
     if (fingerprint.amidLargeTransaction()) {
       backlogPlanner.shunFrom(resume);
     }
-    // Up to where we have released it, this slot has been read by us, and so has this log.
+    // Up to its confirmed flush LSN we have read this slot, and therefore this WAL.
     Lsn released = PostgresSource.released(session, slot);
     if (!released.covers(fingerprint.copies().born())) {
       throw SlotProblems.restored("Its slot begins before the snapshot that was copied.");

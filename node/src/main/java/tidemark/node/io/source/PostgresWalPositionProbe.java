@@ -8,7 +8,7 @@ import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 
-/** The gauge of a PostgreSQL source. */
+/** Reads the WAL position of a PostgreSQL source. */
 final class PostgresWalPositionProbe implements WalPositionProbe {
   private static final String QUESTION = Sql.load(PostgresWalPositionProbe.class, "retention.sql");
   private static final String WALSENDER_WAIT =
@@ -42,7 +42,8 @@ final class PostgresWalPositionProbe implements WalPositionProbe {
   }
 
   /**
-   * The log writer flushes whole pages, and can leave half a record on the last for many seconds.
+   * The WAL writer flushes whole pages, and can leave half a record on the last page for many
+   * seconds.
    */
   private static Lsn sendable(Lsn flushed) {
     return flushed.bits() % PAGE_BYTES == 0

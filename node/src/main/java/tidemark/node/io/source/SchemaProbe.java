@@ -23,7 +23,10 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.objects.SourceCatalog;
 import tidemark.node.io.source.objects.SourceObjects;
 
-/** A connection on which capture looks at the source's schema by itself, and looks after it. */
+/**
+ * A connection on which capture inspects the source's schema without the event trigger, and
+ * maintains publications and replica identities.
+ */
 public final class SchemaProbe {
   private static final RateLimitedLog FAILURES =
       new RateLimitedLog(LoggerFactory.getLogger(SchemaProbe.class));

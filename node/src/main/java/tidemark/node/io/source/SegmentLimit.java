@@ -6,7 +6,10 @@ import java.lang.reflect.Method;
 import java.net.Socket;
 import java.net.SocketImpl;
 
-/** Sets {@code TCP_MAXSEG}, for which Java has no option. It needs two opens of jvm.options. */
+/**
+ * Sets {@code TCP_MAXSEG}, for which Java has no option. It needs two {@code --add-opens} lines in
+ * jvm.options.
+ */
 final class SegmentLimit {
   // The same numbers on Linux, the BSDs and macOS.
   private static final int IPPROTO_TCP = 6;

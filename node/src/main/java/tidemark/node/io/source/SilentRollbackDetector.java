@@ -21,7 +21,7 @@ final class SilentRollbackDetector implements Source.Stream {
     Session open(Scope scope) throws SQLException;
   }
 
-  /** The full id is the one that lies nearest to the present. */
+  /** Widens a 32-bit transaction id to the 64-bit id that is nearest to the current one. */
   private static final String STATUS =
       """
       SELECT pg_xact_status((now + ((?::int8 - now + 2147483648) & 4294967295) - 2147483648)::text::xid8)

@@ -26,7 +26,8 @@ final class SlotProblems {
   }
 
   /**
-   * The same, but no reason to exit: the right server may come back, and the replica has readers.
+   * The same check, but a mismatch is no reason to exit: the right server may come back, and the
+   * replica is still serving readers.
    */
   static void checkSystemWhileRunning(Source.Slot slot, String system) {
     try {

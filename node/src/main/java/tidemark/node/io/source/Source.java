@@ -20,12 +20,12 @@ import tidemark.node.base.config.SourceUri;
 import tidemark.node.base.task.Scope;
 import tidemark.node.io.definitions.DefinitionReading;
 
-/** A log with rows behind it. Connections belong to the scope that is passed in. */
+/** A stream of WAL and the tables behind it. Connections belong to the scope that is passed in. */
 public interface Source {
   /**
    * What a first start would replicate.
    *
-   * @param problems what stands in the way of any copy
+   * @param problems what stands in the way of an initial sync
    * @param unknownTables names in the selection that match no table
    * @param unfitTables those that would be closed from the start
    */
@@ -37,13 +37,13 @@ public interface Source {
       List<Problem> unfitTables) {}
 
   /**
-   * The source's promise to keep its log for us.
+   * The replication slot that retains the source's WAL for Tidemark.
    *
    * @param system tells this source from any other at the same address
    * @param name of the replication slot, and of all else that Tidemark made on the source
    */
   record Slot(String system, String name) {
-    /** The number of the attempt at copying that made it. */
+    /** The number of the initial sync attempt that created the slot. */
     public int attempt() {
       return Integer.parseInt(name.substring(name.lastIndexOf('_') + 1));
     }
@@ -75,7 +75,7 @@ public interface Source {
 
     /**
      * While this is the same in two snapshots, a row that was not written between them has the same
-     * piece, place and spelling in both.
+     * piece, position and text in both.
      */
     String stamp(Table table);
 
@@ -85,7 +85,7 @@ public interface Source {
     /** Whether this snapshot can tell that, for a horizon from one with the same stamp. */
     boolean follows(long horizon);
 
-    /** The places of the rows that are sure not to have been written since the horizon. */
+    /** The positions of the rows that are sure not to have been written since the horizon. */
     BitSet unchanged(Table table, int piece, long horizon) throws IOException, SQLException;
 
     /** Reads all other rows of the piece. Several threads may do so at once. */
@@ -96,33 +96,36 @@ public interface Source {
   }
 
   /**
-   * One run of one server, as far as it knows: it may have been set back along with its memory.
+   * One run of one server, as far as it knows: it may have been restored from an image that
+   * includes its memory.
    *
    * @param branched where its timeline begins; two promoted standbys can choose the same number
    */
   record Incarnation(String started, int timeline, Lsn branched) {}
 
-  /** The log of the server that answers at the source's address now. */
+  /** The WAL of the server that answers at the source's address now. */
   interface Log {
     Incarnation incarnation();
 
-    /** That of the names and values in its stream. */
+    /** The encoding of the names and values in its stream. */
     default SourceEncoding encoding() {
       return new SourceEncoding.Utf8();
     }
 
     /**
-     * Fails unless this log goes on from the one that was read, and is to be from {@code resume}.
-     * What it has to read for that may be kept in {@code dataDir}.
+     * Fails unless this WAL continues what was read before. Streaming will then start at {@code
+     * resume}. WAL that has to be reread for the check may be kept in {@code dataDir}.
      */
     void checkContinues(WalFingerprint fingerprint, Lsn resume, Path dataDir)
         throws IOException, SQLException;
 
-    /** Takes the slot from whoever holds it. Fails if it has been released beyond {@code lsn}. */
+    /**
+     * Takes the slot from whoever holds it. Fails if its confirmed flush LSN is beyond {@code lsn}.
+     */
     Stream from(Lsn lsn) throws IOException, SQLException;
   }
 
-  /** Looks at a source that is being read, again and again. */
+  /** Checks periodically on a source that is being read. */
   interface Watch {
     /** Returns a warning, if one is due. Fails if reading must not go on. */
     Optional<Problem> look() throws SQLException;
@@ -133,7 +136,7 @@ public interface Source {
     }
   }
 
-  /** Nothing is wrong, but the log is better read in another way, which takes a new stream. */
+  /** Nothing is wrong, but the WAL is better read in another way, which takes a new stream. */
   final class StartAgain extends IOException {
     private static final long serialVersionUID = 1;
 
@@ -145,21 +148,30 @@ public interface Source {
   /** Takes the rows of a snapshot. */
   @FunctionalInterface
   interface Rows {
-    /** The bytes are a line of {@code COPY} text format without its end, and are only lent. */
+    /**
+     * The bytes are a line of {@code COPY} text format without its newline, and are valid only
+     * during the call.
+     */
     void take(int place, byte[] bytes, int from, int to) throws IOException;
   }
 
-  /** The log from some LSN on. For one thread only. */
+  /** The WAL from some LSN on. For one thread only. */
   interface Stream {
     /** Waits for the next replication message. A live source sends one every few seconds. */
     byte[] next() throws IOException, SQLException;
 
-    /** False for a notice that Tidemark's own functions did not write. Anyone can write one. */
+    /**
+     * False for a logical message that Tidemark's own functions did not write. Anyone can write
+     * one.
+     */
     default boolean admits(WalEvent event) {
       return !(event instanceof WalEvent.Notice);
     }
 
-    /** Lets the source drop its log up to here, and shows that the reader is alive. */
+    /**
+     * Confirms the slot's flush LSN, so that the source can recycle WAL up to here, and shows that
+     * the reader is alive.
+     */
     void release(Lsn lsn) throws IOException, SQLException;
   }
 
@@ -178,10 +190,13 @@ public interface Source {
     return Optional.empty();
   }
 
-  /** Whether it still has the past that an earlier attempt saw, with this slot, at this LSN. */
+  /**
+   * Whether the source still has the history that an earlier attempt saw, with this slot, at this
+   * LSN.
+   */
   boolean remembers(Scope scope, String slot, Lsn snapshot) throws SQLException;
 
-  /** Makes a slot for this attempt at copying, and removes those of earlier ones. */
+  /** Makes a slot for this attempt at the initial sync, and removes those of earlier ones. */
   Snapshot snapshot(Scope scope, String replicator, int attempt) throws IOException, SQLException;
 
   /** Removes what attempts before the one that made this slot have left on the source. */
@@ -191,7 +206,10 @@ public interface Source {
   /** The present rows of the source that has this slot. The slot stays where it is. */
   Snapshot snapshot(Scope scope, Slot slot) throws IOException, SQLException, InterruptedException;
 
-  /** Where the slot stands. Fails if it is gone, or if this is not the source that it was on. */
+  /**
+   * The slot's confirmed flush LSN. Fails if it is gone, or if this is not the source that it was
+   * on.
+   */
   Lsn released(Scope scope, Slot slot) throws IOException, SQLException;
 
   /** Fails if this is not the source that the slot was on. */
@@ -202,7 +220,10 @@ public interface Source {
   /** An empty {@code replicator} stands for any Tidemark that reads this source. */
   WalPositionProbe gauge(Scope scope, String replicator) throws SQLException;
 
-  /** The same source, whose log may leave out the rows that are not on the share's channels. */
+  /**
+   * The same source, whose stream may leave out the rows that are not on the capture partition's
+   * channels.
+   */
   default Source limitedTo(RoutingPlan plan, CapturePartition partition) {
     return this;
   }

@@ -13,8 +13,9 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 
 /**
- * Notices what the log does not show: a disabled event trigger, a slot at risk, and a shutdown. A
- * source that is shutting down waits until its log has been read, so a throttled reader must go.
+ * Detects what the WAL does not show: a disabled event trigger, a slot at risk, and a shutdown. A
+ * source that is shutting down waits until its WAL has been read, so a throttled reader must
+ * disconnect.
  */
 final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   /** A "smart" shutdown waits for every session to end, so this one is not kept for ever. */
@@ -32,7 +33,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   private Optional<Session> kept = Optional.empty();
   private long openedNanos;
 
-  /** Where the log ended at the last look; nothing if this session has failed to {@link #nudge}. */
+  /** Where the WAL ended at the last look; nothing if this session has failed to {@link #nudge}. */
   private Optional<Lsn> logEnd = Optional.empty();
 
   SourceHealthWatch(Database database, Source.Slot slot, BacklogPlanner backlogPlanner) {
@@ -82,7 +83,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
   }
 
   /**
-   * Someone may be waiting for the LSN at which the log ends. On an idle source that can lie in a
+   * Someone may be waiting for the LSN at which the WAL ends. On an idle source that can lie in a
    * record which nothing flushes, or just past a page's header, so that it would not be sent.
    */
   private void nudge(Session session) throws SQLException {

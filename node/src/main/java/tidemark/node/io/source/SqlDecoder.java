@@ -17,7 +17,7 @@ import tidemark.node.base.postgres.UnconvertedText;
 import tidemark.node.io.source.objects.SourceObjects;
 
 /**
- * Has the source decode stretches of its log in SQL, on a temporary copy of the slot, and gives the
+ * Has the source decode stretches of its WAL in SQL, on a temporary copy of the slot, and gives the
  * result the form of a walsender's messages. The source keeps each stretch in a temporary file.
  */
 final class SqlDecoder {

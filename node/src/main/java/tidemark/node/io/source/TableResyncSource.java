@@ -20,7 +20,10 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.source.objects.SourceCatalog;
 import tidemark.node.io.source.objects.SourceObjects;
 
-/** What capture asks of a source whose schema can change. Each request is a commit in its log. */
+/**
+ * The resync requests that capture makes of a source whose schema can change. Each request is a
+ * commit in its WAL.
+ */
 public final class TableResyncSource {
   private static final String WRITERS = Sql.load(TableResyncSource.class, "writers.sql");
 
@@ -69,7 +72,9 @@ public final class TableResyncSource {
     }
   }
 
-  /** Before a copy: lets the comparison notice any later change to a name that the table prints. */
+  /**
+   * Before a resync: lets the comparison detect any later change to a name that the table prints.
+   */
   public void recordNames(Catalog known, int relation) throws SQLException {
     Optional<Table> table = known.table(relation);
     if (table.isPresent()) {

@@ -6,9 +6,9 @@ import java.util.List;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.postgres.Session;
 
-/** The timelines that a server's log runs through, oldest first. */
+/** The timelines that a server's WAL runs through, oldest first. */
 record TimelineHistory(List<Branch> branches) {
-  /** The stretch of the log that is on one timeline. The last has no end. */
+  /** The stretch of the WAL that is on one timeline. The last has no end. */
   record Branch(int timeline, Lsn begin, Lsn end) {}
 
   /** Needs a replication connection. */

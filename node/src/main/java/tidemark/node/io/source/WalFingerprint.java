@@ -5,11 +5,11 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 
 /**
- * What is known of the log that has been read, to tell it from another with the same LSNs.
+ * What is known of the WAL that has been read, to tell it from another with the same LSNs.
  *
- * @param incarnation who sent the last of it; not known when the queues are new
+ * @param incarnation the server run that sent the last of it; not known when the queues are new
  * @param noted a commit that was in it, or where the queues began
- * @param queued the highest mark of any queue. Its time is the one that {@link
+ * @param queued the highest watermark of any queue. Its time is the one that {@link
  *     MonotonicCommitClock} gave.
  * @param amidLargeTransaction whether the last reader probably stopped in one
  */
@@ -37,7 +37,7 @@ public record WalFingerprint(
   /**
    * What the copies hold. They are ahead of queues that have been rebuilt.
    *
-   * @param born the LSN of the first copy, where the slot began
+   * @param born the LSN of the initial sync, where the slot began
    * @param lastCommit its time may be later than the commit's own
    */
   public record Copies(Lsn born, TimedLsn lastCommit, Lsn furthest) {}
@@ -47,7 +47,7 @@ public record WalFingerprint(
     return queued.lsn().max(copies.furthest());
   }
 
-  /** How far the log has to be read again: no commit that we could recognise lies above this. */
+  /** How far the WAL has to be read again: no commit that we could recognise lies above this. */
   Lsn lastWitness() {
     return queued.lsn().max(noted.commit().lsn()).max(copies.lastCommit().lsn());
   }

@@ -6,7 +6,7 @@ import java.util.Optional;
 import tidemark.core.Problem;
 import tidemark.core.log.Lsn;
 
-/** Asks a source where its log ends, and how much of it is kept for our sake. */
+/** Asks a source where its WAL ends, and how much of it our slot retains. */
 @FunctionalInterface
 public interface WalPositionProbe {
   /**

@@ -13,11 +13,12 @@ import tidemark.core.source.WalEvent;
 import tidemark.node.base.task.Scope;
 
 /**
- * Reads again what was read but not yet released. A server that was set back to an image keeps its
- * timeline and its slot, and soon has all our LSNs again; only the commits there give it away.
+ * Rereads the WAL that was read but not yet confirmed to the slot. A server that was restored from
+ * an image keeps its timeline and its slot, and soon reaches the same LSNs again; only the commits
+ * at those LSNs reveal the difference.
  *
- * <p>Starting a stream is dear, since the source decodes from well before it. So the messages are
- * kept, and once they have passed, capture goes on with this very stream.
+ * <p>Starting a stream is expensive, since the source decodes from well before its start. So the
+ * messages are kept, and once they have passed the check, capture goes on with this same stream.
  */
 final class WalRereader implements Source.Stream {
   private static final long KEPT_IN_MEMORY_BYTES = 16 << 20;
@@ -37,7 +38,7 @@ final class WalRereader implements Source.Stream {
             new MessageSpool(new MessageSpool.Limits(KEPT_IN_MEMORY_BYTES, KEPT_BYTES, dataDir)));
   }
 
-  /** Fails unless the commits are those that the trail tells of. */
+  /** Fails unless the commits match the fingerprint. */
   void check(WalFingerprint fingerprint) throws IOException, SQLException {
     TimedLsn noted = fingerprint.noted().commit();
     TimedLsn copied = fingerprint.copies().lastCommit();

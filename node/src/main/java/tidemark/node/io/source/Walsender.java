@@ -90,12 +90,13 @@ final class Walsender implements Source.Stream {
 
   @Override
   public void release(Lsn lsn) throws SQLException {
-    // Written and flushed alike: the source sends keepalives only while these trail it.
+    // Report the same LSN as written and flushed: the source sends keepalives only while these
+    // trail what it has sent.
     report(lsn.bits(), lsn.bits());
     if (asked > lsn.bits()) {
       // A source that is shutting down waits until all that it has sent is confirmed, which would
-      // be for ever while the replica is away. With nothing reported as flushed it goes by what was
-      // received, and the slot does not move.
+      // never happen while the replica is unreachable. If no flush LSN is reported, the source goes
+      // by what was received, and the slot does not move.
       report(asked, 0);
     }
     asked = 0;

@@ -24,11 +24,14 @@ import tidemark.node.role.apply.write.ApplySession;
 import tidemark.node.role.apply.write.MovedRowFetcher;
 import tidemark.node.role.apply.write.ReplicaBackends;
 
-/** The work on one placement's channels. A lost connection starts all its lanes afresh. */
+/**
+ * Applies the channels of one assignment from the gate. If one connection is lost, all are
+ * reopened.
+ */
 final class ApplyAssignment implements AutoCloseable {
   private static final long WATCH_MILLIS = 200;
 
-  /** What all shifts of a node use; {@code progressed} wakes its link to the gate. */
+  /** What all assignments of a node share; {@code progressed} wakes the node's link to the gate. */
   record Means(Config config, Setup setup, LedgerClient ledgers, Signal progressed) {}
 
   private final Means means;
@@ -51,8 +54,9 @@ final class ApplyAssignment implements AutoCloseable {
   }
 
   /**
-   * Whether it is the same work, under whatever epoch. The lanes keep the epoch that they began
-   * with; if another node has had the channels since, they fail, and begin again with the latest.
+   * Whether the other assignment is the same work, ignoring its fencing token (epoch). The
+   * connections keep the token that they began with. If another node has had the channels since,
+   * they fail, and restart with the latest token.
    */
   boolean works(Message.Placement other) {
     Message.Placement placed = latest.placement();
@@ -122,7 +126,9 @@ final class ApplyAssignment implements AutoCloseable {
     }
   }
 
-  /** Notices a restart of the server even while no lane has work, and explains slow batches. */
+  /**
+   * Notices a restart of the server even while no connection has work, and explains slow batches.
+   */
   private static void keepWatching(ReplicaBackends backends, List<ApplyConnection> lanes)
       throws SQLException, InterruptedException {
     while (true) {

@@ -72,14 +72,15 @@ final class ApplyConnection {
     }
   }
 
-  /** Returns the batch, uncommitted, if another lane may fill the next one meanwhile. */
+  /** Returns the batch, uncommitted, if another connection may fill the next one meanwhile. */
   private Optional<CommitPipeline.Leg> work(ChannelScheduler.Turn turn) throws Exception {
     List<AssignedChannel> channels = turn.channels();
     activity = Optional.of(new Activity(channels, System.nanoTime(), false));
     if (claim(channels) && channels.size() > 1) {
-      return Optional.empty(); // Only now is it known how much each has to do.
+      // How much work each channel has is known only now, so schedule them again.
+      return Optional.empty();
     }
-    // The gate may move meanwhile; what is read and what is applied must go by one clearance.
+    // The gate may move meanwhile; what is read and what is applied must go by one apply limit.
     List<AssignedChannel.Grant> grants = channels.stream().map(channel -> channel.grant).toList();
     activity = Optional.of(new Activity(channels, System.nanoTime(), true));
     boolean hasRead = read(turn, grants);
@@ -104,7 +105,10 @@ final class ApplyConnection {
     return commit(turn, batch, moved);
   }
 
-  /** A channel with a relay travels alone, so only a turn's first can have one. */
+  /**
+   * Commits the batch. A channel with pipelined batches is scheduled alone, so only the first
+   * channel can have any.
+   */
   private Optional<CommitPipeline.Leg> commit(
       ChannelScheduler.Turn turn, Batch batch, Map<AssignedChannel, ChannelPosition> moved)
       throws Exception {
@@ -121,7 +125,8 @@ final class ApplyConnection {
       try {
         session.commit(batch, positions, turn.patient(), pipeline.last());
       } catch (SQLException e) {
-        // With a relay, the channel first has to come back to this batch alone.
+        // With batches still in the pipeline, fail now; this batch is analysed when it is retried
+        // by itself.
         if (!Database.isRejection(e) || !pipeline.isEmpty() || !session.contain(batch, positions)) {
           throw e;
         }
@@ -137,7 +142,7 @@ final class ApplyConnection {
     return Optional.empty();
   }
 
-  /** Writes a batch whose channel another lane may have by now. */
+  /** Writes a batch whose channel another connection may have by now. */
   private void carry(CommitPipeline.Leg leg) throws InterruptedException {
     try {
       session.commit(leg.batch(), List.of(leg.position()), false, leg.previous());
@@ -153,7 +158,7 @@ final class ApplyConnection {
     activity = Optional.empty();
   }
 
-  /** Returns whether any needed claiming. */
+  /** Claims the channels that are not yet claimed, and returns whether there were any. */
   private boolean claim(List<AssignedChannel> channels) throws SQLException {
     Map<Integer, AssignedChannel> unclaimed = new HashMap<>();
     for (AssignedChannel channel : channels) {
@@ -170,7 +175,10 @@ final class ApplyConnection {
     return !unclaimed.isEmpty();
   }
 
-  /** What was not fed is asked of all the queues at once. Returns whether any frames came. */
+  /**
+   * Takes the pushed frames, and reads the rest from all the queues in parallel. Returns whether
+   * any frames came.
+   */
   private boolean read(ChannelScheduler.Turn turn, List<AssignedChannel.Grant> grants)
       throws Exception {
     long fedByNanos = System.nanoTime() + FEED_NANOS;
@@ -204,7 +212,7 @@ final class ApplyConnection {
       throw sql;
     }
     turn.channels().forEach(AssignedChannel::failed);
-    // Together, it is not known whose fault it was; and a lock is named by explainDelay.
+    // With several channels, the one at fault is unknown. A lock wait is reported by explainDelay.
     if (turn.channels().size() == 1
         && !(cause instanceof SQLException sql && Database.isLockWait(sql))) {
       AssignedChannel channel = turn.channels().get(0);
@@ -219,7 +227,7 @@ final class ApplyConnection {
     problemLog.warn(trouble, own ? "channel " + channel.id + verb + trouble : trouble);
   }
 
-  /** Tells the channels of a slow turn what it is waiting for. Called from another thread. */
+  /** Records on the channels of a slow batch what it is waiting for. Called from another thread. */
   void explainDelay(ReplicaBackends backends) throws SQLException {
     Optional<Activity> slow =
         activity.filter(now -> System.nanoTime() - now.sinceNanos() > SLOW_NANOS);

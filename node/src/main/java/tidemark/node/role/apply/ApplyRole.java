@@ -17,8 +17,8 @@ import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.io.queue.LedgerClient;
 
 /**
- * Works whichever channels the gate places here. The shifts outlive a link, since the next gate
- * mostly places the same ones.
+ * Applies whichever channels the gate assigns to this node. The assignments outlive the link to the
+ * gate, since the next gate usually assigns the same channels.
  */
 public final class ApplyRole {
   /** Without a gate for this long, the channels have probably gone to another node. */
@@ -47,7 +47,8 @@ public final class ApplyRole {
     zooKeeper.awaitConnection();
     Setup setup = Setup.await(zooKeeper).inForceFor(role, zooKeeper);
     ApplyAssignment.Means means = new ApplyAssignment.Means(config, setup, ledgers, new Signal());
-    ledgers.connect(); // Until then the channels are better off where they are.
+    // Connect before asking for channels: until then they are better off on their current node.
+    ledgers.connect();
     long queues = means.setup().queues();
     new GateLinks(
             new Message.ApplyHello(self.name(), queues),
@@ -93,7 +94,8 @@ public final class ApplyRole {
     for (ApplyAssignment old : List.copyOf(shifts)) {
       if (all.stream().map(Message.Cleared::placement).noneMatch(old::works)) {
         shifts.remove(old);
-        role.spawn("ending a shift", old::close); // Its copy may be slow to let go.
+        // Its copy may be slow to release the connections.
+        role.spawn("ending a shift", old::close);
       }
     }
     for (Message.Cleared cleared : all) {

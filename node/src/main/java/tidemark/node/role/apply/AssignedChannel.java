@@ -12,18 +12,21 @@ import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.replica.ChannelPosition;
 
 /**
- * One channel on this node. The {@link ChannelScheduler} and the lanes take turns at it, under the
- * dispatcher's lock, except for what is volatile.
+ * One channel on this node. The {@link ChannelScheduler} and the apply connections access it one at
+ * a time, under the scheduler's lock, except for the volatile fields.
  */
 final class AssignedChannel {
   private static final long HANDOVER_REST_NANOS = Duration.ofMillis(1).toNanos();
 
-  /** After so many rests in a row, some seconds, the gate is told: the row may never come. */
+  /**
+   * After this many consecutive waits for a moved row (some seconds), the gate is told, since the
+   * row may never come.
+   */
   private static final int LONG_WAIT_RESTS = 2000;
 
   /**
-   * In rests. A revision can take long, and meanwhile every channel keeps asking whether it is
-   * over.
+   * The longest wait at a barrier, in multiples of {@link #HANDOVER_REST_NANOS}. A schema change
+   * can take long, and meanwhile every channel polls for its end.
    */
   private static final int LONGEST_BARRIER_REST = 50;
 
@@ -35,7 +38,7 @@ final class AssignedChannel {
 
   private static final double MOST_EFFORT_PER_BYTE = 1.0 / 8;
 
-  /** A clearance, and the queue's end that goes with it. */
+  /** An apply limit, and the queue's end that goes with it. */
   record Grant(ApplyLimit clearance, QueueEnd end) {}
 
   private record Claim(Worker worker, ChannelPosition position, CommitPipeline relay) {}
@@ -74,7 +77,8 @@ final class AssignedChannel {
   }
 
   void committed(ChannelPosition stored) {
-    // A revision that fails is tried again after arriving anew, which is no end of its trouble.
+    // A failed schema change is retried by arriving at the barrier again, so merely arriving must
+    // not clear the reported problem.
     ChannelProgress before = claim.orElseThrow().position().progress();
     boolean onlyArrived =
         worker().isAtBarrier()
@@ -93,7 +97,8 @@ final class AssignedChannel {
   }
 
   /**
-   * Moves the reach over log in which the channel has nothing. That takes no lane and no commit.
+   * Advances the resolved LSN over WAL in which the channel has no parts. That needs no connection
+   * and no commit.
    */
   void coast() {
     if (!inLane && claim.isPresent() && relay().isEmpty()) {
@@ -105,7 +110,10 @@ final class AssignedChannel {
     return grant.end().tail().bytes() - finishedBytes < tray.capacityBytes();
   }
 
-  /** It can do nothing until other channels have handed over a row, or come to its barrier. */
+  /**
+   * Backs off, because the channel must wait until others have saved a moved row or reached its
+   * barrier.
+   */
   void awaitOthers() {
     rests++;
     if (worker().isAtBarrier()) {
@@ -119,13 +127,16 @@ final class AssignedChannel {
     }
   }
 
-  /** The worker has run ahead of what was committed, so only the replica knows where it stands. */
+  /**
+   * Discards the worker after a failure. It has run ahead of what was committed, so the position
+   * must be reread from the replica.
+   */
   void failed() {
     claim = Optional.empty();
     strikes++;
   }
 
-  /** The same after a failure whose cause has been removed, so that it does not count. */
+  /** Like {@link #failed}, but the cause has been removed, so the failure is not counted. */
   void restart() {
     claim = Optional.empty();
   }
@@ -138,7 +149,7 @@ final class AssignedChannel {
     return claim.orElseThrow().relay();
   }
 
-  /** What the next batch follows. */
+  /** The position from which the next batch starts. */
   ChannelPosition position() {
     return relay().lastPosition().orElse(claim.orElseThrow().position());
   }
@@ -147,7 +158,7 @@ final class AssignedChannel {
     return claim.isEmpty() || !relay().isEmpty() || worker().hasWork(grant.clearance());
   }
 
-  /** Learns what the channel's frames cost, from the effort that brought it this far. */
+  /** Updates the estimate of effort per byte of frames, from the batch that was just filled. */
   void filled(ChannelProgress further, long effort) {
     long bytes = further.cursor().frame().bytes() - position().progress().cursor().frame().bytes();
     if (bytes > 0) {
@@ -158,7 +169,9 @@ final class AssignedChannel {
     }
   }
 
-  /** Roughly what a turn would take on; see {@link Batch#effort}. A staged part is of any size. */
+  /**
+   * An estimate of the waiting work; see {@link Batch#effort}. A staged part can be of any size.
+   */
   long backlog() {
     if (claim.isEmpty() || worker().isAtBarrier()) {
       return 0;
@@ -166,12 +179,18 @@ final class AssignedChannel {
     return isAmidPart() ? Integer.MAX_VALUE : waitingEffort();
   }
 
-  /** The same for what has not been committed, which may be asked while a lane has the channel. */
+  /**
+   * An estimate of the work that has not been committed. Safe to call while a connection has the
+   * channel.
+   */
   long waitingEffort() {
     return (long) (effortPerByte * Math.max(0, grant.end().tail().bytes() - finishedBytes));
   }
 
-  /** Not while it waits at a barrier: all such channels then pass it in one transaction. */
+  /**
+   * Whether it is in the middle of a part. False at a barrier, so that all waiting channels can
+   * pass that in one transaction.
+   */
   boolean isAmidPart() {
     return claim.isPresent()
         && !worker().isAtBarrier()

@@ -15,19 +15,22 @@ import tidemark.node.io.cluster.Message;
 import tidemark.node.io.cluster.QueueEnd;
 
 /**
- * Decides which channels a free lane takes next. It goes round them, so that none starves, unless a
- * large part has {@link LargePartPriority}.
+ * Decides which channels a free apply connection takes next. It goes round-robin, so that none
+ * starves, unless a large part has {@link LargePartPriority}.
  */
 final class ChannelScheduler {
   /**
-   * A turn gathers a lane's share of all that waits, within these bounds; see {@link Batch#effort}.
-   * Below the first, the cost of a transaction would outweigh that of its rows.
+   * One transaction takes a connection's share of all waiting work, within these bounds; see {@link
+   * Batch#effort}. Below the lower bound, the cost of the transaction would outweigh that of its
+   * rows.
    */
   private static final long LEAST_TURN = 128;
 
   private static final long MOST_TURN = 2000;
 
-  /** More lanes than this are used only when the turns are as large as they get. */
+  /**
+   * More connections than this are used only when the transactions have reached their maximum size.
+   */
   private static final int SHARERS = 16;
 
   private static final int TURN_CHANNELS = 256;
@@ -55,12 +58,15 @@ final class ChannelScheduler {
   private long turnEffort = LEAST_TURN;
   private int patientTurns;
 
-  /** Starts anywhere, so that the gate sees a change when a new dispatcher follows an old one. */
+  /**
+   * Starts at an arbitrary value, so that the gate sees a change when a new scheduler replaces an
+   * old one.
+   */
   private final AtomicLong turns = new AtomicLong(System.nanoTime());
 
   private TimedLsn lowestReach = TimedLsn.ZERO;
 
-  /** Since when the gate has not been told that the lowest reach has moved. */
+  /** Since when an advance of the lowest resolved LSN has gone unreported to the gate. */
   private OptionalLong untoldNanos = OptionalLong.empty();
 
   ChannelScheduler(
@@ -118,8 +124,9 @@ final class ChannelScheduler {
         if (!group.isEmpty()) {
           boolean patient = group.get(0).strikes > 1;
           patientTurns += patient ? 1 : 0;
-          callLanes(now); // This lane may be long about it.
-          // The shorter the transactions, the sooner a page's dead rows make room for updates.
+          // This connection may stay busy for long, so wake others. The shorter the transactions,
+          // the sooner a page's dead rows make room for updates.
+          callLanes(now);
           boolean staged = group.get(0).isAmidPart();
           return new Turn(group, patient, staged ? FrameItem.Chunk.FULL_BYTES : batchBytes);
         }
@@ -146,7 +153,10 @@ final class ChannelScheduler {
     }
   }
 
-  /** Finishes the turn of a lane that stays busy, so that another must be woken for the channel. */
+  /**
+   * Releases the channel of a connection that is still writing, and wakes another connection to
+   * take it.
+   */
   void passOn(Turn turn) {
     lock.lock();
     try {
@@ -158,7 +168,8 @@ final class ChannelScheduler {
   }
 
   Message.Reached reached(long epoch) {
-    long sofar = turns.get(); // Read first: a later reach then comes with a later count, too.
+    // Read first, so that a later resolved LSN always comes with a later count.
+    long sofar = turns.get();
     List<ResolvedLsn> reaches = new ArrayList<>();
     List<Message.Trouble> troubles = new ArrayList<>();
     for (AssignedChannel channel : channels) {
@@ -170,7 +181,10 @@ final class ChannelScheduler {
     return new Message.Reached(placement.copy(), epoch, sofar, reaches, troubles);
   }
 
-  /** Each word costs the gate a commit, so a step on the way waits up to a round for the rest. */
+  /**
+   * Each progress report makes the gate commit, so partial progress is delayed by up to one report
+   * interval.
+   */
   private void announce() {
     TimedLsn lowest = TimedLsn.MAX;
     for (AssignedChannel channel : channels) {
@@ -190,7 +204,8 @@ final class ChannelScheduler {
   }
 
   /**
-   * Enough lanes have to take the channels that are ready, and one to look after those that rest.
+   * Wakes enough connections for the ready channels, and at least one if any channel is backing
+   * off.
    */
   private void callLanes(long now) {
     boolean ready = false;
@@ -224,7 +239,7 @@ final class ChannelScheduler {
     return group;
   }
 
-  /** Channels that wait for locks get half of the lanes at most. */
+  /** Channels that wait for locks get half of the connections at most. */
   private boolean isReady(AssignedChannel channel, long now) {
     return !channel.inLane
         && now - channel.restUntilNanos >= 0

@@ -10,10 +10,12 @@ import tidemark.core.apply.Batch;
 import tidemark.node.io.replica.ChannelPosition;
 
 /**
- * The batches of a large part that lanes are still writing after they have passed the channel on.
+ * The batches of a large part that connections are still writing after they have passed the channel
+ * on.
  *
- * <p>Only the lane that has the channel uses this. The others just say how their leg ended, and a
- * failure travels down the legs to that lane, which deals with it as with one of its own.
+ * <p>Only the connection that currently has the channel uses this object. The others just report
+ * how their batch (a {@code Leg}) ended. A failure propagates through the later batches to that
+ * connection, which handles it as its own.
  */
 final class CommitPipeline {
   /** A batch that may commit once {@code previous} has. */
@@ -34,7 +36,7 @@ final class CommitPipeline {
     return legs.getLast();
   }
 
-  /** Done when all legs have committed. */
+  /** Done when all batches have committed. */
   Future<?> last() {
     return legs.isEmpty() ? NOTHING : legs.getLast().ended();
   }
@@ -43,7 +45,7 @@ final class CommitPipeline {
     return Optional.ofNullable(legs.peekLast()).map(Leg::position);
   }
 
-  /** Returns when no leg that touches one of the batch's rows is left uncommitted. */
+  /** Waits until every pipelined batch that shares a row with this one has committed. */
   void awaitRowsOf(Batch batch) throws ExecutionException, InterruptedException {
     for (Leg leg : legs) {
       if (leg.ended().isDone() || leg.batch().sharesRowsWith(batch)) {
@@ -52,7 +54,7 @@ final class CommitPipeline {
     }
   }
 
-  /** Forgets the legs that have committed, and returns how far they came. */
+  /** Removes the batches that have committed, and returns the position that they reached. */
   Optional<ChannelPosition> takeCommitted() throws ExecutionException, InterruptedException {
     Optional<ChannelPosition> reached = Optional.empty();
     while (!legs.isEmpty() && legs.getFirst().ended().isDone()) {

@@ -9,7 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import tidemark.core.log.Frame;
 
-/** One channel's frames that capture has fed, until its worker takes them. Some may be missing. */
+/**
+ * Holds the frames that capture has pushed for one channel, until its worker takes them. Some may
+ * be missing.
+ */
 final class FrameCache {
   private final long capacityBytes;
   private final Deque<Frame> frames = new ArrayDeque<>();
@@ -41,9 +44,9 @@ final class FrameCache {
   }
 
   /**
-   * Completes a read from the queue with the frame at {@code from}, should that be fed first. A
-   * feed that is a little late is often still the quicker way: a queue that is seldom read has to
-   * be found and connected to.
+   * Completes a read from the queue with the frame at {@code from}, if that is pushed first. A push
+   * that is a little late is often still quicker: a queue that is seldom read has to be located and
+   * connected to.
    */
   synchronized CompletableFuture<List<Frame>> race(long from, CompletableFuture<List<Frame>> read) {
     race = Optional.of(new Race(from, read));
@@ -53,8 +56,9 @@ final class FrameCache {
   }
 
   /**
-   * The frames from index {@code from} up to {@code end} or the first gap. They come by another way
-   * than the news of them, so they may be a moment later: hence the deadline.
+   * The frames from index {@code from} up to {@code end} or the first gap. They come directly from
+   * capture while their watermark comes from the gate, so they may arrive a moment later: hence the
+   * deadline.
    */
   synchronized List<Frame> take(long from, long end, long deadlineNanos)
       throws InterruptedException {
@@ -91,7 +95,7 @@ final class FrameCache {
     }
   }
 
-  /** Its frames must not be kept from the garbage collector. */
+  /** Drops the reference to the read, so that its frames can be garbage-collected. */
   private synchronized void endRace() {
     race = race.filter(open -> !open.read().isDone());
   }

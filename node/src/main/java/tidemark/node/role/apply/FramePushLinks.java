@@ -16,8 +16,8 @@ import tidemark.node.io.cluster.Message;
 import tidemark.node.io.cluster.NodeLink;
 
 /**
- * A shift's link to every node that could capture any of its channels. Whichever leads fills the
- * trays.
+ * An assignment's links to every node that could capture any of its channels. Whichever node is the
+ * leader fills the frame caches.
  */
 final class FramePushLinks {
   private static final Logger LOG = LoggerFactory.getLogger(FramePushLinks.class);
@@ -40,7 +40,10 @@ final class FramePushLinks {
     }
   }
 
-  /** Its failures are no news: the queues stand in, and others report a capture that is away. */
+  /**
+   * Failures are not reported: the workers fall back on the queues, and an unreachable capture is
+   * reported elsewhere.
+   */
   private void keepCalling(Config config, NodeConfig capture) throws InterruptedException {
     for (; ; Thread.sleep(PAUSE_MILLIS)) {
       Set<AssignedChannel> fed = ConcurrentHashMap.newKeySet();
@@ -51,7 +54,7 @@ final class FramePushLinks {
       } catch (Exception e) {
         LOG.debug("no feed from {}", capture.name(), e);
       }
-      // The queues may come back from an old disk, and then have other frames in these places.
+      // The queues may come back from an old disk, and then have other frames at these indexes.
       fed.forEach(channel -> channel.tray.clear());
     }
   }

@@ -8,11 +8,11 @@ import java.util.concurrent.locks.ReentrantLock;
 import tidemark.node.base.task.Signal;
 
 /**
- * The lanes that wait for work, under the dispatcher's lock.
+ * The apply connections that wait for work, guarded by the scheduler's lock.
  *
- * <p>The latest is called first, since its caches and its server process's are warm. All that are
- * needed are called at once: a {@link java.util.concurrent.locks.Condition} would wake them one
- * after the other, each when the last has let go of the lock.
+ * <p>The one that became idle last is woken first, since its caches and its backend's are warm. All
+ * that are needed are woken at once: a {@link java.util.concurrent.locks.Condition} would wake them
+ * one after the other, each when the previous one has released the lock.
  */
 final class IdleConnections {
   private final ReentrantLock lock;
@@ -24,7 +24,7 @@ final class IdleConnections {
     this.lock = lock;
   }
 
-  /** Gives up the lock, which must be held once, until called or for this long. */
+  /** Releases the lock, which must be held exactly once, until woken or for this long. */
   void await(long nanos) throws InterruptedException {
     Signal call = new Signal();
     waiting.push(call);
@@ -37,14 +37,19 @@ final class IdleConnections {
     }
   }
 
-  /** Sees to it that so many lanes come, counting those that have been called before. */
+  /**
+   * Ensures that this many connections will be woken, counting those that have already been called.
+   */
   void call(long lanes) {
     for (; onTheirWay < lanes && !waiting.isEmpty(); onTheirWay++) {
       toWake.add(waiting.pop());
     }
   }
 
-  /** Wakes the called lanes only now, or they would go back to sleep on the lock. */
+  /**
+   * Releases the lock and only then wakes the called connections, which would otherwise block on
+   * it.
+   */
   void unlock() {
     List<Signal> called = List.copyOf(toWake);
     toWake.clear();

@@ -11,10 +11,11 @@ import tidemark.core.log.Lsn;
  * Decides which channel goes next, among those that are in the middle of a large part. Nothing is
  * published until that part is in, so it goes before all that was committed after it.
  *
- * <p>The channels of such a part have neighbouring rows. If they kept abreast, all rows of a page
- * would be updated at once. A page has room for new versions of only an eighth of them, and the
- * rest would move to other pages and need new index entries. So the channels are kept in eight
- * groups, each some way behind the one before, by when the page has that room free again.
+ * <p>The channels of such a part have neighbouring rows. If they advanced at the same pace, all
+ * rows of a page would be updated at once. A page has room for new versions of only an eighth of
+ * them, and the rest would move to other pages and need new index entries. So the channels are kept
+ * in eight groups, each some way behind the one before, so that the page has that room free again
+ * when the next group reaches it.
  */
 final class LargePartPriority {
   private static final int GROUPS = 8;
@@ -24,7 +25,10 @@ final class LargePartPriority {
 
   private final List<AssignedChannel> channels;
 
-  /** The ordinals of those that were amid a part when a lane last gave them back. */
+  /**
+   * The ordinals of the channels that were in the middle of a part when a connection last released
+   * them.
+   */
   private final Map<AssignedChannel, Long> amid = new HashMap<>();
 
   LargePartPriority(List<AssignedChannel> channels) {

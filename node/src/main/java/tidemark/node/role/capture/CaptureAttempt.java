@@ -42,7 +42,7 @@ import tidemark.node.io.queue.QueueWriter;
 import tidemark.node.io.queue.SpillArea;
 import tidemark.node.io.replica.Installation;
 
-/** One capture attempt's hold on the queues of its share. */
+/** One capture attempt's ownership of the queues of its capture partition. */
 final class CaptureAttempt {
   private static final Logger LOG = LoggerFactory.getLogger(CaptureAttempt.class);
   private static final int PARALLELISM = 64;
@@ -51,10 +51,15 @@ final class CaptureAttempt {
   private static final long HELD_BYTES = 8 << 20;
   private static final long CUT_BYTES = 1 << 20;
 
-  /** In memory. A channel that is cut off parks its frames on disk, so the others read on. */
+  /**
+   * Counts only frames in memory. A stalled channel spills its frames to disk, so the others go on.
+   */
   private static final long UNACKNOWLEDGED_BYTES = 64 << 20;
 
-  /** How much of that is on its way at a time, in equal shares for the channels. */
+  /**
+   * How much of the unacknowledged data may be in flight at a time, divided equally among the
+   * channels.
+   */
   private static final long WINDOW_BYTES = 40 << 20;
 
   /** The manifests that have not been trimmed are read at each start, so keep them few. */
@@ -67,7 +72,7 @@ final class CaptureAttempt {
   private final long number;
   private final QueueAcknowledgements acknowledgements = new QueueAcknowledgements();
 
-  /** In the share's order. */
+  /** In the order of the capture partition's queues. */
   private final List<QueueWriter> writers;
 
   private final CaptureLoop captureLoop;
@@ -148,7 +153,7 @@ final class CaptureAttempt {
                 (commit, catalog, revisions) -> keep(schemaHistory, commit, catalog, revisions)),
             recovered,
             frame -> writers.get(partition.indexOf(frame.queue())).append(frame));
-    // Until the gate says more: what has been trimmed was applied.
+    // Until the gate reports a higher figure, count what has been trimmed as applied.
     capture.applied(trimmedBytes());
     return capture;
   }
@@ -179,12 +184,14 @@ final class CaptureAttempt {
     return captureLoop;
   }
 
-  /** How far any queue had come when this attempt took it over. */
+  /** The highest watermark of any queue when this attempt took the queues over. */
   TimedLsn highestMark() {
     return highestMark;
   }
 
-  /** Exchanges marks for durable positions with whichever node is the gate. */
+  /**
+   * Sends watermarks to whichever node is the gate, and receives the replica's durable positions.
+   */
   void report(Scope attempt, Config config, NodeConfig self) {
     new GateLinks(
             new Message.CaptureHello(self.name(), setup.queues(), number),
@@ -223,8 +230,9 @@ final class CaptureAttempt {
   }
 
   /**
-   * A lone queue node has no other to catch up from. If it went on from an old end, the workers
-   * would stop at frames that do not fit their cursors. This says so sooner, and says what to do.
+   * Detects queues that were restored from an old disk. A single bookie has no other to catch up
+   * from. If capture went on from an old end, the workers would stop at frames that do not match
+   * their cursors. This check fails sooner, and says what to do.
    */
   private void checkNotRolledBack(Scope parent, Config config, List<QueueOffset> ends) {
     try (Scope scope = parent.own(new Scope())) {
@@ -238,7 +246,7 @@ final class CaptureAttempt {
                 + " the source, and the replica is kept.");
       }
     } catch (SQLException e) {
-      // The queues can fill while the replica is away.
+      // Capture may go on filling the queues while the replica is unreachable.
     }
   }
 
@@ -280,8 +288,8 @@ final class CaptureAttempt {
   }
 
   /**
-   * Moves a few writers on to new ledgers. One that is moving writes each frame twice until
-   * ZooKeeper has answered, so all at once would double capture's work.
+   * Switches a few writers to new ledgers. A writer that is switching writes each frame twice until
+   * ZooKeeper has answered, so switching all at once would double capture's work.
    */
   private void renewSome() {
     long room =
@@ -296,7 +304,7 @@ final class CaptureAttempt {
     return writers.get(partition.size());
   }
 
-  /** The places of the share's channels. */
+  /** The indexes of the capture partition's channels. */
   private IntStream channels() {
     return IntStream.range(0, partition.size());
   }

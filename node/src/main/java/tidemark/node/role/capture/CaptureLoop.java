@@ -19,12 +19,13 @@ import tidemark.node.io.cluster.Message;
 import tidemark.node.io.queue.SpillArea;
 
 /**
- * Owns the core's {@link Capture}, lets one thread at a time at it, and decides when to cut.
+ * Owns the core's {@link Capture}, serializes access to it, and decides when to flush frames.
  *
- * <p>A change after a quiet spell is cut at once. Under load, the gap after a cut follows the
- * number of its frames, since each costs an append and a progress row whatever its size. So a
- * trickle is passed on as it comes, and a flood costs no more in frames than this allows. The gap
- * is longer while the last cut is unanswered, so that a slow disk gets fewer and larger frames.
+ * <p>A change after an idle period is flushed at once. Under load, the gap after a flush is
+ * proportional to the number of frames in it, since each frame costs an append and a progress row
+ * whatever its size. So a light load is passed on as it comes, while the frame rate under a heavy
+ * load is bounded. The gap is longer while the last flush is unacknowledged, so that a slow disk
+ * gets fewer and larger frames.
  */
 final class CaptureLoop {
   private static final long GAP_PER_FRAME_NANOS = 120_000;
@@ -32,8 +33,9 @@ final class CaptureLoop {
   private static final long HEARTBEAT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
-   * Cuts without changes slow down to this. The log also moves for other databases, and for the
-   * replica itself if it shares the source's server, and each cut costs a round of commits.
+   * The longest gap between flushes that carry no changes. The WAL also advances for other
+   * databases, and for the replica itself if it shares the source's server, and each flush costs a
+   * round of commits.
    */
   private static final long IDLE_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -79,7 +81,10 @@ final class CaptureLoop {
     }
   }
 
-  /** Returns whether reading may go on: neither throttled nor at an obstacle. */
+  /**
+   * Returns whether reading may go on: capture is not throttled and has not met a transaction that
+   * it cannot replicate.
+   */
   synchronized boolean accept(WalEvent event) {
     boolean hadItems = capture.hasItems();
     capture.accept(event);
@@ -89,12 +94,12 @@ final class CaptureLoop {
     return capture.throttle().isEmpty() && capture.obstacle().isEmpty();
   }
 
-  /** Returns how long there will be nothing to do, unless something happens. */
+  /** Returns the nanoseconds until the next step is due, unless the loop is woken earlier. */
   private synchronized long step(long now) {
     capture.parked(spillArea.bytes());
     if (acknowledgements.drain(capture::acknowledged)) {
       TimedLsn lowest = capture.lowestMark();
-      // Chunks move no mark, yet the workers should stage them while the transaction is open.
+      // Chunks move no watermark, yet the workers should stage them while the transaction is open.
       if (!lowestMark.covers(lowest) || now - lastReportNanos > PATIENCE_NANOS) {
         lowestMark = lowest;
         lastReportNanos = now;
@@ -140,8 +145,9 @@ final class CaptureLoop {
   }
 
   /**
-   * A site that waits for closed tables piles up no old row versions while it does not apply the
-   * commit that closed them. That ends when their new rows are on the way, since a table opens only
+   * The commit before which a site that waits for closed tables should stop applying; zero if there
+   * is none. By not applying the commit that closed the tables, the site avoids piling up old row
+   * versions. The hold ends when the resynced rows are on their way, since a table reopens only
    * after the sites have taken those, or when the frames kept for the site threaten to fill the
    * queues.
    */

@@ -10,20 +10,22 @@ import tidemark.node.io.cluster.Message;
 import tidemark.node.io.cluster.QueueEnd;
 import tidemark.node.io.queue.QueueWriter;
 
-/** Makes the reports for one link to the gate. Each names only the channels that have news. */
+/**
+ * Makes the reports for one link to the gate. Each names only the channels whose state has changed.
+ */
 final class CaptureReporter implements Supplier<Message> {
   private final CapturePartition partition;
   private final CaptureLoop captureLoop;
   private final FramePush framePush;
   private final List<QueueWriter> writers;
 
-  /** The frames, and the number of the segment, that this link was last told of each channel. */
+  /** For each channel, the frame count and the segment number last reported on this link. */
   private final long[] frames;
 
   private final long[] segments;
   private boolean first = true;
 
-  /** {@code writers} are in the share's order. */
+  /** {@code writers} are in the order of the capture partition's queues. */
   CaptureReporter(
       CapturePartition partition,
       CaptureLoop captureLoop,
@@ -40,7 +42,7 @@ final class CaptureReporter implements Supplier<Message> {
   @Override
   public Message get() {
     CaptureLoop.State state = captureLoop.state();
-    framePush.flush(); // The frames set out ahead of the marks that announce them.
+    framePush.flush(); // Push the frames before the watermarks that announce them.
 
     List<Message.End> ends = new ArrayList<>();
     List<Message.Trouble> troubles = new ArrayList<>();

@@ -26,8 +26,9 @@ import tidemark.node.io.sequence.SequenceWatch;
 import tidemark.node.io.source.Source;
 
 /**
- * Waits to lead the capture of its share, and then makes one attempt after another. The first
- * share's capture also does what is done only once: the first copy, and the notes for the status.
+ * Waits to be elected capture leader of its capture partition, and then makes one attempt after
+ * another. The first partition's capture also does the work that is needed only once: the initial
+ * sync, and the warnings for the status.
  */
 public final class CaptureRole {
   private static final long SWEEP_MILLIS = 10_000;
@@ -114,12 +115,12 @@ public final class CaptureRole {
     SourceDivergenceCheck divergenceCheck =
         new SourceDivergenceCheck(config, setup, zooKeeper, leadership, attempt);
     Source own = source.limitedTo(setup.plan(), setup.share(electionId.share()));
-    // One capture of several knows only its own marks, and not the gate. So it releases the log
-    // only
-    // up to the consistent LSN, as it does when the queues have one copy.
+    // With several captures, each knows only its own watermarks, not the gate. So it confirms the
+    // slot's flush LSN only up to the consistent LSN, as with a replication factor of one.
     new SourceReader(own, setup, attempt.pacer(), divergenceCheck, warnings, unreadDdl)
         .start(scope, config.queue().copies() > 1 && config.captures() == 1);
-    // A leader that was replaced while it made a copy can wake up later, and still make its slot.
+    // A leader that was replaced during an initial sync can wake up later and still create its
+    // slot.
     scope.keepQuietly(
         "removing earlier attempts' slots",
         sweep -> {
@@ -136,7 +137,10 @@ public final class CaptureRole {
     scope.join();
   }
 
-  /** Much of what a takeover costs a fresh JVM is loading the code for these steps. */
+  /**
+   * Warms up a standby capture: in a fresh JVM, much of a takeover's time goes into loading the
+   * code for these steps.
+   */
   private void rehearse(Scope scope, AtomicBoolean leading) throws Exception {
     Setup setup = Setup.await(zooKeeper);
     Json.write(setup);

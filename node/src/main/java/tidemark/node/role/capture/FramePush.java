@@ -13,11 +13,15 @@ import tidemark.node.io.cluster.NodeLink;
 import tidemark.node.io.cluster.NodeLinkServer;
 
 /**
- * Pushes frames to the workers as they become durable, which spares them a read from the queue for
- * each. It is only a short cut: it drops what a listener is too slow for, and the queues have that.
+ * Pushes frames to the workers as they become durable, which saves them a read from the queue for
+ * each. This is only an optimization: frames are dropped if a listener is too slow, and the worker
+ * then reads them from the queue.
  */
 final class FramePush {
-  /** Larger frames come from a backlog, and one read brings many of those. */
+  /**
+   * Larger frames are not pushed. They come from a backlog, and one queue read fetches many of
+   * those.
+   */
   private static final int LARGEST_FRAME_BYTES = 256 << 10;
 
   private static final int PENDING_BYTES = 2 << 20;

@@ -14,7 +14,9 @@ import tidemark.node.io.cluster.Leadership;
 import tidemark.node.io.cluster.ZooKeeperSession;
 import tidemark.node.role.gate.state.OperatorPause;
 
-/** Has capture's leader notice {@code tidemark resync --all}, whatever state its attempt is in. */
+/**
+ * Lets the capture leader detect {@code tidemark resync --all}, whatever state its attempt is in.
+ */
 final class FullResyncWatch {
   private static final long POLL_MILLIS = 1000;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -36,7 +38,7 @@ final class FullResyncWatch {
           Session first =
               Database.replica(config.replica()).open(scope, "resync").withNetworkTimeout(TIMEOUT);
           for (; ; Thread.sleep(POLL_MILLIS)) {
-            // A pause promises readers one LSN until it ends.
+            // Not while paused: a pause guarantees readers one fixed LSN until it ends.
             if (FullResyncRequest.on(first).isPresent() && !OperatorPause.isStored(zooKeeper)) {
               new FullResync(config.withSelection(selection.get()))
                   .discardSetup(first, zooKeeper, leadership);

@@ -5,7 +5,9 @@ import java.util.function.Consumer;
 import tidemark.core.log.Frame;
 import tidemark.node.base.task.Signal;
 
-/** Hands acknowledgements from BookKeeper's threads to the pacer, without ever blocking them. */
+/**
+ * Hands acknowledgements from BookKeeper's threads to the capture loop, without ever blocking them.
+ */
 final class QueueAcknowledgements {
   private final ConcurrentLinkedQueue<Frame> acknowledged = new ConcurrentLinkedQueue<>();
   private final Signal signal = new Signal();
@@ -15,7 +17,7 @@ final class QueueAcknowledgements {
     signal.raise();
   }
 
-  /** Returns whether there were any. */
+  /** Returns whether there were any acknowledgements. */
   boolean drain(Consumer<Frame> taker) {
     boolean any = false;
     for (Frame frame = acknowledged.poll(); frame != null; frame = acknowledged.poll()) {

@@ -22,9 +22,9 @@ import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCatalog;
 
 /**
- * The second line of defence (rule 12): compares the source's catalogs with capture's at intervals,
- * without relying on the event trigger. What differs is announced like any DDL, which closes the
- * tables concerned. A new {@code include} or {@code exclude} takes effect in the same way.
+ * A fallback for DDL that the event trigger misses. It compares the source's catalogs with
+ * capture's at intervals. What differs is announced like any DDL, which closes the tables
+ * concerned. A new {@code include} or {@code exclude} takes effect in the same way.
  */
 final class SchemaComparison {
   private static final Logger LOG = LoggerFactory.getLogger(SchemaComparison.class);
@@ -37,7 +37,10 @@ final class SchemaComparison {
   /** DROP INDEX CONCURRENTLY may be waiting for us, for a second at most. */
   private static final long REQUEST_POLL_MILLIS = 200;
 
-  /** A "smart" shutdown of the source waits for every session to end. */
+  /**
+   * The session is reopened this often, since a "smart" shutdown of the source waits for every
+   * session to end.
+   */
   private static final Duration SESSION_LIFE = Duration.ofMinutes(1);
 
   /** A definition can change with no change of version, as when a function in it is renamed. */
@@ -51,7 +54,7 @@ final class SchemaComparison {
   private final CaptureLoop captureLoop;
   private final Supplier<TableSelection> configured;
 
-  /** The versions at which relations were found to be as capture has them. */
+  /** The version at which each relation was last found to match capture's catalog. */
   private final Map<Integer, Long> agreed = new HashMap<>();
 
   /** The tables that were locked when their publication or identity was to be changed. */
@@ -95,7 +98,10 @@ final class SchemaComparison {
     }
   }
 
-  /** A selection must be read twice, so that a file that is half written drops no table. */
+  /**
+   * Applies the table selection once two reads in a row agree, so that a half-written configuration
+   * file drops no table.
+   */
   private void select(SchemaProbe probe) throws SQLException {
     TableSelection now = configured.get();
     if (now.equals(lastConfigured) && !selected.equals(Optional.of(now))) {
@@ -114,7 +120,7 @@ final class SchemaComparison {
     }
   }
 
-  /** Returns how long the part took that every comparison has. */
+  /** Returns how long it took to read the versions, which is the fixed cost of every comparison. */
   private Duration compare(SchemaProbe probe) throws SQLException, InterruptedException {
     if (!isWithin(FULL_COMPARISON, agreedSinceNanos)) {
       agreed.clear();
@@ -147,7 +153,7 @@ final class SchemaComparison {
     Set<Integer> relations = new TreeSet<>(suspects);
     boolean withTypes = relations.remove(SourceCatalog.TYPES_AND_SCHEMAS);
     if (withTypes) {
-      // A table may be unsupported only for the name of a schema.
+      // A table may be unsupported only because of its schema's name, so a rename can fix it.
       relations.addAll(captureLoop.catalog().closed().keySet());
     }
     untidy.addAll(probe.tidy(relations.stream().filter(id -> !untidy.contains(id)).toList()));

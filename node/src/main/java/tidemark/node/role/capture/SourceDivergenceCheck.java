@@ -27,14 +27,16 @@ import tidemark.node.io.source.Source;
 import tidemark.node.io.source.WalFingerprint;
 
 /**
- * Remembers whose log the queues hold. An LSN alone does not say: after a failover or a restore,
- * the source has other transactions at LSNs that we have passed. So nothing is taken from a new
- * connection until it has shown that its log continues ours.
+ * Checks that the source's WAL is still the WAL from which the queues were filled. An LSN alone
+ * does not show that: after a failover or a restore, the source has different transactions at LSNs
+ * that capture has passed. So nothing is accepted from a new connection until its WAL is shown to
+ * continue what was read.
  *
- * <p>Every mark carries a time, which {@link MonotonicCommitClock} derives from the commits below
- * it. A new connection reads the last stretch of the log again, and has to come to the same time
- * for the highest mark. That needs a known commit to start from: one that has been noted in
- * ZooKeeper, or one whose time is its own. So the slot is never released beyond the last of those.
+ * <p>Every watermark carries a time, which {@link MonotonicCommitClock} derives from the commits
+ * below it. A new connection rereads the last stretch of WAL, and must arrive at the same time for
+ * the highest watermark. That needs a known commit to start from: one that is recorded in
+ * ZooKeeper, or one whose derived time equals its own commit time. So the slot's flush LSN is never
+ * confirmed beyond the last such commit.
  */
 final class SourceDivergenceCheck {
   private static final long NOTE_MILLIS = 1000;
@@ -56,7 +58,10 @@ final class SourceDivergenceCheck {
   private final Path dataDir;
   private volatile Optional<VerifiedSourceRecord> noted;
 
-  /** Asking again at once would have the source decode the same log, for the same answer. */
+  /**
+   * The last failed check. Repeating it at once would make the source decode the same WAL for the
+   * same answer.
+   */
   private Optional<Refusal> refusal = Optional.empty();
 
   private Optional<WalFingerprint.Landmark> awaited = Optional.empty();
@@ -79,14 +84,18 @@ final class SourceDivergenceCheck {
     commitClock = new MonotonicCommitClock(resume);
   }
 
-  /** Returns if this log may be read. Nothing has been read in this attempt yet. */
+  /**
+   * Throws unless this WAL continues what was read before. Called before this attempt reads
+   * anything.
+   */
   synchronized void admit(Scope scope, Source.Log log) throws Exception {
     Source.Incarnation now = log.incarnation();
     if (refusal.isPresent() && refusal.get().holdsFor(now)) {
       throw refusal.get().reason();
     }
     Optional<Source.Incarnation> before = noted.map(VerifiedSourceRecord::incarnation);
-    // A copy that hangs must not slow down every takeover, and mostly the queues know as much.
+    // Ask the copies only if needed: one that hangs must not slow down every takeover, and the
+    // queues usually know as much.
     boolean ask = !before.equals(Optional.of(now)) || !queued.lsn().covers(noted.get().copied());
     WalFingerprint.Copies copies = copies(ask ? extents(scope) : List.of());
     try {
@@ -117,8 +126,8 @@ final class SourceDivergenceCheck {
   }
 
   /**
-   * How far the slot may be released: up to the gate, but never past the last known commit from
-   * which the next check could start. For the reader's thread.
+   * How far the slot's flush LSN may be confirmed: up to the gate, but never past the last known
+   * commit from which the next check could start. For the reader's thread.
    */
   Lsn releasable(TimedLsn gate) {
     if (gate.micros() <= notedLandmark().commit().micros()) {
@@ -130,7 +139,10 @@ final class SourceDivergenceCheck {
     return releasable;
   }
 
-  /** Without this, the slot of a source that has gone quiet would stay before its last commit. */
+  /**
+   * Records the latest commit in ZooKeeper periodically. Otherwise the slot of an idle source would
+   * stay before its last commit.
+   */
   void keepNoting() throws Exception {
     while (true) {
       Thread.sleep(NOTE_MILLIS);
@@ -191,7 +203,7 @@ final class SourceDivergenceCheck {
     try {
       return ReceivedWalExtent.read(Database.replica(copy.uri()).open(scope, "check"), setup.id());
     } catch (SQLException e) {
-      return Optional.empty(); // The queues can fill while a copy is away.
+      return Optional.empty(); // Capture may go on filling the queues while a copy is unreachable.
     }
   }
 }

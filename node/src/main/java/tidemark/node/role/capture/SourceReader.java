@@ -28,7 +28,10 @@ import tidemark.node.io.cluster.CaptureWarnings;
 import tidemark.node.io.definitions.UnreadDdl;
 import tidemark.node.io.source.Source;
 
-/** Feeds the source's log to the pacer, stops while throttled, and releases the log behind it. */
+/**
+ * Feeds the source's WAL to the capture loop, pauses while throttled, and confirms the slot's flush
+ * LSN so that the source can recycle WAL.
+ */
 final class SourceReader {
   private static final Logger LOG = LoggerFactory.getLogger(SourceReader.class);
   private static final long RELEASE_NANOS = Duration.ofMillis(100).toNanos();
@@ -70,8 +73,8 @@ final class SourceReader {
   }
 
   /**
-   * While the source is away, or is not the one that it was, the attempt lives on, so that its
-   * marks let the replica be served.
+   * While the source is unreachable, or is not the same server as before, the attempt stays alive,
+   * so that its watermarks let the replica go on serving readers.
    */
   void start(Scope attempt, boolean queuesAreRedundant) {
     attempt.spawnWithRetry(
@@ -105,7 +108,8 @@ final class SourceReader {
       transcoder = new RowTranscoder(log.encoding(), CopyDataReader.LARGEST_ROW_BYTES);
       return log.from(captureLoop.read());
     } catch (ConfigException e) {
-      // Not a reason to exit: the right server may come back, and the replica has its readers.
+      // Not a reason to exit: the right server may come back, and the replica is still serving
+      // readers.
       throw new ProblemException(e.problems());
     } catch (SQLException e) {
       throw Database.isAway(e) ? e : new ProblemException(List.of(source.cannotUse(e)));
@@ -116,7 +120,8 @@ final class SourceReader {
   private Problem follow(Source.Stream stream, WalReleasePolicy walRelease)
       throws IOException, SQLException, InterruptedException {
     PgOutput decoder = new PgOutput(transcoder);
-    // Fed in a method of its own, so that a large message is let go before the next one is read.
+    // Fed in a method of its own, so that a large message can be garbage-collected before the next
+    // one is read.
     while (true) {
       if (divergenceCheck.isBetweenTransactions()) {
         considerStartingAgain();
@@ -165,7 +170,7 @@ final class SourceReader {
     return free;
   }
 
-  /** The message may fill half of the heap, so little else is let in beside it. */
+  /** The message may fill half of the heap, so little else may be buffered at the same time. */
   private void feed(LargeValueSplitter fragments, Source.Stream stream, WalReleasePolicy walRelease)
       throws IOException, SQLException, InterruptedException {
     while (fragments.hasNext()) {
@@ -201,7 +206,10 @@ final class SourceReader {
     }
   }
 
-  /** Its failure ends the attempt, and so a stream that a throttled reader is not looking at. */
+  /**
+   * If this fails, the attempt ends. That also closes a stream that a throttled reader is not
+   * reading.
+   */
   private void keepWatching(Source.Watch watch) throws SQLException, InterruptedException {
     for (int behind = 0; ; outrun = behind >= LOOKS_BEHIND) {
       wasThrottled = false;

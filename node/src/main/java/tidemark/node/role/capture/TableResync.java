@@ -25,9 +25,9 @@ import tidemark.node.io.source.TableSnapshot;
 import tidemark.node.io.source.WriterWait;
 
 /**
- * One closed table's way to being open again. No step waits: {@link TableResyncScheduler} calls
- * {@link #advance} on every closed table in turn, and only the rows are read on a thread of their
- * own.
+ * The state machine that resyncs and reopens one closed table. No step blocks: {@link
+ * TableResyncScheduler} calls {@link #advance} on every closed table in turn, and only the rows are
+ * read on a separate thread.
  */
 final class TableResync {
   private static final Logger LOG = LoggerFactory.getLogger(TableResyncScheduler.class);
@@ -44,27 +44,30 @@ final class TableResync {
   enum Step {
     /** The last try has failed. */
     BACKING_OFF,
-    /** For the writers whose first changes capture may have read before the table was closed. */
+    /**
+     * Waits for the writers whose first changes capture may have read before the table was closed.
+     */
     AWAITING_EARLIER_WRITERS,
-    /** For room in its lane. Beginning earlier would only defer more changes. */
+    /** Waits for room in its resync worker. Beginning earlier would only defer more changes. */
     AWAITING_TURN,
     /**
-     * For the writers that were open when the token was set. Capture has dropped what they wrote
-     * before that, so the snapshot must see them.
+     * Waits for the writers that were open when the token was set. Capture has dropped what they
+     * wrote before that, so the snapshot must see them.
      */
     AWAITING_WRITERS,
-    /** For capture to read the token, and for the lane's reader. */
+    /** Waits for capture to read the token, and for its resync worker to be free. */
     READY,
     READING,
     /**
-     * For the rows to be safe from loss, since the notice that opens the table stays in the WAL.
+     * Waits until the rows cannot be lost, since the logical message that reopens the table stays
+     * in the WAL.
      */
     SENT,
-    /** For capture to read that notice. */
+    /** Waits for capture to read the logical message that reopens the table. */
     OPENING
   }
 
-  /** What the steps work with. {@code safe} is how far nothing that was queued can be lost. */
+  /** What the steps work with. Nothing that was queued up to {@code safe} can be lost any more. */
   record Context(
       TableResyncSource source,
       CaptureLoop pacer,
@@ -258,8 +261,8 @@ final class TableResync {
   /** A lasting failure goes into the catalog, where the status and {@code resync} find it. */
   private void failed(Context context, SQLException cause) throws SQLException {
     String reason = String.valueOf(cause.getMessage()).replaceFirst("(?s)\\s+Where: .*", "");
-    // 42P01: it was dropped or renamed. A reader that has given way looks as if the source were
-    // away.
+    // 42P01: the table was dropped or renamed. A reader that was terminated to let another
+    // statement proceed looks as if the source were unreachable.
     if (Database.isLockWait(cause)
         || Database.isAway(cause)
         || Set.of("40001", "42P01").contains(cause.getSQLState())) {
@@ -285,7 +288,10 @@ final class TableResync {
     backOff(reason, LONGEST_BACKOFF);
   }
 
-  /** Without a token the table's changes are dropped, and no longer pile up on the replica. */
+  /**
+   * Withdraws the token, so that the table's changes are dropped and no longer pile up on the
+   * replica.
+   */
   private void stopDeferring(Context context) throws SQLException {
     Optional<ClosureReason> copying = closure(context).filter(now -> now.token() != Catalog.STALE);
     if (copying.isPresent()) {
@@ -312,7 +318,10 @@ final class TableResync {
     }
   }
 
-  /** Whether it has begun in this lane, and only the lane keeps it from having sent its rows. */
+  /**
+   * Whether this resync has begun on that worker, and needs only the worker to finish sending its
+   * rows.
+   */
   boolean occupies(TableResyncWorker other) {
     return lane.equals(Optional.of(other)) && (step == Step.READY || step == Step.READING);
   }

@@ -23,14 +23,15 @@ import tidemark.node.io.source.TableResyncSource;
 import tidemark.node.io.source.WriterWait;
 
 /**
- * Copies closed tables again, through the queues, while all others go on.
+ * Resyncs closed tables through the queues, while all other tables keep replicating.
  *
- * <p>A first notice has the workers defer the table's changes. Then a snapshot is taken, and its
- * rows travel in pieces. A last notice has the workers replay the transactions that the snapshot
- * did not see, and opens the table. It is sent only when the rows can no longer be lost. Until then
- * nothing else rests on this attempt: the next one starts over under a new token.
+ * <p>A first logical message makes the workers defer the table's changes. Then a snapshot is taken,
+ * and its rows are sent in pieces. A last logical message makes the workers replay the transactions
+ * that the snapshot did not see, and reopens the table. That message is sent only when the rows can
+ * no longer be lost. Until then nothing else depends on this capture attempt: the next one starts
+ * over with a new token.
  *
- * <p>Each table takes these steps by itself, as a {@link TableResync}.
+ * <p>Each table goes through these steps independently, as a {@link TableResync}.
  */
 final class TableResyncScheduler {
   private static final long SHORTEST_POLL_MILLIS = 2;
@@ -107,7 +108,7 @@ final class TableResyncScheduler {
     if (catalog != observed) {
       observed = catalog;
       Set<Integer> copyable = new LinkedHashSet<>(catalog.closed().keySet());
-      // The catalog gives such a table another cause once it has become fit.
+      // The catalog gives such a table another cause once it can be replicated.
       copyable.removeIf(id -> catalog.closed().get(id).cause() == ClosureReason.Cause.UNSUPPORTED);
       closed.keySet().retainAll(copyable);
       Map<Integer, Table> tables = copyable.isEmpty() ? Map.of() : catalog.tablesById();

@@ -10,8 +10,8 @@ import tidemark.node.io.source.Source;
 import tidemark.node.io.source.TableResyncSource;
 
 /**
- * Reads closed tables one after another. Small and large tables have a lane each, so that a copy
- * that takes an hour keeps no small table closed.
+ * Reads closed tables one after another. Small and large tables have a worker each, so that a
+ * resync that takes an hour keeps no small table closed.
  */
 final class TableResyncWorker {
   private static final long SMALL_BYTES = 8 << 20;
@@ -52,7 +52,7 @@ final class TableResyncWorker {
     return table.bytes() > SMALL_BYTES;
   }
 
-  /** So many tables have begun here and wait for nothing but the lane. */
+  /** Sets the number of resyncs that have begun here and are waiting only for this worker. */
   void recount(long count) {
     occupants = count;
   }
@@ -73,7 +73,7 @@ final class TableResyncWorker {
     return lockTimeout;
   }
 
-  /** For the lane's reader to announce its pieces on. */
+  /** The session on which this worker's reader announces its pieces. */
   TableResyncSource session() throws SQLException {
     if (session.isEmpty()) {
       session = source.recopying(scope, slot);

@@ -30,13 +30,16 @@ final class TableTransfer {
   /** A site that has stopped slows the transfer to one piece in this time, and no further. */
   private static final long PIECE_TIMEOUT_NANOS = Duration.ofMillis(250).toNanos();
 
-  /** Once the replica has been late for this long, whoever waits for the snapshot goes first. */
+  /**
+   * Once the replica has been late for this long, the snapshot is given up if a statement on the
+   * source is waiting for it.
+   */
   private static final long GIVE_WAY_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** The snapshot holds vacuum back, so it ends if capture takes no piece for this long. */
   private static final long STALL_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /** A schema change, or another request for a copy, has voided the token. */
+  /** A schema change, or another request for a resync, has voided the token. */
   static final class OvertakenException extends IOException {
     private static final long serialVersionUID = 1;
   }

@@ -1,12 +1,12 @@
 /**
  * The capture role: threads and connections around {@link tidemark.core.capture.Capture}.
  *
- * <p>An {@code CaptureAttempt} takes the queues over and then runs a {@code SourceReader} that
- * feeds the core from the source, a {@code CaptureLoop} that decides when to cut, a link to the
- * gate, and trimming. When the source's stream breaks, the attempt ends, and the next begins again
- * at the gate. If the source has restarted meanwhile, its {@code SourceDivergenceCheck} first has
- * it prove that its log is the same.
+ * <p>A {@code CaptureAttempt} takes over the queues. It then runs a {@code SourceReader} that feeds
+ * the core from the source, a {@code CaptureLoop} that decides when to flush frames, a link to the
+ * gate, and the trimming of the queues. When the source's stream breaks, the attempt ends, and the
+ * next one starts reading at the gate. If the source has restarted meanwhile, {@code
+ * SourceDivergenceCheck} first verifies that its WAL continues the WAL that was read before.
  *
- * <p>Beside it, {@code TableResyncScheduler} copies closed tables again.
+ * <p>Alongside, {@code TableResyncScheduler} resyncs closed tables.
  */
 package tidemark.node.role.capture;

@@ -14,7 +14,8 @@ import tidemark.node.base.postgres.Sql;
 /**
  * How a role that may not create event triggers gets a {@link SourceObjects}. An administrator (a
  * superuser, or a hosted service's nearest equivalent) creates three functions once, which install
- * and remove a footprint in the administrator's name, remove themselves, and can do nothing else.
+ * and remove Tidemark's objects with the administrator's rights, remove themselves, and can do
+ * nothing else.
  */
 public final class DelegatedInstall {
   /** Stand-ins for the functions' arguments, with no character that quoting would change. */
@@ -81,8 +82,8 @@ public final class DelegatedInstall {
   }
 
   /**
-   * Removes a footprint through a delegation of its owner, and returns false if there is none. All
-   * delegations remove alike.
+   * Removes an installation through a delegation of its owner, and returns false if there is none.
+   * All delegations remove alike.
    */
   static boolean remove(Session session, String name) throws SQLException {
     Optional<String> schema =

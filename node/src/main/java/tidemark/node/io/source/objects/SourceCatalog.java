@@ -57,7 +57,7 @@ public final class SourceCatalog {
     values.put("transaction", "0");
   }
 
-  /** For a source with this footprint, whose own selection of tables applies. */
+  /** For a source with this installation, whose own selection of tables applies. */
   public SourceCatalog(String footprint) {
     values.put("name", footprint);
     values.put("is_selected", footprint + ".is_selected(c.oid)");

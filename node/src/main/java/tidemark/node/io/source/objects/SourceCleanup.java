@@ -10,8 +10,8 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.io.source.objects.SourceObjects.Found;
 
 /**
- * What {@code destroy} takes off a source: one replicator's footprints, and with the last the
- * grants.
+ * What {@code destroy} removes from a source: one replicator's objects, and also the grants if no
+ * other installation remains.
  */
 public final class SourceCleanup {
   /** A walsender outlives its reader for a moment. */
@@ -34,7 +34,8 @@ public final class SourceCleanup {
   }
 
   /**
-   * Changes nothing. Fails unless the chosen footprints are of one replicator, which has stopped.
+   * Changes nothing. Fails unless the chosen installations are of one replicator, which has
+   * stopped.
    */
   public static SourceCleanup plan(Session session, Predicate<Found> chosen, boolean keepGrants)
       throws SQLException, InterruptedException {
@@ -68,7 +69,7 @@ public final class SourceCleanup {
     return objects;
   }
 
-  /** The footprints that will stay. */
+  /** The installations that will stay. */
   public List<String> others() {
     return describe(others);
   }

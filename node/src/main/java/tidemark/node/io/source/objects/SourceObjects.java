@@ -21,10 +21,10 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 
 /**
- * All that Tidemark puts on a source: a slot, a pool of publications, and a schema with the
- * functions of three event triggers; and the replica identity of tables that had none. They share
- * one name, which holds the number of the attempt at copying, so that a deposed attempt can never
- * remove what its successor made.
+ * One installation of Tidemark's objects on a source: a slot, a pool of publications, and a schema
+ * with the functions of three event triggers; and the replica identity of tables that had none.
+ * They share one name, which holds the number of the attempt at the initial sync, so that a
+ * replaced attempt can never remove what its successor made.
  */
 public final class SourceObjects {
   private static final Pattern NAME = Pattern.compile("tidemark_([0-9a-f]{12})_(\\d+)");
@@ -59,7 +59,7 @@ public final class SourceObjects {
   private static final String PURPOSE = "Tidemark's watch on schema changes, for ";
 
   /**
-   * A footprint as it is now.
+   * An installation as it is now.
    *
    * @param replica the address that it was made for; empty if that is no longer known
    * @param objects what it consists of, in words
@@ -117,7 +117,7 @@ public final class SourceObjects {
             BUSY.warn("waiting for a table on the source to be free, to publish it");
             locked.add(table);
           }
-          // Any other failure recurs when the closed table is to be copied, and is reported then.
+          // Any other failure recurs when the closed table is resynced, and is reported then.
         }
       }
       tables = locked;
@@ -146,7 +146,7 @@ public final class SourceObjects {
             SourceCatalog.array(TableSelection.asLike(selection.exclude())));
   }
 
-  /** Writes a notice into the WAL, and returns an LSN that its commit lies at or below. */
+  /** Writes a logical message into the WAL, and returns an LSN that its commit lies at or below. */
   public static Lsn announce(Session session, String name, SourceMessage message)
       throws SQLException {
     session.call(
@@ -156,7 +156,7 @@ public final class SourceObjects {
     return session.lsn("SELECT pg_current_wal_flush_lsn()");
   }
 
-  /** What {@link #install} and the making of the slot come to, for an operator to read. */
+  /** The SQL that {@link #install} and creating the slot would run, for an operator to read. */
   public static String preview(
       Session session, String name, TableSelection selection, DatabaseUri replica)
       throws SQLException {
@@ -235,7 +235,7 @@ public final class SourceObjects {
     return session.holds(new SourceCatalog(name).query("is-intact.sql", Map.of()));
   }
 
-  /** All footprints in the database, whoever made them, and however little is left of them. */
+  /** All installations in the database, whoever made them, and however little is left of them. */
   public static List<Found> find(Session session) throws SQLException {
     String query = Sql.load(SourceObjects.class, "footprint.sql");
     List<Found> found = new ArrayList<>();
@@ -256,8 +256,9 @@ public final class SourceObjects {
   }
 
   /**
-   * Whether the slot that was made at this LSN is here, or the footprint of a later attempt, which
-   * asked this before it began. An image from before the slot was finished has neither.
+   * Whether the source has the slot that was created at this LSN, or the objects of a later
+   * attempt, which made this same check before it began. An image taken before the slot was
+   * finished has neither.
    */
   public static boolean reaches(Session session, String slot, Lsn lsn) throws SQLException {
     Matcher made = NAME.matcher(slot);
@@ -310,8 +311,9 @@ public final class SourceObjects {
   }
 
   /**
-   * Ends the walsender that holds the slot: a dead or paused reader's would linger. One whose
-   * socket is full hangs while it sends its last error, until it is told a second time.
+   * Terminates the walsender that holds the slot, since that of a dead or paused reader would
+   * linger. A walsender whose socket is full hangs while it sends its last error, until it is
+   * signalled a second time.
    */
   public static void evict(Session session, String name) throws SQLException {
     for (int patienceMillis : new int[] {200, 5000}) {

@@ -25,7 +25,7 @@ public final class SourceRights {
 
   private SourceRights() {}
 
-  /** Why this session could not install a footprint and read the tables. */
+  /** Why this session could not install Tidemark's objects and read the tables. */
   public static List<Problem> missing(Session session, SourceCatalog catalog) throws SQLException {
     return session.problems(
         catalog.query("check-role.sql", Map.of()),

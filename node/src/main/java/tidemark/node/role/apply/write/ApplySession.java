@@ -23,11 +23,11 @@ import tidemark.node.io.replica.Replica;
 import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 
 /**
- * A connection on which workers commit. Commits do not wait for the disk: the publisher's next
- * commit does that for all of them, before anything can be seen.
+ * A connection on which workers commit. Commits are asynchronous: the publisher's next synchronous
+ * commit flushes all of them, before anything can be seen.
  */
 public final class ApplySession implements StagedChanges {
-  /** A lock that is held longer than this sends its channel off to wait by itself. */
+  /** If a lock wait exceeds this, the batch fails and the blocked channel waits by itself. */
   private static final String SHORT_WAIT = "250ms";
 
   private static final String LONG_WAIT = "5s";
@@ -39,10 +39,12 @@ public final class ApplySession implements StagedChanges {
   private final SchemaChangeBarriers barriers;
   private long plannedFor;
 
-  /** All channels of a batch share one look at a barrier. */
+  /** Caches the state of barriers, so that all channels of a batch see the same. */
   private final Map<Long, Meeting> meetings = new HashMap<>();
 
-  /** {@code epoch} numbers the placement under which this node has its channels. */
+  /**
+   * {@code epoch} is the fencing token of the assignment under which this node has its channels.
+   */
   public ApplySession(
       Scope scope,
       Replica replica,
@@ -58,7 +60,10 @@ public final class ApplySession implements StagedChanges {
     session.execute("SET synchronous_commit = off; SET lock_timeout = '" + SHORT_WAIT + "'");
   }
 
-  /** Takes the channels from any earlier worker, whose next commit will fail (rule 5). */
+  /**
+   * Takes the channels from any earlier worker, whose next commit will fail (rule 5 in
+   * ARCHITECTURE.md).
+   */
   public List<ChannelPosition> claim(List<Integer> channels, boolean patient) throws SQLException {
     List<ChannelPosition> claimed =
         session.list(
@@ -109,7 +114,7 @@ public final class ApplySession implements StagedChanges {
     try {
       BatchScript script = new BatchScript(session, barriers);
       if (previous.isDone()) {
-        // The positions go first, so that a deposed worker fails before it has locked any row.
+        // The positions go first, so that a replaced worker fails before it has locked any row.
         previous.get();
         script.advance(positions, epoch, patience).write(batch);
       } else {
@@ -131,7 +136,7 @@ public final class ApplySession implements StagedChanges {
 
   /**
    * For a batch that the server has rejected. Returns whether that was the fault of some tables or
-   * indexes, which are now out of the way.
+   * indexes, which have now been closed or dropped.
    */
   public boolean contain(Batch batch, List<ChannelPosition> positions) throws SQLException {
     try {

@@ -102,7 +102,7 @@ final class BatchScript {
 
   BatchScript steps(List<StagedChanges.Step> steps) throws SQLException {
     List<StagedChanges.Arrive> arrivals = new ArrayList<>();
-    // Several channels may carry the revision. A transaction has room for one step of it.
+    // Several channels may carry the schema change. A transaction has room for one step of it.
     Optional<StagedChanges.Revise> revision = Optional.empty();
     for (StagedChanges.Step step : steps) {
       if (step instanceof StagedChanges.Revise revise) {

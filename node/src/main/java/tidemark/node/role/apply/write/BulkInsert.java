@@ -11,8 +11,8 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /**
- * Many new rows, sent by {@code COPY}. That takes round trips of its own, but fills and logs a page
- * at a time, so lanes that insert into one table get in each other's way far less.
+ * Many new rows, sent by {@code COPY}. That takes round trips of its own, but fills and WAL-logs a
+ * page at a time, so connections that insert into one table get in each other's way far less.
  */
 final class BulkInsert {
   private static final int WORTHWHILE_ROWS = 400;

@@ -10,8 +10,8 @@ import tidemark.node.io.replica.layout.TableLayout;
 
 /**
  * Many replaced versions, which come back from the table's function and go to undo by {@code COPY}.
- * Nothing else in PostgreSQL logs a page of rows at a time, and a server that is written on many
- * connections is limited by the number of its log records.
+ * Nothing else in PostgreSQL WAL-logs a page of rows at a time, and a server that is written on
+ * many connections is limited by the number of its WAL records.
  *
  * @param statement names the columns, some of which may be parked
  * @param rows row literals, one after another
@@ -19,12 +19,15 @@ import tidemark.node.io.replica.layout.TableLayout;
 record BulkUndo(String statement, byte[] rows) {
   private static final int WORTHWHILE_ROWS = 400;
 
-  /** Rule 8: a small change can replace a large row. Those go to undo on the server. */
+  /**
+   * Bounds memory (rule 8 in ARCHITECTURE.md): a small change can replace a large row. Such rows
+   * are moved to the undo table on the server.
+   */
   private static final int MOST_BYTES = 2 << 20;
 
   /**
    * Only for the writes of one large transaction. A backlog of small ones is limited by CPU and not
-   * by the log, and this way takes more CPU.
+   * by the WAL, and this way takes more CPU.
    */
   static boolean suits(TableWrites writes) {
     return count(writes) >= WORTHWHILE_ROWS

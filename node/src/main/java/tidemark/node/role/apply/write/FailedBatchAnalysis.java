@@ -26,8 +26,8 @@ record FailedBatchAnalysis(Session session, SchemaChangeBarriers barriers, long 
   private static final String MISSING_ROWS = "TM002";
 
   /**
-   * Drops the indexes that fail on a row, and quarantines the tables that fail for any other cause.
-   * Returns whether it did either, so that the batch can be filled again.
+   * Drops the indexes that fail on a row, and closes on this server the tables that fail for any
+   * other cause. Returns whether it did either, so that the batch can be filled again.
    */
   boolean removeCauses(Batch batch, List<ChannelPosition> positions) throws SQLException {
     boolean found = false;
@@ -57,7 +57,7 @@ record FailedBatchAnalysis(Session session, SchemaChangeBarriers barriers, long 
 
   /**
    * Returns whether the changes can be written now. If readers hold the table for long, it is
-   * quarantined after all, and loses the index when it is copied again.
+   * closed after all, and loses the index when it is resynced.
    */
   private boolean dropFailingIndexes(Table table, Batch alone) throws SQLException {
     session.execute("BEGIN; SET LOCAL lock_timeout = '" + LOCK_TIMEOUT + "'");

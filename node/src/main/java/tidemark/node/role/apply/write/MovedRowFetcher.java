@@ -17,8 +17,9 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.layout.FragmentTable;
 
 /**
- * Fetches a row that was handed over on another shard. Any copy of that shard will do, so one that
- * does not answer is passed over for a while. The lanes of a node share the connections.
+ * Fetches a row that a key update moved here from another shard. Any copy of that shard will do, so
+ * one that does not answer is skipped for a while. All apply connections of a node share these
+ * sessions.
  */
 public final class MovedRowFetcher implements AutoCloseable {
 

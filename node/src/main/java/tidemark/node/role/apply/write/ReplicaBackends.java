@@ -28,11 +28,12 @@ public final class ReplicaBackends {
     session.execute("RESET enable_seqscan; RESET enable_hashjoin");
   }
 
-  /** Ends the connections of earlier placements: a paused worker may be holding locks. */
+  /** Ends the connections of earlier assignments: a paused worker may be holding locks. */
   public void endZombies(long epoch) throws SQLException {
     session.call(
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()"
-            // Anyone can take our name, and trying to end another role's process would fail.
+            // Anyone can use our application_name, and trying to end another role's process would
+            // fail.
             + " AND pg_has_role(usesysid, 'USAGE')"
             + " AND substring(application_name FROM '^tidemark apply (\\d{1,18})$')::int8 < ?",
         epoch);
