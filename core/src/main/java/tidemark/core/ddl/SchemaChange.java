@@ -96,7 +96,7 @@ public sealed interface SchemaChange extends SourceMessage {
       return with("the copying of a table", relations, Map.of(relation, token));
     }
 
-    /** The same, with some more relations that could not be read. */
+    /** This description, with some more relations that could not be read. */
     public Ddl withInvisible(List<Integer> more) {
       return with(
           command,

@@ -6,7 +6,10 @@ public enum StorageForm {
   FULL,
   /** Closed and empty, with the right columns, but without key, indexes or generated values. */
   STAND_IN,
-  /** The same, without collations, and with text for every type that is not built in. */
+  /**
+   * Like {@code STAND_IN}, but without collations, and with text for every type that is not built
+   * in.
+   */
   PLAIN,
   /** Nothing, not even its name. */
   ABSENT;

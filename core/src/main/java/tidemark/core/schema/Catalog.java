@@ -61,7 +61,7 @@ public record Catalog(
     return token != STALE && closed.containsKey(table) && closed.get(table).token() == token;
   }
 
-  /** The same, with exactly these relations closed. */
+  /** This catalog, with exactly these relations closed. */
   public Catalog withClosed(Map<Integer, ClosureReason> closures) {
     return new Catalog(tables, parents, types, closures, incompleteSince, source);
   }
@@ -143,7 +143,7 @@ public record Catalog(
         later.types.stream().collect(Collectors.toMap(UserType::id, type -> type)));
   }
 
-  /** The same for the later catalog's types, by id. */
+  /** As {@link #typesBrokenIn(Catalog)}, given the later catalog's types by id. */
   public Set<Integer> typesBrokenIn(Map<Integer, UserType> successors) {
     Set<Integer> broken = new HashSet<>();
     for (UserType type : types) {

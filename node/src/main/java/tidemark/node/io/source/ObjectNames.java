@@ -43,8 +43,8 @@ final class ObjectNames {
   }
 
   /**
-   * The digests that the catalog lacks for a table that is about to be copied. The first digest of
-   * the roles is left to the comparison, which also searches the other tables for them.
+   * The digests that the catalog lacks for a table that is about to be resynced. The first digest
+   * of the roles is left to the comparison, which also searches the other tables for them.
    */
   static SchemaChange.NamesCompared missingFor(Session session, Catalog catalog, Table table)
       throws SQLException {

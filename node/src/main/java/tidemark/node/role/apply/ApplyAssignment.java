@@ -116,7 +116,7 @@ final class ApplyAssignment implements AutoCloseable {
   }
 
   /**
-   * The server may have come back with an old disk before the gate has noticed that it was away.
+   * The server may have come back with an old disk before the gate has noticed that it was down.
    * The gate's in-step limit then still counts from a consistent LSN that the server has lost.
    */
   private void awaitSafeLimit(ReplicaBackends backends) throws SQLException, InterruptedException {

@@ -94,7 +94,7 @@ public final class ApplyRole {
     for (ApplyAssignment old : List.copyOf(shifts)) {
       if (all.stream().map(Message.Cleared::placement).noneMatch(old::works)) {
         shifts.remove(old);
-        // Its copy may be slow to release the connections.
+        // Ending an assignment can be slow if its copy is slow to respond.
         role.spawn("ending a shift", old::close);
       }
     }

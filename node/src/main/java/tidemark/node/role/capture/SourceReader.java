@@ -120,8 +120,8 @@ final class SourceReader {
   private Problem follow(Source.Stream stream, WalReleasePolicy walRelease)
       throws IOException, SQLException, InterruptedException {
     PgOutput decoder = new PgOutput(transcoder);
-    // Fed in a method of its own, so that a large message can be garbage-collected before the next
-    // one is read.
+    // The message is handled in a method of its own, so that a large message can be
+    // garbage-collected before the next one is read.
     while (true) {
       if (divergenceCheck.isBetweenTransactions()) {
         considerStartingAgain();

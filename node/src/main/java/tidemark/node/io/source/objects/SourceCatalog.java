@@ -139,8 +139,8 @@ public final class SourceCatalog {
   }
 
   /**
-   * The same for a comparison, in a session with a lock timeout. If some relation is locked
-   * exclusively, it is reported as invisible, and the others are described all the same.
+   * As {@link #describe}, for a comparison in a session with a lock timeout. If some relation is
+   * locked exclusively, it is reported as invisible, and the others are still described.
    */
   public SchemaChange.Ddl describeUnlocked(
       Session session, Collection<Integer> relations, Collection<Integer> types)
@@ -177,8 +177,9 @@ public final class SourceCatalog {
   }
 
   /**
-   * The same outside a transaction. Names and definitions are printed as they are now, whatever the
-   * snapshot, so under concurrent DDL it reads until two readings agree on the types.
+   * As {@link #describeAll}, but outside a transaction. Names and definitions are printed as they
+   * are now, whatever the snapshot, so under concurrent DDL it reads until two readings agree on
+   * the types.
    */
   public SchemaChange.Ddl describeAllSteadily(Session session) throws SQLException {
     Optional<List<UserType>> earlier = Optional.empty();
