@@ -16,23 +16,23 @@ CPU time for each row, on 500,000 rows like pgbench's history, PostgreSQL 18, on
 | A hash of the row's text | 6.6 µs | |
 | The same, in a function that fixes `DateStyle` and the like. **Chosen** | 9.7 µs | 8 µs |
 
-The record hash needs a hash operator class for every column, and was no cheaper. Without the fixed settings, a `REINDEX` from a
-session in another time zone would lose every row; `ValuesTest` does just that. A digest made by Tidemark and stored in a column
-was not tried: every `ADD COLUMN` would have to rewrite it. The replica spells both sides of the comparison, so it does not matter
-how the source's version spelled them.
+The record hash needs a hash operator class for every column, and was no cheaper. Without the fixed settings, after a `REINDEX` from a
+session in another time zone the index would find no row; `ValuesTest` tries exactly that. A digest computed by Tidemark and stored in a column
+was not tried: every `ADD COLUMN` would have to rewrite it. The replica converts both sides of the comparison to text itself, so it does not matter
+how the source's version prints the values.
 
 ## Which of the duplicates
-Any. An update is a delete and an insert, and at each LSN a reader sees as many rows as were inserted by then, less those deleted,
-however the two were paired (`KeylessBatchTest`). That needs rows that are alike to share a channel. Hashing whole rows would spread
-them, but a new column would then move every row, and a head could not prune by it. So a keyless table has one channel and one
-shard. Partitioning it, or a key, gives it more.
+It does not matter which. An update is a delete and an insert, and at each LSN a reader sees as many rows as were inserted by then, less those deleted,
+however the two were paired (`KeylessBatchTest`). That requires identical rows to be on the same channel. Hashing whole rows would spread
+a table over channels, but a new column would then move every row, and a head could not prune shards by that hash. So a keyless table has one channel and one
+shard. To get more, partition it or give it a key.
 
 ## Never failing the source
-Changing an identity takes an exclusive lock. Several in one transaction could deadlock with the application, and PostgreSQL might
-choose the application as the victim. So each table gets a transaction of its own, and waits 200 ms at most.
+Changing a table's replica identity takes an exclusive lock. Taking several in one transaction could deadlock with the application, and PostgreSQL might
+choose the application as the victim. So each table gets a transaction of its own, which waits 200 ms at most for the lock.
 
-The old identity is noted in the comment on an empty type. A table of our own would have been picked up by other people's
-`FOR ALL TABLES` publications, and stopped their subscribers. With two replicators on one source, the note passes to the one that stays.
+The table's former replica identity is recorded in the comment on an empty type. A table of our own would have been picked up by other people's
+`FOR ALL TABLES` publications, and stopped their subscribers. When one of two replicators on a source is removed, the record passes to the one that stays.
 
 ## What is left
-On 18, no identity can be published that has a virtual column, and `FULL` has them all. Such a table is refused.
+On PostgreSQL 18, a replica identity that includes a virtual generated column cannot be published, and `FULL` includes every column. Tidemark refuses such a table.

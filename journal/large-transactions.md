@@ -5,33 +5,33 @@ Five million rows are 42 seconds of the bank's traffic. They cannot be held in a
 their commit (the last row then leaves it 21 s later, see [one reader](one-reader.md)), and may be rolled back in whole or in part.
 
 ## Options for where uncommitted chunks wait
-| | Trimming | A transaction above the cap | Another node takes over |
+| | Effect on trimming the queues | A transaction larger than the queues' cap | Another node takes over |
 |---|---|---|---|
-| In the queue, read again at the commit | Held up, for ordinary traffic too | Needs an exception to the cap | Works |
-| On the worker's disk | Free | Works | Loses them |
-| **In a table of the replica** | Free | Works | Works |
+| In the queue, read again at the commit | Delays it, for ordinary traffic too | Needs an exception to the cap | Works |
+| On the worker's disk | None | Works | The chunks are lost |
+| **In a table of the replica** | None | Works | Works |
 
-These were weighed, not measured. Staging in the replica writes the chunks to its log a second time, but it happens in the same
-transaction that moves the cursor, so exactly-once needs no new argument.
+These options were reasoned about, not measured. Staging in the replica writes the changes to its WAL twice. But it happens in the same
+transaction that advances the channel's read position in the queue, so the existing argument for exactly-once apply covers it.
 
-A small transaction and a large one take one path: capture holds changes up to a bound, sends the largest transaction's ahead as
-chunks when that is passed, and the part at the commit names them. So it does not matter whether PostgreSQL streamed it.
+Small and large transactions take the same path. Capture buffers changes up to a limit. Past that limit, it sends the largest transaction's changes ahead as
+chunks, and the part that is sent at the commit refers to them. So it does not matter whether PostgreSQL streamed the transaction.
 
 ## Savepoints
-PostgreSQL's own subscriber remembers where each subtransaction began, which grows with their number. Subtransaction ids are given
-out in order, though, so a rollback of X undoes exactly the changes so far whose id is X or higher. Each change carries that number,
-and a rollback lowers one column of the staged chunks.
+PostgreSQL's own subscriber remembers where each subtransaction began, which takes memory in proportion to their number. But subtransaction ids are assigned
+in order, so a rollback of X undoes exactly the changes so far whose id is X or higher. Each change carries that id,
+and a rollback only has to lower the value in one column of the staged chunks.
 
 ## Position
-A position is (LSN, ordinal), where the ordinal counts the part's surviving changes. That is the same however the transaction is cut
-into chunks, so queues can be rebuilt from the source in the middle of one.
+A channel's position is (LSN, ordinal), where the ordinal counts the part's changes that were not rolled back. That count is the same however the transaction is split
+into chunks, so the queues can be rebuilt from the source while a transaction is half applied.
 
 ## Measured
-The `batch` workload: 5 million rows on 12 channels, under the bank's load on 32 cores. The worst lag is the time that the server's
-processes need to apply them, about 20 µs a row. Sampled meanwhile, they were running three quarters of the time, and otherwise
-waiting to insert into the log, to extend the table, or for a shared index page. The profile is flat.
+The `batch` workload commits 5 million rows on 12 channels, here under the bank's load on 32 cores. The worst lag is the time that the replica's
+backends need to apply them, about 20 µs a row. In samples taken meanwhile, they were running three quarters of the time, and otherwise
+waiting to insert into the WAL, to extend the table, or for a shared index page. No single function dominates the profile.
 
-Sending many inserts by `COPY` should ease the first two. Alternating runs, worst lag in seconds:
+Sending large runs of inserts by `COPY` should ease the first two waits. Alternating runs, worst lag in seconds:
 
 | | 1 | 2 | 3, on a disturbed host |
 |---|---|---|---|
@@ -48,7 +48,7 @@ A second try dropped the look-up before each update, with PostgreSQL 18's `RETUR
 and what was done about it.
 
 ## What went wrong
-- A batch that only removed rolled-back chunks left the progress unchanged, was therefore not committed, and was built again for
-  ever. The generator's `batch-trials` workload found it; the simulation had not, because that test was in `node`.
-- The cap deadlocked after a restart: parts above the gate filled it, and only reading could raise the gate. The simulation found
+- A batch that only removed rolled-back chunks left the channel's progress unchanged, so it was not committed, and was built again for
+  ever. The generator's `batch-trials` workload found it. The simulation had not, because the faulty condition was in `node`, which it does not run.
+- The cap on the queues' size caused a deadlock after a restart: parts above the gate filled the queues, so capture stopped reading, but only further reading could raise the gate. The simulation found
   that in 8 of its first 1,000 seeds.

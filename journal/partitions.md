@@ -9,15 +9,15 @@ These were weighed from PostgreSQL's manual, not measured.
 - **Publish through the root**, into one table. A leaf's `TRUNCATE` is then not sent, nor are the rows of an attached table; dropping
   a partition becomes a delete of its rows; and promotion would have to split the table again. A published root also publishes
   each new partition at once, before it has a replica identity.
-- **Publish the leaves**, each an ordinary table. **Chosen.** Capture, apply, the copy and `verify` know nothing of partitions.
+- **Publish the leaves**, each as an ordinary table. **Chosen.** Capture, apply, the initial sync and `verify` know nothing of partitions.
   Attaching or detaching changes only a view, and plain inheritance is the same case. A row that moves is a delete in one table and
   an insert in another, with all its values.
 
 So every partition is readable under its own name too, and has its own channels.
 
 ## The parent's view
-It is a `UNION ALL` of the members' bare tables, with the guard and the LSN's condition outside. The planner flattens only arms
-without a condition of their own, and only then can a join probe the partitions' indexes (`TablesTest`). A union of the members' views
+The view is a `UNION ALL` of the tables that store the partitions' rows, with the check that the replica is readable and the condition on the LSN outside the union. The planner flattens only branches
+without a condition of their own, and only then can a join probe the partitions' indexes (`TablesTest`). A union of the partitions' views
 would scan them all for each join.
 
 ## What it costs

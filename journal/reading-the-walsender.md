@@ -1,11 +1,11 @@
 # A local walsender is read through a bounded window
 
 ## The problem
-The first version drained a PostgreSQL backlog at 74,000 rows a second, and lost to one native subscription (94,000). Nothing of
-ours was busy; the walsender was. `perf` showed 63% of its time in `send`, a packet for each message.
+The first version drained a PostgreSQL backlog at 74,000 rows a second, and lost to one native subscription (94,000). No part of
+Tidemark was busy, but the walsender was. `perf` showed 63% of its time in `send`, with one packet for each message.
 
 ## Options
-One walsender of PostgreSQL 15 read into nothing, on a busy machine; single runs of a few seconds.
+We read one PostgreSQL 15 walsender and discarded the data, on a busy machine, in single runs of a few seconds. "Window" is the TCP receive window.
 
 | Reader | k rows/s |
 |---|---|
@@ -20,24 +20,24 @@ One walsender of PostgreSQL 15 read into nothing, on a busy machine; single runs
 | 64 kB window, every 20 ms | 183 |
 | 128 kB window, every 100 ms | 199 |
 
-We had guessed that the cost was waking the reader, and that reading less often would do. It is the packets: they stop only while
-the window is *shut*, so what counts is the share of each pause that is left once the window has filled. A small window fills in
-under a millisecond, which gets nearly all the gain for 2 ms of lag on average.
+We had guessed that the cost lay in waking the reader, and that reading less often would be enough. In fact it lies in the packets. The sender's kernel combines messages only while
+the window is *full*, so what counts is how much of each pause is left once the window has filled. A small window fills in
+under a millisecond, which gives nearly all the gain for 2 ms of lag on average.
 
 ## The first choice, and why it was wrong
-An 8 kB window, with a pause of 4 ms whenever the stream was busy. [The baseline](baseline.md) has it, in `c4e923e`. It passed every
-test, and then a connection that had been held up by a full disk came back at 30 kB a second. `ss` showed why: the sender's segment
-size had grown to 7,605 bytes, half the largest window that it had seen, while the window had settled at 6,084. TCP does not send into
-less than a segment until its probe timer fires, five times a second. Java can pin neither number.
+We first chose an 8 kB window, with a pause of 4 ms whenever the stream was busy. [The baseline](baseline.md) has it, in `c4e923e`. It passed every
+test, but then a connection that had been held up by a full disk came back at 30 kB a second. `ss` showed why: the sender's segment
+size had grown to 7,605 bytes, half the largest window that it had seen, while the window had settled at 6,084. When the window is
+smaller than a segment, TCP sends only when its probe timer fires, five times a second. Java's API can fix neither number.
 
 ## The second, and why it was not enough
-A 128 kB buffer, which leaves room for two full segments, and a pause of 60 ms, but only while the walsender was more than 100 ms
-behind. It drained at 1.4 times one subscription. But the bank's 120,000 rows a second are more than an eager reader gets, so at that load
+Next we tried a 128 kB buffer, which leaves room for two full segments, and a pause of 60 ms, but only while the walsender was more than 100 ms
+behind. It drained a backlog 1.4 times as fast as one subscription. But the bank's 120,000 rows a second are more than a reader gets without pauses, so at that load
 it would be pausing most of the time.
 
 ## The choice
-Do not empty the window at all. Each message says when it was sent, and on one machine that clock is ours. The reader stops when it comes
-within 7 ms of the sender, so the sender always has a queue, and the window stays shut. Below 4 MB a second it reads at once.
+The reader never empties the window. Each message carries the time at which it was sent, and on one machine the reader has the same clock. The reader pauses when it comes
+within 7 ms of the sender, so the sender always has data waiting, and the window stays full. Below 4 MB a second it reads without pausing.
 
 | Window, and how far behind | k rows/s | Share of the walsender's time in the kernel |
 |---|---|---|
@@ -49,16 +49,16 @@ within 7 ms of the sender, so the sender always has a queue, and the window stay
 | 32 kB, 10 ms | 168 | 38% |
 | 128 kB, 25 ms | 149 | 45% |
 
-Single runs of 2.5 s on a busy machine: from 8 kB on, the differences are noise. Under live load the log comes in bursts, and a longer
-distance leaves fewer packets. At the bank's load, one run each, p99 lag was 1,183 ms with the first choice (and a costlier load), 83 ms with
+These are single runs of 2.5 s on a busy machine: from 8 kB on, the differences are noise. Under live load the WAL comes in bursts, and staying further
+behind means fewer packets. At the bank's load, one run each, p99 lag was 1,183 ms with the first choice (and a costlier load), 83 ms with
 16 kB and 4 ms, and 53 ms with 32 kB and 8 ms.
 
 With 16 kB and 7 ms, three short runs at the bank's load had a p99 of 56, 126 and 220 ms, against 93, 164 and 358 for the baseline.
 
 ## A window that cannot stick
-That window still stuck: with bursts of 1.9 kB rows, the segment size came to 13,699 bytes and the window to 13,692, and each burst took 10 s.
-At first we detected it, and reconnected with a wide window and 18 ms more lag. But the cause is the segment size, and a receiver can bound that
-with `TCP_MAXSEG`. Java has no such option, so `SegmentLimit` reaches into the JDK; where that fails, the socket is an ordinary one.
+The connection could still get stuck: with bursts of 1.9 kB rows, the segment size came to 13,699 bytes and the window to 13,692, and each burst took 10 s.
+At first we detected that, and reconnected with a wide window and 18 ms more lag. But the cause is the segment size, and a receiver can limit that
+with `TCP_MAXSEG`. Java has no such option, so `SegmentLimit` sets it through the JDK's internals; where that fails, an ordinary socket is used.
 
 | Window, segment | Of 32 connections with bursts of all sizes: stuck, waited for a probe | The walsender's µs a row, two runs side by side |
 |---|---|---|
@@ -67,19 +67,19 @@ with `TCP_MAXSEG`. Java has no such option, so `SegmentLimit` reaches into the J
 | **12 kB, 4,000** | 0, 0 | 8.1, 7.1 |
 | 8 kB, 2,500 | 0, 0 | 7.9, 7.5 |
 
-Ethernet's 1,460 bytes cost 40% more on a backlog. Emptying the window in one read, and not in the driver's 8 kB, cost 2 to 5% more; we had expected a gain.
+Segments of Ethernet's size, 1,460 bytes, cost 40% more on a backlog. Emptying the window in one read, and not in the driver's reads of 8 kB, cost 2 to 5% more; we had expected a gain.
 
 ## Where the lag from PostgreSQL is
 Each stage noted the age of the commits that passed it. In a good run at the bank's load, with a p99 of 40 ms:
 
-| ms since the commit | Sent by the walsender | Cut | Mark | Lowest reach | Published |
+| ms since the commit | Sent by the walsender | Frame flushed | Watermark advanced | Applied on all channels | Published |
 |---|---|---|---|---|---|
 | Median | 0.9 | 8.5 | 11.3 | 15.8 | 17.8 |
 | p99 | 15.9 | 23.3 | 26.7 | 31.8 | 33.1 |
 
-In the bad runs all that is added lies in the first column. **The walsender needs 0.82 to 1.0 cores here, depending on the host's other work.** So a tenth
-more cost for each row turns 40 ms into a second, and every hitch takes it many times as long to make up. Of the 5.0 µs that a row costs it on a backlog,
-about 2 are spent even if nothing is published, much of that in a `recv` for each record of the log.
+In the bad runs, all the extra lag is already there in the first column. **The walsender needs 0.82 to 1.0 cores here, depending on the host's other work.** So a tenth
+more cost for each row turns 40 ms into a second, and after any short stall the walsender needs many times as long to catch up. Of the 5.0 µs that a row costs it on a backlog,
+about 2 are spent even if the publication is empty, much of that in a `recv` for each WAL record.
 
 | Tried at the bank's load; runs of 22 to 30 s on three machines | The busiest walsender's cores | Lag p50 | p99, ms |
 |---|---|---|---|
@@ -89,10 +89,10 @@ about 2 are spent even if nothing is published, much of that in a `recv` for eac
 | A Unix socket, read every 0.3 ms (the second on a disturbed host) | 0.90, 0.97 | 17, 2,976 | 65, 3,844 |
 | Two walsenders: one for inserts, one for the rest | 0.74, 0.82 | 24, 26 | 85, 66 |
 
-**Two walsenders were built, for the bank only, and rejected.** They are the steadiest, but they too miss 50 ms: in each run they stood still once or twice
-for 50 to 75 ms, once 15 s apart. That is when a walsender writes its snapshot and its slot to a disk that it shares with everything here; we did not prove
+**Two walsenders were built, for the bank only, and rejected.** They give the steadiest lag, but they too miss 50 ms: in each run they stalled once or twice
+for 50 to 75 ms, in one run 15 s apart. That is the interval at which a walsender writes its snapshot and its slot to disk, here a disk shared with everything else; we did not prove
 that to be the cause. They take 60% more of the source's CPU, gain nothing where most changes are of one kind, and would need a second publication and a
-second stream of every large transaction kept in step. [The patch](experiments/walsender) is kept.
+second stream of every large transaction, kept in step with the first. [The patch](experiments/walsender) is kept.
 
 Not built: binary values, which saved 7% on a backlog; and calling the decoder in SQL every few milliseconds, which costs half as much for each row but
 starts each time at the slot's `restart_lsn`. A backlog is [read in that way](catching-up.md).

@@ -1,44 +1,44 @@
 # Rebuilding a copy from the source
 
 ## The problem
-A copy with no peer (a lone server, a shard's last copy, a site of another shape) that came back empty or too old was lost for good,
-and held the queues. Starting all over would take the other shards and sites down with it.
+Some copies have no peer to be rebuilt from: a single-server replica, a shard's last copy, or a site with a different number of shards. If one came back empty or too old, it was lost permanently,
+and the queues kept retaining frames for it. Starting the whole replicator again would take the other shards and sites down too.
 
 ## The choice
-Choose cursors, *then* take a snapshot of the source at X through a temporary slot, load the shard's rows, and start its workers
-with `applied = X`. They pass over every part up to X, as they already do for queues that were rebuilt.
+First choose the copy's *cursors*, its read positions in the queues. *Then* take a snapshot of the source at some LSN X through a temporary slot, load the shard's rows, and start its workers
+with `applied = X`. They skip every part up to X, as they already do after the queues have been rebuilt.
 
 | Question | First idea | What goes wrong | Chosen |
 |---|---|---|---|
-| Where do the cursors start? | At the oldest frame that the queue holds | It can lie inside a body that spans frames; capture may be about to trim it; and a full queue stays full | After the last whole body |
-| What is its first consistent LSN? | X | X can be above the gate. Published there, it would break the proof that reaching the gate covers all that was ever shown | The gate. `collected = X` is a floor: a lone server is not opened below it, and a head does not move below it |
-| Wait for the gate to reach X before starting? | Yes | With more than the cap between them, it never does | No |
+| Where do the cursors start? | At the oldest frame that the queue holds | That frame can lie in the middle of a payload that spans frames; capture may be about to trim it; and a full queue stays full | After the last complete payload |
+| What is the copy's first consistent LSN? | X | X can be above the gate. Publishing X would break the rule that a server which has reached the gate has all that readers were ever shown | The gate. `collected = X` is a floor: a single-server replica refuses readers below it, and a head does not publish an LSN below it |
+| Wait for the gate to reach X before starting? | Yes | If more than the queues' cap lies between them, the gate never gets there | No |
 
-**Open transactions.** Chunks before the cursors are gone. But making a slot waits for every transaction that is open, so all of
-those end at or below X, and their parts are passed over. The generator does the same by naming no snapshot while a batch is open.
+**Open transactions.** The copy never sees chunks that lie before its cursors. But creating a slot waits for every open transaction, so all of
+those end at or below X, and their parts are skipped. The generator imitates this by offering no snapshot while a batch is open.
 
-**Handovers.** A shard that skips to X never hands over the rows that changed key before X, and another shard may be waiting for one.
-Rebuilding that one at a later LSN would only turn the debt around, for ever under load. So when a channel has waited some seconds for
-a handover below a floor, and no peer is ahead, one copy of *every* shard is filled from a single snapshot. It is dear, but needs a
+**Rows that move between shards.** A shard that skips to X never hands over the rows whose key changed before X, and another shard may be waiting for one of them.
+Rebuilding the waiting shard at a later LSN would only reverse the problem, and under load that would repeat for ever. So when a channel has waited some seconds for
+such a row from below another shard's floor, and no peer is ahead, one copy of *every* shard is loaded from a single snapshot. That is expensive, but it happens only after a
 key update across shards, with an unchanged TOAST value, during the outage.
 
 ## What went wrong
 At first the head went on publishing the lowest LSN of its shards while one of them could show nothing below X. No answer was wrong,
 but `consistent_lsn()` named a state that could not be read. `RebuildTest` found it.
 
-A shard's only copy that returned empty told readers, through the head, that there was no such table, until the gate had found it.
-The head's connections now name an object that exists only with the tables, so they fail to open instead. An emptied *lone* server has
-nothing left to refuse with: it says that the table does not exist until Tidemark has reached it.
+When a shard's only copy came back empty, readers of the head were told that there was no such table, until the gate noticed.
+The head's connections now name an object that exists only together with the tables, so the connection fails instead. An emptied *single-server* replica has
+nothing left that could raise the right error: it says that the table does not exist until Tidemark has connected to it.
 
-A source whose schema can change needs the catalog at X, which only capture can tell, so capture has to read up to X after all. With
-more than the cap between them, each try let go of one cap, and took a new snapshot that was further off still. An outside check saw that go
-on for 100 s. In step and with shards it never ended, since the other shards waited for the lost one and kept the queues full. Now the frames
-are let go as they come until capture has reached the source's present (`rebuild.RetentionPin`), and only then are the cursors chosen. The other
-shards count their skew from there. Moving the cursors *after* the snapshot would save a wait, but a frame's mark does not tell whether its
-chunks belong to a transaction that commits beyond X. A try still fails if more than the cap is written while the source makes the snapshot.
+If the source's schema can change, the rebuild needs the catalog at X. Only capture can supply that, so capture has to read up to X after all. When
+more than the queues' cap lay between them, each try discarded one cap's worth of frames, and took a new snapshot that was further ahead still. A black-box fault test saw that go
+on for 100 s. In in-step mode with shards it never ended, since the other shards waited for the lost one and kept the queues full. Now the rebuild retains no frames
+until capture has reached the current end of the source's WAL (`RetentionPin`), and only then are the cursors chosen. The other
+shards count their skew from there. Moving the cursors *after* taking the snapshot would save a wait, but a frame's watermark does not tell whether its
+chunks belong to a transaction that commits after X. A try still fails if more than the cap is written while the source creates the snapshot.
 
-**Not rebuilt by itself:** a replica that is behind the slot while the queues are gone too. That is also what a clone of another
-Tidemark's replica looks like, or a cluster that was started on the wrong folders, and a new copy would drop a slot that is in use.
-Capture stops, and says to bring the folders back or to run `destroy`.
+**One case is not rebuilt automatically:** a replica that is behind the slot while the queues are gone too. A clone of another
+Tidemark's replica looks the same, and so does a cluster that was started on the wrong data directories. In those cases a new initial sync would drop a slot that is in use.
+So capture stops, and tells the operator to restore the directories or to run `destroy`.
 
 The options were reasoned about, not measured.

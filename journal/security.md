@@ -10,21 +10,21 @@ Each row was confirmed by taking the fix out and seeing a test in `lab/.../secur
 |---|---|
 | A bookie with TLS on serves a client that never asks for TLS | `BookieTlsCheck` admits a connection only after a handshake with a certificate |
 | Part of a frame sent before the handshake is completed by the bytes after it, and served | `BookKeeperTls` replaces the frame decoder at the upgrade |
-| 45 idle connections to one election port, under TLS, kept the quorum from forming for the test's whole minute | `GuardedQuorumPeer` greets each on its own thread |
-| Without TLS, 600 connections that announce a megabyte end a coordination node, on its client port or its quorum port | A `HandshakeLimiter` on each |
-| Giving up a TLS connection to a frozen database blocks behind the stuck write | `AbortableSockets` |
+| 45 idle connections to one ZooKeeper election port, under TLS, kept the quorum from forming for the test's whole minute | `GuardedQuorumPeer` does each handshake on its own thread |
+| Without TLS, 600 connections that each announce a message of a megabyte crash a ZooKeeper server, on its client port or its quorum port | A `HandshakeLimiter` on each |
+| Closing a TLS connection to a frozen database blocks behind the stuck write | `AbortableSockets` |
 
 BookKeeper's v2 wire protocol does work under TLS: the upgrade is spoken in v3, and both sides then fall back.
 
 ## Choices
-- **A lobby turns away its oldest.** A plain cap on connections also saves the memory, but lets idlers lock members out.
+- **When too many handshakes are pending, the oldest is dropped.** A plain cap on connections also limits memory, but lets idle clients lock the cluster's members out.
 - **No host names are compared.** Every member may do everything, so it would add little, and BookKeeper compares the name
-  from a reverse look-up rather than the configured one. The price is that the authority must serve this cluster alone.
-- **One identity for the process,** as a static. BookKeeper makes its ZooKeeper clients from system properties, so there
-  was no way to pass it by hand.
+  from a reverse look-up rather than the configured one. The price is that the certificate authority must serve this cluster alone.
+- **One TLS identity for the process,** in a static field. BookKeeper configures its ZooKeeper clients from system properties, so there
+  was no way to pass the identity as an argument.
 - **Bouncy Castle, not keytool,** which needs several JVM starts for each node and does not write PEM keys.
-- **Two functions that run as the superuser, not a standing event trigger.** The footprint's name carries the attempt,
-  which fences deposed copies. Delegating its installation leaves that, and `destroy`, as they were.
+- **Two functions that run as the superuser, not a permanent event trigger.** The name of Tidemark's objects on the source includes the number of the attempt,
+  which fences off an initial sync that has been superseded. Delegating their installation to the functions leaves that, and `destroy`, unchanged.
 - **Queue clients use the JDK's TLS, bookies BoringSSL.** BoringSSL decrypts into direct buffers, which would bring back
   the leak that `HeapBuffers` avoids. This was reasoned, not reproduced.
 
@@ -37,7 +37,7 @@ the queue clients moved to the JDK's TLS: `bench --cluster full --rate 3000 --si
 |---|---|---|
 | Lag p99, ms | 380 | 945 |
 | Drain of 720,000 rows, s (of which to start) | 22.2 (6.4) | 28.4 (14.7) |
-| CPU seconds in the drain: queue and coordination, capture, apply | 22, 16, 11 | 25, 21, 13 |
+| CPU seconds in the drain: BookKeeper and ZooKeeper, capture, apply | 22, 16, 11 | 25, 21, 13 |
 
 So TLS cost the nodes about a fifth more CPU, start-up included. The times say more about the machine, whose load average
 rose from 55 to 130 meanwhile. Repeat this on an idle one.

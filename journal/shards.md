@@ -1,84 +1,84 @@
 # Shards, copies and heads
 
 ## The problem
-One replica server is a limit and a single point of failure. With several, three things that one server gave for free are gone:
-a single row that reveals everything at once, a snapshot in which that row and the data agree, and one place to ask.
+One replica server limits throughput and is a single point of failure. With several, we lose three things that one server gave for free:
+a single row whose update reveals everything at once, a snapshot in which that row and the data agree, and one address for readers.
 
 ## The choice
-**Every copy is a whole replica of its channels.** It has its own workers, cursors and consistent LSN, and knows of no other. A lone
-server is the case of one shard, one copy and no head, in the same code. A second site is only more copies.
+**Every copy is a complete replica of its channels.** It has its own workers, read positions in the queues and consistent LSN, and knows of no other copy. A single
+server is the case of one shard, one copy and no head, in the same code. A second site is just more copies.
 
-**A head holds no rows.** It has one row with the site's LSN, the lowest of the copies that it reads, and views over `postgres_fdw`
-that send that LSN along. The shard tests it against what it has applied and what it has collected, and refuses if it is outside.
+**A head holds no user data.** It has one row with the site's LSN, which is the lowest among the copies that it reads, and views over `postgres_fdw`
+that send that LSN with each query. The shard refuses the query if it has not applied up to that LSN, or has already removed row versions that the LSN needs.
 So *any* copy is safe to read from, and choosing one is a matter of speed, not of correctness.
 
-**Channel c is on shard c mod S,** and a table's slices go round the shards. Then the hash modulo S names the shard, and the head
-can be a table partitioned by PostgreSQL's own hash. One foreign table for each *slice* was the first idea; slices on one shard
-share a table there, so each row would have come back several times.
+**With S shards, channel c is on shard c mod S,** and a table's slices (the groups of rows into which the key's hash splits it) are assigned to the shards in turn. The key's hash modulo S then gives the shard, so the table on the head
+can use PostgreSQL's own hash partitioning. Our first idea was one foreign table for each *slice*. But slices on one shard
+share a table there, so each row would have been returned several times.
 
-**A copy is built from a peer's snapshot, cursors included.** It then reads the queues from where the peer stood. All but the first
-copy of a shard are made this way at the first start too, so the path is in everyday use. With no peer left, it is
+**A copy is built from a snapshot of another copy of its shard, read positions included.** It then reads the queues from where that peer was. All but the first
+copy of a shard are built this way at the first start too, so this code is exercised routinely. If no peer is left, the copy is
 [built from the source](rebuilding-from-the-source.md).
 
 ## One head at a time
 | Option | What goes wrong |
 |---|---|
 | All heads active | Their commits are not simultaneous, so a client that moves sees the LSN go back |
-| A fence on the copies | A head that is cut off *with* a copy keeps answering from it |
-| A fence on a majority of copies | A look-up touches one copy, and two copies have no majority to spare |
+| A fencing token on the copies | A head that is cut off *together with* a copy keeps answering from it |
+| A fencing token on a majority of copies | A look-up touches only one copy, and a majority of two copies allows no failure |
 | A lease on the head | Trusts the head's clock to run, which a frozen virtual machine's may not |
-| **Fence and lease** | Chosen: both must fail at once |
+| **Fencing token and lease** | Chosen: a wrong answer needs both to fail at once |
 
-A new turn raises the fence. If every copy takes it, nothing is waited for; otherwise the old lease is, up to 3.3 s. The lease is counted
-from a time that the head has already reported, because a renewal can lie in a paused head's socket and run when it wakes.
+When a head is given a new lease, the fencing token on the copies is raised. If every copy accepts it, there is no wait; otherwise the old lease has to expire first, which takes up to 3.3 s. A lease is counted
+from a clock reading that the head has already reported, because a renewal can sit in a paused head's socket and be executed when the head wakes.
 
-The lease first ran on the time of day, and we wrote off "cut off with its copies *and* its clock set back" as too unlikely. A test on
-separate machines did just that, and got 799 reads that went back. It now runs on `/proc/uptime`; only a head that is not on Linux
-still trusts its clock. The cost: with two heads, reads stop 3 s after the gate does. [Failover](failover.md) says how a
-deposed gate is kept from renewing it.
+The lease first used the wall clock, and we dismissed "cut off with its copies *and* its clock set back" as too unlikely. A test on
+separate machines did just that, and got 799 reads whose LSN went backward. The lease now uses `/proc/uptime`; only a head that is not on Linux
+still trusts its wall clock. The cost of the lease is that, with two heads, reads stop 3 s after the gate does. [Failover](failover.md) says how a
+gate that has been replaced is kept from renewing it.
 
 ## Giving up
-A copy that stands still for `give-up`, while another of its shard goes on, stops holding the queues. That is not stored; a new gate
-simply waits again. Nor does it trigger anything: a copy is rebuilt only when it is stuck and the chain shows that its frames are
-gone, which also covers an old disk. The last copy of a site's shard is dearer to rebuild, so it is given up only when it has also
-filled the queues to their cap while another site is ahead.
+If a copy makes no progress for the time set by `give-up`, while another copy of its shard does, the queues stop retaining frames for it. That decision is not stored; a new gate
+simply waits again. Nor does it trigger a rebuild: a copy is rebuilt only when it is stuck and the ledger chain shows that the frames which it needs are
+gone, which also covers an old disk. The last copy of a site's shard is more expensive to rebuild, so it is dropped from retention only when it has also
+let the queues fill to their cap while another site is ahead.
 
 ## What went wrong
-- Asking the shards for estimates opens their snapshots while the head is still *planning*. Under `READ COMMITTED` it then runs with a
-  newer LSN, and 20 of 20 reads from `psql` were refused with no fault at all; prepared statements hid it. Heads now default to
+- Asking the shards for cost estimates opens their snapshots while the head is still *planning*. Under `READ COMMITTED` the query then runs with a
+  newer LSN than those snapshots have, and 20 of 20 reads from `psql` were refused with no fault at all; prepared statements hid the problem. Heads now default to
   `REPEATABLE READ`.
 - Readers moved to another copy whenever theirs trailed by 200 ms, which on a busy machine was several times a second.
-- Nothing probed the way from a head to a copy, so if only that was cut, reads failed until it healed. See [failover](failover.md).
-- "Any copy is safe" held for rows, but not for names. Under schema changes, one copy returned with an old disk and then the other was
-  emptied and built from it. Both lacked views that the head asked for, and 362 reads got 42P01 in 15 s. It looked as if the new copy were
-  ahead of the head, but the log showed it replaying changes from half a minute before. The gate now has the head refuse while a copy
-  that it reads is below the last published schema change. That also refuses look-ups on healthy shards, so a copy that lacks only rows does not cause it.
+- Nothing probed the network path from a head to a copy, so if only that was cut, reads failed until it was restored. See [failover](failover.md).
+- "Any copy is safe" held for rows, but not for the names of views. During schema changes, one copy returned with an old disk, and then the other was
+  emptied and rebuilt from it. Both lacked views that the head asked for, and 362 reads got 42P01 (undefined table) in 15 s. It looked as if the new copy were
+  ahead of the head, but its log showed it replaying changes from half a minute before. The gate now makes the head refuse reads while a copy
+  that it uses is below the last published schema change. That also refuses look-ups on healthy shards, so it is not done for a copy that lacks only rows.
 
 ## Not measured
 The options above were reasoned about, not built. A look-up through a head took 2.5 ms on a busy machine, against 0.3 on one server;
 part of that is a second round trip, for the planner's estimate.
 
 ## A copy that lacks a view
-Having the gate close the head left three gaps, in which a read got 42P01 for a `shard_` view: the gate has not reached the copy, no gate runs, or the copy was built
-with a *later* schema. `LostCopyOrHeadTest` showed the first and the last. The gate cannot close them, since it learns of a copy after the readers do.
+Having the gate close the head left three cases in which a read got 42P01 for a `shard_` view: the gate has not yet connected to the copy, no gate is running, or the copy was built
+with a *later* schema. `LostCopyOrHeadTest` showed the first and the last. The gate cannot prevent them, since readers reach a copy before the gate learns of it.
 
 | Option | Why not |
 |---|---|
 | The head first asks each shard for its LSN | The condition would be on the parent of the foreign tables, so a look-up by key would touch every shard |
 | Catch the error on the head | Only a function can, and no condition is pushed through one |
 | Close the head whenever the gate loses a copy | It needs a gate, and refuses readers whom the copy could answer |
-| **The head's connections name a marker of the schema, which the copy must have** | Chosen |
+| **The head's connections name a marker object for the current schema, and fail unless the copy has it** | Chosen |
 
-A copy loses views only by a restart or a rebuild, and both end the head's connections. So one check for each connection is enough, and reads cost nothing more.
-The gate creates the marker before it reports the copy's LSN, and has the head demand it before it publishes (`SchemaMarker`). The price is that readers connect
-again after a change of tables or columns, and that the error is 08001 until the gate knows, as for a copy that is down.
+A copy loses views only through a restart or a rebuild, and both end the head's connections. So one check for each connection is enough, and reads cost nothing more.
+The gate creates the marker before it reports the copy's LSN, and makes the head require the marker before the head publishes (`SchemaMarker`). There are two costs: readers have to connect
+again after a change of tables or columns, and until the gate notices, the error is 08001 (unable to connect), as for a copy that is down.
 
 ## A head that lacks a name
 A head with a full disk cannot create a new table. If it is the only head, nothing is published meanwhile, so its 42P01 is the right answer at its LSN.
-With a spare, the site goes on there, and the full head refuses all that it can parse, `consistent_lsn()` too. Only the new name gets 42P01, as on a head that is cut off.
-No SQL runs before PostgreSQL looks a name up. Holding the site for that head would defeat the spare. Refusing its logins (`CONNECTION LIMIT 0`) needs a write to the
-full disk, and libpq does not try the next host after that error. So this stays, and `cluster.md` says how to tell it from a real mistake.
+If there is a spare head, the site continues there, and the full head refuses every query that it can parse, including `consistent_lsn()`. Only the new table's name gets 42P01, as on a head that is cut off,
+because PostgreSQL looks up a name before any of Tidemark's SQL can run. Holding the site back for that head would defeat the purpose of the spare. Refusing its logins (`CONNECTION LIMIT 0`) needs a write to the
+full disk, and libpq does not try the next host after that error. So this behaviour stays, and `cluster.md` says how to tell it from a real mistake in a query.
 
 ## The status and an old disk
-A new gate reported whatever LSN the server had, and so did `tidemark status` without a gate. Storing the highest one in ZooKeeper would trail the readers, or slow
-publishing. The status now follows the readers' rule: it gives an LSN only from a server that has proved that it has all that was published, and `null` until then.
+A new gate reported whatever LSN the server had, even from an old disk, and so did `tidemark status` without a gate. If we stored the highest LSN in ZooKeeper, it would either lag behind what readers see or slow
+publishing down. The status now follows the same rule as reads: it gives an LSN only from a server that has proved that it has all that was published, and `null` until then.

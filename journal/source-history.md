@@ -1,60 +1,60 @@
 # A source has to show that its log is ours
 
 ## The problem
-Capture resumes at an LSN, and checked only the cluster's id and that the slot was not ahead. A standby that is promoted while behind,
-or a server started from an older image of its disk, passes both checks. It soon has our LSNs again, with other transactions at them,
-and PostgreSQL streams from wherever it is asked. The replica would keep what the source lost and skip what it wrote since.
+Capture resumes at an LSN, and it used to check only the source's system identifier and that the slot was not ahead. A standby that is promoted while behind,
+or a server started from an older image of its disk, passes both checks. It soon reaches the LSNs that we have read, but with other transactions at them,
+and PostgreSQL streams from wherever it is asked. The replica would keep what the source lost, and skip what the source has written since.
 
 ## Options
-- **Compare the end of the log with our position.** Free, and blind as soon as the source has written enough. Kept as a first check.
+- **Compare the end of the WAL with our position.** This costs nothing, but detects nothing once the source has written enough. Kept as a first check.
 - **Read the timeline history.** Exact for every promotion and point-in-time recovery. It needs the timeline that was being read, and
   where that began, since two standbys can both become timeline 2. But a disk image keeps its timeline, and its slot too.
-- **Count in a table on the source**, and remember the count. It writes to the source for ever, and misses the last interval.
-- **Hash the log's raw bytes** through a physical connection. A second walsender at all times, and always a little behind capture.
-- **Read the last commits again.** The slot in an image is no further than the image, so the stretch in doubt can always be decoded.
-  Our last commit must be there, with its time, and no commit below our position may be younger than all that we have read.
+- **Keep a counter in a table on the source**, and remember its value. That means constant writes to the source, and misses a loss within the last interval.
+- **Hash the raw bytes of the WAL** through a physical replication connection. That needs a second walsender at all times, which is always a little behind capture.
+- **Read the last commits again.** The slot in a disk image is never ahead of the image's WAL, so the doubtful range can always be decoded.
+  The last commit that we read must be there, with the same time, and no commit below our position may be newer than all those that we have read.
 
 ## The choice
-All but the third and fourth, on every new connection. A server that was set back along with its memory has the start time that it had,
-so nothing short of its log can be trusted. Whatever streams was connected before the checks, and cannot outlive a later restore.
+Tidemark makes all these checks but the third and fourth, on every new connection. A virtual machine that was restored along with its memory keeps its server's start time,
+so only the WAL itself can be trusted. The connection that streams is opened before the checks, so it cannot survive a later restore.
 
-**The proof is in the marks.** A mark carries the time of the last commit below it, and is durable with it. `MonotonicCommitClock` makes that time
-move with every commit, by a microsecond if the clock has not. Reading from the slot to the highest mark must then count out the very same
-time: less, and a commit is lost; more, and there is one that we never saw. The count needs a start, so the slot is confirmed only up to
-just before a commit that kept its own time. A quiet source would then keep its log for ever, so the last commit is also noted in
-ZooKeeper once a second (`VerifiedSourceRecord`), and what is noted may be released. That holds the slot back by about 100 ms more under load.
+**The watermarks hold the evidence.** A watermark carries the time of the last commit below it, and that time is stored with it. `MonotonicCommitClock` makes the time
+advance with every commit, by a microsecond if the source's clock has not. Reading again from the slot to the highest watermark must then arrive at exactly the same
+time. An earlier time means that a commit was lost, and a later one that there is a commit which we never saw. This calculation needs a starting point, so the slot is confirmed only up to
+just before a commit whose time was not adjusted. An idle source would then retain WAL for ever, so the last commit is also recorded in
+ZooKeeper once a second (`VerifiedSourceRecord`), and the slot may be confirmed up to what is recorded. Under load, that holds the slot back by about 100 ms more.
 
-The position that counts is the highest anywhere, not the gate: one queue may be ahead of the others, and copies are ahead of
-queues that were rebuilt. The copies are asked only then, or after a restart of the source, so that one that hangs delays no takeover.
-If the note is lost with the data directory, the timeline is taken to be the one on which the slot stands.
+The check runs up to the highest LSN anywhere in Tidemark, not just to the gate: one queue may be ahead of the others, and copies are ahead of
+queues that were rebuilt. The copies are asked only in that case, or after a restart of the source, so that a copy that hangs does not delay a failover.
+If the record in ZooKeeper is lost with the data directory, the timeline is assumed to be the one that the slot is on.
 
-A transaction with nothing for us is sent if it was streamed early and otherwise not, so only commits with a surviving change count.
-Others' logical messages are no change: they [name no savepoint](silent-rollbacks.md).
+PostgreSQL sends a transaction without replicated changes only if it began streaming it before the commit. So only commits with a change that was not rolled back are counted.
+Other applications' logical messages do not count as changes, because they [name no savepoint](silent-rollbacks.md).
 
-**It is nearly free.** Starting a stream is what costs, since the source decodes from the slot's `restart_lsn`. So the check keeps its
-messages, and capture goes on with the same stream (`WalRereader`). At first that was only up to 16 MB, in memory. Behind a transaction of
+**The check is nearly free.** The expensive step is starting a stream, since the source decodes from the slot's `restart_lsn`. So the check keeps the
+messages that it reads, and capture continues with the same stream (`WalRereader`). At first it kept only up to 16 MB, in memory. Behind a transaction of
 5 million rows the source then decoded 800 MB twice, for 30 s each. Now the rest goes to a temporary file, up to 2 GB (`MessageSpool`).
 
 ## What cannot be closed
 - **A restore in the middle of a connection that survives it.** A server set back with its memory sends bytes that we have already
   acknowledged, and so as a rule cannot go on with our TCP stream. If less was lost than fits in its send window, TCP may splice the two
   histories. The protocol has no checksum over the stream, so that is noticed only if the splice breaks a message, or TLS.
-- **Three losses at once:** the data directory is gone, the source is set back with its clock, and its new log has a commit that ends at
-  the very LSN of the copies' last. The copies know only an upper bound of that commit's time.
+- **Three failures at once:** Tidemark's data directory is gone, the source is restored along with its clock, and its new WAL has a commit that ends at
+  exactly the LSN of the copies' last commit. The copies know only an upper bound of that commit's time.
 
 `tidemark verify` finds both.
 
 ## Shutting down
-A walsender keeps the server up until its client has all the log. A throttled reader does not read, yet it reports that it is alive,
-so no timeout ends it. The connection that watches the source is ended by the shutdown and cannot be opened again, and that now ends the
-stream. It is renewed every minute, because a smart shutdown waits for every session.
+A walsender delays the server's shutdown until its client has received all the WAL. A throttled capture does not read, yet it reports that it is alive,
+so no timeout ends the stream. But a shutdown does end Tidemark's monitoring connection, which then cannot be opened again, and Tidemark now takes that as the signal to end the
+stream. The monitoring connection is reopened every minute, because a smart shutdown waits for every session.
 
 ## What went wrong
-- The first version checked only after a restart of the source, and took the last commit from the copies and from a note every 5 s. It
-  missed a server set back with its memory, and a young image while the copies were away. `SourceRestoreTest` has both.
-- Another cluster at the address was a configuration error, which ended the process, and with it `status`.
-- The test that removes the data directory of a forked, sharded replica found that heads refused any rebuilt queues: they knew
+- The first version checked only after a restart of the source, and took the last commit from the copies and from a record written every 5 s. It
+  missed a server that was restored with its memory, and a restore from a recent image while the copies were unreachable. `SourceRestoreTest` has both cases.
+- A different PostgreSQL cluster at the source's address was treated as a configuration error, which ended the process, so `status` no longer answered.
+- The test that removes the data directory of a sharded replicator whose source has diverged found that heads refused any rebuilt queues: they identified
   their replicator by the queues' id.
 - The copies' last commit was at first trusted as it was. After a large transaction that rolled back to a savepoint and committed
   nothing, a plain crash was taken for a restore. That can still happen if the data directory is lost as well.
-- Filling a lost copy from the source went around all these checks. It now needs the same admission, before and after.
+- Rebuilding a lost copy from the source bypassed all these checks. The source must now pass them both before and after the rebuild.

@@ -1,23 +1,23 @@
 # Comparing a moving source with a moving replica
 
 ## One LSN on the source
-An ordinary snapshot has no LSN: transactions become visible in another order than they commit in the log. Only the making of a
-slot gives the two together, so `verify` makes a temporary one and drops it at once. That waits for open transactions to end.
+An ordinary snapshot has no LSN: transactions become visible in a different order than that of their commit records in the WAL. Only creating a
+slot gives a snapshot together with its LSN, so `verify` creates a temporary slot and drops it at once. That waits for open transactions to end.
 
 ## The same LSN on a copy
-A copy can show any LSN between the one that it has collected to and the one that it has published. On one server that window is
-under a second wide, and the source's LSN is not known until it has come.
+A copy can show any LSN between the one up to which it has removed old row versions and the one that it has published. On a single server that window is
+under a second wide, and the LSN of the source's snapshot is not known in advance.
 
 | Option | Why not |
 |---|---|
 | Hold the consistent LSN there | Every reader's lag grows by the time of the scan |
 | Keep all undo until the end, and read in short snapshots | Readers scan the undo tables, which would grow with every change. Rows also move between pieces |
 | Compare at two LSNs, and look again at what differs | A hot row differs every time, so nothing is ever proved |
-| Watch for the LSN, snapshot at once, and start over on a miss | Would miss every time if the slot is reported late, as after a long wait on a busy source |
-| **The same, with the collector asked to stay back meanwhile** | Chosen |
+| Wait for the LSN, take a snapshot at once, and start over on a miss | Would miss every time if the slot's LSN is reported late, as after a long wait on a busy source |
+| **The same, while asking that old row versions be kept a little longer** | Chosen |
 
-The request is an advisory lock, so it ends with the process. It holds the collector back by 30 rounds at most, however long the slot or a
-backlog takes, and is dropped as soon as the snapshot exists. The snapshot checks the window itself, so the lock is never trusted.
+The request is an advisory lock, so it ends with the process. It delays the removal of old versions by 30 rounds at most, however long the slot or a
+backlog takes, and is released as soon as the snapshot exists. `verify` checks inside the snapshot that the LSN is within the window, so correctness never depends on the lock.
 
 What remains is one long snapshot on each server, with the cost in dead rows of any long reader.
 
@@ -29,11 +29,11 @@ split, or fetched as keys and a hash for each column once they fit into 32 MB; e
 `hashtextextended` cannot change between versions, since hash partitions rest on it. It takes bytes, so servers whose encoding or byte
 order differs use SHA-256 of UTF-8 instead.
 
-The source does not know which shard a row belongs to, so it is compared with one copy of each shard together, in as many teams as it
+The source does not know which shard a row belongs to, so it is compared with a set made of one copy of each shard, and with as many such sets as it
 takes to include every copy. A row on the wrong shard would go unnoticed.
 
-`TRUNCATE` and `ALTER TABLE` show through a snapshot. Locking all tables for the whole run would block the source's DDL and then its
-traffic, so each range is locked by itself, and the table's catalog rows are compared with the snapshot's afterwards, on all sides.
+`TRUNCATE` and `ALTER TABLE` are not hidden by a snapshot. Locking all tables for the whole run would block the source's DDL, and then the traffic queued behind it.
+So the table is locked for one range at a time, and afterwards its catalog rows are compared with the snapshot's, on all servers.
 
 ## Measured
 One table of 50 million rows (2.9 GB), from PostgreSQL 15 to 18, beside the bank at 1,000 transactions a second; the default 4 jobs.
@@ -48,17 +48,17 @@ In the 30 s before the first, without `verify`, p99 was 3.1 s. The effect at the
 
 ## What readers get
 
-`verify` said "No difference" when a parent's view was wrong or a table was missing: it took the list of tables from the replica's own
-catalog, and read only storage. It now reads the list, the columns and the inheritance tree from the source, by a query that shares
-nothing with schema tracking but the selection.
+`verify` said "No difference" when a partitioned table's view was wrong or a table was missing, because it took the list of tables from the replica's own
+catalog, and read only the tables underneath the views. It now reads the list, the columns and the inheritance tree from the source, by a query that shares
+nothing with schema tracking but the rule for which tables are replicated.
 
-A view cannot be read at the source's LSN, because it shows the site's consistent LSN, which moves on under load. Pausing the replica
-would do, but `verify` must not hold it. So the view is compared at its own LSN with the storage of the members that the *source* names,
+A view cannot be read at the source's LSN, because it shows the site's consistent LSN, which keeps advancing under load. Pausing the replica
+would work, but `verify` must not hold it up. So the view is compared, at its own LSN, with the underlying tables of the partitions or children that the *source* lists,
 in a snapshot that can look back to both LSNs. The price is two more scans of each table on the replica; it was not measured.
 
 A head's snapshot cannot be exported, since the shards' snapshots belong to its session. One transaction therefore reads all views,
-and gives up its locks by rolling back to a savepoint. Views are resolved by their present definition whatever the snapshot, so a mismatch
-counts only if two passes find the same.
+and releases its locks by rolling back to a savepoint. PostgreSQL uses a view's present definition whatever the snapshot, so a mismatch
+counts only if two passes both find it.
 
-The longer pass made an older race common: the collector adjusts the fillfactor of a busy table, and `verify` took that for DDL and compared the table
-again at a later LSN. `VerifyTest` failed on it. A copy's storage is now judged by its file and its columns.
+The longer pass made an older race common: the task that removes old versions also adjusts the fillfactor of a busy table, and `verify` took that for DDL and compared the table
+again at a later LSN. `VerifyTest` failed on it. `verify` now detects a change to a copy's table by its file and its columns only.
