@@ -101,10 +101,23 @@ final class HeadMigrator {
     return target.equals(revision.source()) ? Reached.ALL : Reached.ALL_BUT_DROPS;
   }
 
+  /**
+   * For a head that has followed this catalog or a later one: the relations whose views would be
+   * wrong at this catalog's LSNs.
+   */
+  Set<Integer> mismatchedWith(CatalogVersions.Entry revision) throws SQLException {
+    if (session.holds("SELECT since <= ? FROM tidemark_data.head", revision.since().bits())) {
+      return Set.of();
+    }
+    Catalog later = storedUpTo(Lsn.MAX).orElseThrow().source();
+    return new CatalogDiff(revision.source(), later, Set.of()).views();
+  }
+
   /** For a promotion, which goes ahead only if the head can have every table that is open. */
   void revertTo(Catalog catalog, Lsn lsn) throws SQLException {
     Catalog held = storedUpTo(Lsn.MAX).orElseThrow().held();
     ReducedCatalog made = make(held, ReducedCatalog.of(catalog), lsn);
+    session.execute("UPDATE tidemark.consistent SET mismatched = '{}'");
     for (var each : made.reductions().entrySet()) {
       if (!catalog.isClosed(each.getKey())) {
         throw new ProblemException(

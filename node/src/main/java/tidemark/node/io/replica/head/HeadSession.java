@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
@@ -38,8 +39,11 @@ public final class HeadSession {
   private final Duration silence;
   private final ReaderEviction eviction;
 
-  /** For each extent, the latest catalog that the head is known to have got that far with. */
+  /** For each extent, the catalog that the head was last asked for and got that far with. */
   private final Map<Reached, Lsn> reached = new EnumMap<>(Reached.class);
+
+  /** The relations whose views do not fit the catalog that was last followed in full. */
+  private Set<Integer> mismatched = Set.of();
 
   private List<QuarantinedRelation> quarantined = List.of();
 
@@ -181,6 +185,9 @@ public final class HeadSession {
     try (evicting) {
       now = migrator.follow(revision, goal, retry);
       quarantined = new QuarantineTable(session).inForce();
+      if (now == Reached.ALL) {
+        mismatched = migrator.mismatchedWith(revision);
+      }
     } catch (SQLException e) {
       if (!Database.isLockWait(e)) {
         throw Database.isAway(e) ? e : SchemaChangeBarriers.cannotFollow("on the head", e);
@@ -197,14 +204,13 @@ public final class HeadSession {
     if (now == Reached.ALL) {
       eviction.succeeded();
     }
-    reached.merge(now, revision.since(), Lsn::max);
+    reached.put(now, revision.since());
   }
 
   private boolean has(CatalogVersions.Entry revision, Reached goal) {
     return Stream.of(Reached.values())
         .filter(extent -> extent.compareTo(goal) >= 0)
-        .filter(reached::containsKey)
-        .anyMatch(extent -> reached.get(extent).covers(revision.since()));
+        .anyMatch(extent -> revision.since().equals(reached.get(extent)));
   }
 
   /** The tables and parents that the head could not create, as of the last {@link #follow}. */
@@ -268,11 +274,15 @@ public final class HeadSession {
         ForeignServer.nameOf(shard));
   }
 
+  /** The catalog in force at {@code next} must be the one that was last followed in full. */
   public TimedLsn publish(TimedLsn next) throws SQLException {
     return update(
-        "UPDATE tidemark.consistent SET lsn = greatest(lsn, ?), micros = greatest(micros, ?) WHERE keeper = ?",
+        "UPDATE tidemark.consistent SET lsn = greatest(lsn, ?), micros = greatest(micros, ?),"
+            + " mismatched = CASE WHEN lsn <= ? THEN ?::int4[] ELSE mismatched END WHERE keeper = ?",
         next.lsn().bits(),
         next.micros(),
+        next.lsn().bits(),
+        mismatched.stream().mapToInt(Integer::intValue).toArray(),
         keeper);
   }
 

@@ -285,7 +285,12 @@ public final class ReaderViews {
       readable += "AND (SELECT tidemark.readable" + arguments + ")\n";
       readable += shardGuard.isEmpty() ? "" : "AND tidemark.readable_planning" + arguments + "\n";
     }
-    return readable;
+    return shardGuard.isEmpty() ? readable : readable + matchesLsn(id, view);
+  }
+
+  private static String matchesLsn(int id, View view) {
+    return "AND (SELECT tidemark.matches_lsn(%1$s, '%2$d')) AND tidemark.matches_lsn_planning(%1$s, '%2$d')\n"
+        .formatted(Sql.literal(view.schema() + "." + view.name()), id);
   }
 
   /** Behind a head, the shards' views see to this. */

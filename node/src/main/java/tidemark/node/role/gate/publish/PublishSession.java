@@ -189,7 +189,12 @@ public final class PublishSession {
       }
     }
     if (revised) {
-      catalogs.accept(catalogVersions.at(consistent.lsn()).ofSource());
+      CatalogVersions.Entry latest = catalogVersions.at(consistent.lsn());
+      if (site.waitsForClosedTables() && !site.heads().isEmpty() && latest.since().bits() > 0) {
+        // If the head cannot create the latest, the site stops just before it.
+        catalogs.accept(catalogVersions.at(new Lsn(latest.since().bits() - 1)).ofSource());
+      }
+      catalogs.accept(latest.ofSource());
     }
     if (markerListener.isPresent() && (revised || quarantineChanged)) {
       // A waiting site has no views after its last whole LSN, and a new copy none before its floor.

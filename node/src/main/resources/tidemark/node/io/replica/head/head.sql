@@ -20,8 +20,9 @@ END $$;
 
 -- One row. "epoch" is that of this head's last turn as the active one; the shards must agree with it.
 -- A turn can outlast a gate, so "keeper" is another epoch, which shuts out the earlier gates.
+-- "mismatched" lists the relations that the head holds otherwise than they were at "lsn"; see matches_lsn().
 CREATE TABLE tidemark.consistent WITH (vacuum_truncate = off) AS
-SELECT 0::int8 AS lsn, 0::int8 AS micros, 0::int8 AS epoch, 0::int8 AS keeper;
+SELECT 0::int8 AS lsn, 0::int8 AS micros, 0::int8 AS epoch, 0::int8 AS keeper, ARRAY[]::int4[] AS mismatched;
 
 -- As on a copy, with a lease: a head that is cut off together with some copies cannot be fenced there.
 CREATE UNLOGGED TABLE tidemark.serving (since timestamptz NOT NULL, until float8 NOT NULL);
@@ -73,6 +74,24 @@ BEGIN
     PERFORM tidemark.guard(); -- A spare's LSN stands still, which says nothing about the table.
   END IF;
   RETURN tidemark.readable(name, since);
+END $$;
+
+-- A head skips catalogs, and its schema can be ahead of its LSN. A view that is the same before and after such a step
+-- is not made again, and yet is wrong for an LSN within it: two tables may have swapped their names and swapped them
+-- back. So every LSN is published together with the relations whose views do not fit it.
+CREATE FUNCTION tidemark.matches_lsn(name text, relation int4) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
+BEGIN
+  IF (SELECT relation <> ALL (mismatched) FROM tidemark.consistent) THEN
+    RETURN true;
+  END IF;
+  RAISE 'table % has been changed since this snapshot', name USING ERRCODE = '40001',
+    DETAIL = 'The head already has a later schema than that of its consistent LSN.', HINT = 'Try again, in a new transaction.';
+END $$;
+
+-- As guard_planning().
+CREATE FUNCTION tidemark.matches_lsn_planning(name text, relation int4) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN tidemark.matches_lsn(name, relation);
 END $$;
 
 CREATE FUNCTION tidemark.consistent_lsn() RETURNS pg_lsn LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $$
