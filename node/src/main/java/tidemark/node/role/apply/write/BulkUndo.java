@@ -13,7 +13,8 @@ import tidemark.node.io.replica.layout.TableLayout;
  * Nothing else in PostgreSQL WAL-logs a page of rows at a time, and a server that is written on
  * many connections is limited by the number of its WAL records.
  *
- * @param statement names the columns, some of which may be parked
+ * @param statement names the columns, which may include dropped columns that are kept under another
+ *     name
  * @param rows row literals, one after another
  */
 record BulkUndo(String statement, byte[] rows) {
