@@ -10,15 +10,17 @@ import tidemark.core.ProblemException;
 import tidemark.core.gate.MaxSkew;
 
 /**
- * A whole replicator's settings. {@code docs/reference.md} explains each.
+ * All settings of one replicator. {@code docs/reference.md} explains each.
  *
- * @param channels empty unless the operator chose; the first start then takes 40
- * @param captures how many share the channels, each with a stream of its own from the source
+ * @param channels empty unless the operator set it; the first start then uses 40
+ * @param captures the number of capture partitions, which divide the channels among them; each has
+ *     its own replication stream from the source
  * @param plan the channels of some tables, by qualified name
- * @param tick the shortest time between two cuts
- * @param decoders how many sessions of the source may decode a backlog
- * @param tls the folder of certificates, if the links between nodes use TLS
- * @param existing the servers that stand in for the coordination and queue roles, if any
+ * @param tick the shortest time between two flushes of frames
+ * @param decoders how many sessions on the source may decode a backlog
+ * @param tls the directory of certificates, if the links between nodes use TLS
+ * @param existing external ZooKeeper and BookKeeper servers that replace the {@code coordination}
+ *     and {@code queue} roles, if any
  */
 public record Config(
     SourceUri source,
@@ -36,15 +38,15 @@ public record Config(
     List<NodeConfig> members) {
   public static final int DEFAULT_CHANNELS = 40;
 
-  /** The gate's time for one copy or one apply node in a round, with room. */
+  /** The time that the gate spends on one copy or apply node per report interval, with a margin. */
   private static final Duration TURN = Duration.ofNanos(300_000);
 
   /**
    * The {@code [queue]} section.
    *
-   * @param capBytes what may wait in all queues, unapplied, before capture is throttled
+   * @param capBytes how many unapplied bytes all queues may hold before capture is throttled
    * @param rolloverBytes the size at which a channel moves on to a new ledger
-   * @param reserveBytes the free space that a queue node leaves on its disk
+   * @param reserveBytes the free space that a bookie leaves on its disk
    */
   public record Queue(
       int copies, long capBytes, long rolloverBytes, long reserveBytes, boolean manifests) {}
@@ -52,11 +54,11 @@ public record Config(
   /**
    * The {@code [apply]} section.
    *
-   * @param connections how many to a copy, shared among its apply nodes
-   * @param giveUp how long a copy may stand still before the queues stop keeping frames for it
-   * @param retention how long shards keep the versions that a reader's snapshot may need
-   * @param evictAfter how long readers may hold up a schema change before they are ended
-   * @param compactWithin how long the compaction of a bloated table may hold up readers and workers
+   * @param connections the number of connections to each copy, divided among its apply nodes
+   * @param giveUp how long a copy may make no progress before the queues stop keeping frames for it
+   * @param retention how long shards keep the row versions that a reader's snapshot may need
+   * @param evictAfter how long readers may block a schema change before they are terminated
+   * @param compactWithin how long the compaction of a bloated table may block readers and workers
    */
   public record Apply(
       int connections,
@@ -82,7 +84,9 @@ public record Config(
                     "Give --site one of those."));
   }
 
-  /** Not knowing it is no reason to exit: the nodes learn of a new copy one restart at a time. */
+  /**
+   * An unknown name is no reason to exit, since nodes learn of a new copy one restart at a time.
+   */
   public Copy copy(String name) {
     return copies().stream()
         .filter(copy -> copy.name().equals(name))
@@ -95,7 +99,7 @@ public record Config(
                     "Restart this node with the same cluster file as the gate's."));
   }
 
-  /** The first copy of the first site, by which the replicator as a whole is known. */
+  /** The first copy of the first site, which identifies the replicator as a whole. */
   public DatabaseUri replica() {
     return copies().get(0).uri();
   }
@@ -108,22 +112,24 @@ public record Config(
     return members.stream().filter(member -> member.roles().contains(role)).toList();
   }
 
-  /** The capture nodes are dealt out to the shares in turn, in the order of their names. */
+  /** The partition of a capture node. Nodes are assigned round-robin, in order of their names. */
   public int shareOf(NodeConfig capture) {
     return membersWith(NodeConfig.Role.CAPTURE).indexOf(capture) % captures;
   }
 
   /**
-   * The least time between two clearances, and so between two cuts. Each comes back to the gate as
-   * a message from every apply node and a commit on every copy. So the round grows with their
-   * number, and the gate's work does not.
+   * The report interval: the least time between two updates of the apply limit, and so between two
+   * flushes of frames. Each update costs the gate a message from every apply node and a commit on
+   * every copy. The interval grows with their number, so that the gate's load does not.
    */
   public Duration round() {
     return TURN.multipliedBy(
         Math.max(0, copies().size() + membersWith(NodeConfig.Role.APPLY).size() - 2));
   }
 
-  /** Whether one process is the whole cluster. Then nothing can fail over, so nothing hurries. */
+  /**
+   * Whether one process is the whole cluster, in which case there is no failover to be quick for.
+   */
   public boolean isAlone() {
     return members.size() == 1;
   }

@@ -6,7 +6,7 @@ import tidemark.core.Problem;
 import tidemark.core.ProblemException;
 import tidemark.core.log.VersionedFormat;
 
-/** Something that only a change of options or settings can mend. The exit code is 2. */
+/** A failure that only a change of options or settings can fix. The exit code is 2. */
 public final class ConfigException extends ProblemException {
   public ConfigException(String message, String detail, String hint) {
     super(message, detail, hint);
@@ -16,7 +16,7 @@ public final class ConfigException extends ProblemException {
     super(problems);
   }
 
-  /** Fails unless this release reads what it has found stored. */
+  /** Fails unless this release can read the given version of a stored format. */
   public static void requireReadable(VersionedFormat format, String what, int version) {
     Optional<Problem> refusal = format.refusal(what, version);
     if (refusal.isPresent()) {

@@ -21,7 +21,7 @@ import tidemark.core.routing.RoutingPlan;
 
 /** Reads a {@link Config} from TOML and flags, and reports all its mistakes at once. */
 public final class ConfigFile {
-  /** Options from the command line. They beat the file. */
+  /** Options from the command line. They override the file. */
   public record Flags(
       Optional<String> source,
       Optional<String> replica,
@@ -32,8 +32,8 @@ public final class ConfigFile {
         new Flags(Optional.empty(), Optional.empty(), Optional.empty());
 
     /**
-     * For a command that never connects to the replica, and so need not be told of one. It stands
-     * in only if the file has no sites of its own.
+     * A placeholder replica for commands that never connect to one. It is used only if the file
+     * defines no sites.
      */
     public static final Optional<String> ANY_REPLICA = Optional.of("postgresql://");
 
@@ -62,13 +62,13 @@ public final class ConfigFile {
         flags);
   }
 
-  /** Its mistakes are reported by {@link #read}. */
+  /** Reads only the local settings. Mistakes in them are reported by {@link #read}. */
   public static LocalSettings local(Optional<Path> file) {
     ConfigFile reader = new ConfigFile(file);
     return LocalSettings.read(reader.root, reader.folder);
   }
 
-  /** Two databases, and nothing else chosen. */
+  /** The configuration for these two databases, with every other setting at its default. */
   public static Config defaults(SourceUri source, DatabaseUri replica) {
     return new ConfigFile(Optional.empty())
         .config(Optional.of(source), Optional.of(replica), Flags.NONE);

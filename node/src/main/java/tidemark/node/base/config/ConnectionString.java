@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The three things that psql takes for a database: a URI, {@code key=value} pairs, or its name. No
- * refusal repeats any of the text, which may hold a password.
+ * Parses the three forms in which psql accepts a database: a URI, {@code key=value} pairs, or a
+ * name. No error message repeats any of the text, which may hold a password.
  */
 final class ConnectionString {
   private static final Pattern URI =
@@ -64,7 +64,7 @@ final class ConnectionString {
     if (uri.group("user") == null
         && uri.group("servers").contains(":")
         && Objects.toString(uri.group("dbname"), "").contains("@")) {
-      // Read as it stands, the password would be shown as a port and a database's name.
+      // Parsed as written, the password would be displayed as a port and a database name.
       throw new IllegalArgumentException(
           "Write a / in a password as %2F, or an @ in a name as %40.");
     }

@@ -8,7 +8,9 @@ public record Copy(String site, Shard shard, int index, DatabaseUri uri, boolean
     return behindHead ? site + "/" + shard.number() + "/" + index : site;
   }
 
-  /** What it holds. The database records this, so that two addresses cannot be mixed up. */
+  /**
+   * Which shard this copy holds. The database records it, so that swapped addresses are detected.
+   */
   public String place() {
     return behindHead ? "shard " + shard.number() + " of " + shard.count() : "whole";
   }

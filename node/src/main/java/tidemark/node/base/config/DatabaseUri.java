@@ -36,7 +36,7 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
     return uri;
   }
 
-  /** It may list several hosts, of which the one that is a primary is meant. */
+  /** The text may list several hosts, of which the primary is used. */
   static DatabaseUri parseWithHosts(String text, Map<String, String> environment) {
     DatabaseUri parsed =
         new DatabaseUri(new LibpqKeywords(environment).complete(ConnectionString.parse(text)));
@@ -122,7 +122,9 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
                     .filter(Files::exists));
   }
 
-  /** The Unix socket to use: the one that is named, or without a host, one that exists now. */
+  /**
+   * The Unix socket to use: the one named or, if no host was named, a standard one that exists now.
+   */
   public Optional<Path> socket() {
     String name = ".s.PGSQL." + port(0);
     if (keywords.get("host").startsWith("/")) {
@@ -150,7 +152,7 @@ public record DatabaseUri(Map<String, String> keywords) implements SourceUri {
     return keywords.get("host").contains(",");
   }
 
-  /** Whether both name one database in the same words, whoever connects and however. */
+  /** Whether both have the same address text and database name, whatever the user and options. */
   public boolean isSameDatabase(DatabaseUri other) {
     return address().equals(other.address()) && database().equals(other.database());
   }

@@ -8,11 +8,11 @@ import java.util.function.Function;
 /**
  * The {@code [existing]} section: a ZooKeeper and a BookKeeper that someone else runs.
  *
- * @param servers ZooKeeper's, as {@code host:port,host:port}
- * @param folder the path in ZooKeeper under which this replicator lives; empty for the top
+ * @param servers the ZooKeeper servers, as {@code host:port,host:port}
+ * @param folder the ZooKeeper path that holds this replicator's data; empty for the root
  * @param bookKeeper the {@code metadataServiceUri} of the bookies
- * @param authority the certificate that vouches for both, if they are reached by TLS
- * @param certificate ours, with its key, if they ask for one
+ * @param authority the CA certificate for both services, if they are reached by TLS
+ * @param certificate our client certificate, with its key, if they ask for one
  */
 public record ExternalServices(
     String servers,
@@ -23,7 +23,7 @@ public record ExternalServices(
   private static final String HOST = "[\\w.-]+:\\d{1,5}";
   private static final String FOLDER = "(/[\\w-][\\w.-]*)";
 
-  /** Empty if the file has no such section, or after a complaint. */
+  /** Empty if the file has no such section, or if a mistake in it has been reported. */
   static Optional<ExternalServices> read(TomlSection root, Path base) {
     TomlSection section = root.section("existing");
     Optional<String> zooKeeper =

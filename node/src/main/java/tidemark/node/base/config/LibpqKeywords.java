@@ -14,13 +14,13 @@ import java.util.TreeSet;
  * the service's entry, then in the {@code PG*} variables, then in the user's home.
  */
 final class LibpqKeywords {
-  /** Not one of libpq's. It says that no host was named, so that a local socket is tried first. */
+  /** Not a libpq keyword. It records that no host was named, so a local socket is tried first. */
   static final String ANY_SOCKET = "any_socket";
 
   /**
-   * Not one of libpq's either. It is the folder with the usual files for TLS, which count when none
-   * is named. They are kept apart from those that are, so that their paths are not passed on to a
-   * head.
+   * Not a libpq keyword. It names the directory of the default TLS files, which are used when none
+   * is named. They are kept apart from explicitly named files so that their paths are not passed on
+   * to a head.
    */
   static final String SSL_FOLDER = "ssl_folder";
 
@@ -30,7 +30,7 @@ final class LibpqKeywords {
               + " target_session_attrs sslmode sslrootcert sslcert sslkey sslpassword sslnegotiation"
               + " channel_binding require_auth gssencmode krbsrvname");
 
-  /** Tidemark has its own choice for each of these. */
+  /** Keywords that are accepted but ignored, because Tidemark makes its own choice for each. */
   private static final Set<String> IGNORED =
       words(
           "application_name fallback_application_name client_encoding keepalives keepalives_idle"
@@ -77,13 +77,13 @@ final class LibpqKeywords {
       throw new IllegalArgumentException(
           "Tidemark cannot honour %s, or %s.".formatted(keyword, variableOf(keyword)));
     } else if (!HONOURED.contains(keyword)) {
-      // It is not named: it may be the second word of a password.
+      // Do not name the keyword: it may be the second word of a password.
       throw new IllegalArgumentException(
           "A keyword is not one of " + new TreeSet<>(HONOURED) + ".");
     }
   }
 
-  /** The paths are made absolute, since other commands use them later, from other folders. */
+  /** Makes the paths absolute, since other commands use them later, from other directories. */
   private void addFiles(Map<String, String> keywords) {
     if ("system".equals(keywords.get("sslrootcert"))) {
       keywords.putIfAbsent("sslmode", "verify-full");

@@ -7,10 +7,10 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * One node of the cluster. It listens on up to five ports, from {@code port} on.
+ * One node of the cluster. It listens on up to five consecutive ports, starting at {@code port}.
  *
- * @param forwardedQueue where other nodes reach its queue, if not at the address it listens on
- * @param site the one site that it applies for, if it is bound to one
+ * @param forwardedQueue where other nodes reach its bookie, if not at the address it listens on
+ * @param site the one site whose changes it applies, if it is bound to one
  */
 public record NodeConfig(
     String name,
@@ -23,8 +23,8 @@ public record NodeConfig(
   public static final int PORTS = 5;
 
   /**
-   * What a node can do. The gate has one leader, and capture one for each share; the others share
-   * their work.
+   * What a node can do. The gate has one leader, and capture has one for each partition. In the
+   * other roles, all nodes divide the work.
    */
   public enum Role {
     COORDINATION,
@@ -39,7 +39,7 @@ public record NodeConfig(
     }
   }
 
-  /** Where it takes links, if it can be the gate or capture. */
+  /** Where the node accepts links from other nodes, if it has the gate or capture role. */
   public InetSocketAddress linkAddress() {
     return new InetSocketAddress(host, port);
   }

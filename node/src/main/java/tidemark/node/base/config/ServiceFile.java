@@ -11,7 +11,7 @@ import java.util.Map;
 final class ServiceFile {
   private ServiceFile() {}
 
-  /** From the first of the files that has the service. */
+  /** The service's keywords, from the first file that defines it. */
   static Map<String, String> entry(String service, List<Path> files) {
     for (Path file : files) {
       List<String> lines = lines(file);

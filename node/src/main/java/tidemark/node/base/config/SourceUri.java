@@ -3,9 +3,9 @@ package tidemark.node.base.config;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Where the log comes from. {@code toString} never shows a password. */
+/** Where the WAL comes from. {@code toString} never shows a password. */
 public sealed interface SourceUri permits DatabaseUri, SourceUri.Generator {
-  /** A synthetic log; see {@code docs/generator-protocol.md}. */
+  /** A generator of synthetic WAL; see {@code docs/generator-protocol.md}. */
   record Generator(String host, int port) implements SourceUri {
     @Override
     public String toString() {

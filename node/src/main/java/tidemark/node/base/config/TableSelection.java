@@ -15,7 +15,7 @@ public record TableSelection(List<String> include, List<String> exclude) {
     exclude = exclude.stream().distinct().sorted().toList();
   }
 
-  /** The patterns that name exactly one table, which had better exist. */
+  /** The patterns without wildcards. Each names one table, which is expected to exist. */
   public List<String> names() {
     return Stream.concat(include.stream(), exclude.stream())
         .filter(pattern -> !pattern.contains("*") && !pattern.contains("?"))

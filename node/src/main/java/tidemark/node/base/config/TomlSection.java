@@ -37,7 +37,7 @@ public final class TomlSection {
   public static TomlSection parse(String name, String text, String manual) {
     TomlParseResult toml = Toml.parse(text);
     if (toml.hasErrors()) {
-      // Only the place: the parser's own words may quote a password.
+      // Report only the position: the parser's message may quote a password.
       TomlPosition place = toml.errors().get(0).position();
       throw new ConfigException(
           "%s, line %d: this is not valid TOML".formatted(name, place.line()),
@@ -66,7 +66,7 @@ public final class TomlSection {
     return new TreeSet<>(table.keySet());
   }
 
-  /** An empty one, if there is none. */
+  /** The subsection with this key, or an empty one if there is none. */
   public TomlSection section(String key) {
     return children.computeIfAbsent(key, this::readSection).get(0);
   }
@@ -107,7 +107,7 @@ public final class TomlSection {
     file.problems().add(problem);
   }
 
-  /** Throws all the mistakes. Whatever key no one has asked for by now is one of them. */
+  /** Throws all collected mistakes. Any key that has not been read by now counts as unknown. */
   public void finish() {
     refuseUnknownKeys();
     if (!file.problems().isEmpty()) {

@@ -5,12 +5,14 @@ import java.net.Socket;
 import javax.net.SocketFactory;
 
 /**
- * Sockets that can be closed while a write to a frozen server is blocked. Under TLS, a close waits
- * for that write for ever, unless the socket claims a linger time. Public because the driver makes
- * it by name.
+ * Sockets that can be closed while a write to a frozen server is blocked. With TLS, {@code close}
+ * waits for that write forever unless the socket reports a linger time. Public because the driver
+ * instantiates it by name.
  */
 public class AbortableSockets extends SocketFactory {
-  /** Only TLS is told of the linger time: a real one of zero would reset every connection. */
+  /**
+   * Reports a linger time of zero to TLS without setting it, which would reset every connection.
+   */
   public static class Abortable extends Socket {
     @Override
     public int getSoLinger() {

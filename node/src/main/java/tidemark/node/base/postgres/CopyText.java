@@ -6,7 +6,7 @@ import java.util.Arrays;
 import tidemark.core.log.ByteWriter;
 
 /**
- * The escapes of {@code COPY}'s text format, in which tabs part the values and newlines the rows.
+ * The escapes of {@code COPY}'s text format, in which tabs separate values and newlines end rows.
  */
 public final class CopyText {
   private static final String LETTERS = "bfnrtv";

@@ -12,7 +12,7 @@ import tidemark.core.Problem;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.task.Scope;
 
-/** Opens sessions that all spell values alike, whatever the server's defaults are. */
+/** Opens sessions that all format values as the same text, whatever the server's defaults are. */
 public final class Database {
   /**
    * Values travel as text, so all who write or read that text must agree on the settings that shape
@@ -49,7 +49,7 @@ public final class Database {
   private final String role;
   private final DatabaseUri uri;
 
-  /** {@code role} is what messages call it. */
+  /** {@code role} is the word for this database in messages, such as "source". */
   public Database(String role, DatabaseUri uri) {
     this.role = role;
     this.uri = uri;
@@ -83,7 +83,7 @@ public final class Database {
     return session.withNetworkTimeout(Duration.ZERO);
   }
 
-  /** Whether the server may just be down for now, as opposed to being given wrongly. */
+  /** Whether the failure suggests a server that is temporarily down, rather than wrong settings. */
   public static boolean isAway(SQLException failure) {
     String state = Objects.toString(failure.getSQLState(), "08");
     return (state.startsWith("08") && !state.equals("08004")) || state.startsWith("57P");
@@ -105,10 +105,10 @@ public final class Database {
   }
 
   /**
-   * Whether the server refused a statement for what it says, or for the rows and objects that it
-   * meets. The others are about the connection, the transaction (classes 25 and 40), resources such
-   * as disk space (53), a cancellation (57), the operating system (58, except a missing library), a
-   * lock, or a worker that has been replaced.
+   * Whether the server rejected a statement because of its text, or of the rows and objects that it
+   * touches. The other failures concern the connection, the transaction (classes 25 and 40),
+   * resources such as disk space (53), a cancellation (57), the operating system (58, except a
+   * missing library), a lock, or a worker that has been replaced.
    */
   public static boolean isRejection(SQLException failure) {
     return !Objects.toString(failure.getSQLState(), "08000")
@@ -139,7 +139,8 @@ public final class Database {
   }
 
   /**
-   * The driver's own words for a host that is unknown, or a socket that is missing, name neither.
+   * The driver's own messages for an unknown host or a missing socket do not name the host or
+   * socket.
    */
   private static String reason(SQLException failure) {
     if (failure.getCause() instanceof UnknownHostException unknown) {

@@ -19,7 +19,9 @@ import tidemark.core.Problem;
  */
 record DefinerFunctionReader(Session session, String relation, Map<String, String> types)
     implements RestrictedTableReader {
-  /** Its result is kept whole before the first row is sent, and a piece should fit into memory. */
+  /**
+   * The function's whole result is stored before a row is sent, so a piece should fit in memory.
+   */
   private static final String FUNCTION =
       """
       CREATE FUNCTION pg_temp.tidemark_read(query text) RETURNS SETOF record LANGUAGE plpgsql STABLE SECURITY DEFINER
@@ -27,7 +29,9 @@ record DefinerFunctionReader(Session session, String relation, Map<String, Strin
       ALTER FUNCTION pg_temp.tidemark_read OWNER TO %s;
       """;
 
-  /** A view's owner decides which rows are read, and its reader as whom the query is planned. */
+  /**
+   * A view's owner decides which rows are read, but the query is planned as the role that reads it.
+   */
   private static final String VIEW =
       """
       CREATE TEMP VIEW tidemark_rows AS SELECT ctid, xmin, tableoid, * FROM ONLY %s;
@@ -75,7 +79,7 @@ record DefinerFunctionReader(Session session, String relation, Map<String, Strin
           asking.ask(
               "SELECT * FROM pg_temp.tidemark_read(%s) AS (%s)"
                   .formatted(Sql.literal(query), columns));
-      // The owner's code may have left a search path or a prepared statement for us to trip over.
+      // The owner's code may have left behind a harmful search path or prepared statement.
       session.execute("ROLLBACK TO sandbox; RELEASE sandbox; DEALLOCATE ALL");
       return answer;
     } catch (IOException | SQLException | RuntimeException e) {

@@ -18,7 +18,7 @@ import java.util.logging.Logger;
 import org.postgresql.ssl.DefaultJavaSSLFactory;
 import tidemark.node.base.config.DatabaseUri;
 
-/** Says in the JDBC driver's words what libpq would make of a database's keywords. */
+/** Translates a database's libpq keywords into the equivalent settings of the JDBC driver. */
 record DriverSettings(String url, Properties properties) {
   private static final Map<String, String> NAMES =
       Map.ofEntries(
@@ -33,12 +33,16 @@ record DriverSettings(String url, Properties properties) {
           Map.entry("gssencmode", "gssEncMode"),
           Map.entry("krbsrvname", "kerberosServerName"));
 
-  /** It would print what it also throws. Held here, since a logger that is collected forgets. */
+  /**
+   * Turned off, since the driver logs what it also throws. The reference is kept because a logger
+   * that is garbage-collected loses its level.
+   */
   private static final Logger DRIVER_LOG = Logger.getLogger("org.postgresql");
 
   static {
     DRIVER_LOG.setLevel(Level.OFF);
-    // The driver would read a password file that we have ignored, as libpq does, for its mode.
+    // Otherwise the driver would read a password file that we, like libpq, ignored because of its
+    // permissions.
     System.setProperty("org.postgresql.pgpassfile", "/dev/null");
   }
 
@@ -93,7 +97,9 @@ record DriverSettings(String url, Properties properties) {
     }
   }
 
-  /** The driver has to be told. Whatever else is wrong with the key, it will report. */
+  /**
+   * Whether this is an EC key, which the driver has to be told. It reports any other fault itself.
+   */
   private static boolean isElliptic(Path key) {
     try {
       String body = Files.readString(key).split("-----(BEGIN|END) PRIVATE KEY-----")[1];

@@ -4,10 +4,10 @@ import java.sql.SQLException;
 import java.util.List;
 
 /**
- * A table's pages, cut into pieces that can be read side by side. A piece keeps its bounds while
+ * A table's pages, split into pieces that can be read in parallel. A piece keeps its bounds while
  * the table grows.
  *
- * @param tableBytes with the large values, which lie outside these pages
+ * @param tableBytes the table's size including TOAST, which lies outside these pages
  */
 public record PageRanges(long count, int perPiece, long tableBytes) {
   private static final int MOST_PER_PIECE = 4096;
@@ -39,7 +39,7 @@ public record PageRanges(long count, int perPiece, long tableBytes) {
         .orElseThrow();
   }
 
-  /** Where most bytes are in large values, a few pages are already much work. */
+  /** If most bytes are in TOAST, even a few pages are much work, so the pieces are made smaller. */
   private static PageRanges of(long heapBytes, long tableBytes, int pageBytes) {
     long ratio = tableBytes < (64 << 20) ? 1 : tableBytes / Math.max(1, heapBytes);
     int perPiece = ratio < 4 ? MOST_PER_PIECE : ratio < 64 ? 256 : 16;

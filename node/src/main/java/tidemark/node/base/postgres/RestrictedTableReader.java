@@ -5,10 +5,10 @@ import java.sql.SQLException;
 import java.util.List;
 
 /**
- * Reads a table without lending Tidemark's rights to its owner. PostgreSQL calls the functions in a
- * table's index expressions whenever it plans a query of it, as whoever asks, and the owner can add
- * such an index at any moment. So a sandbox goes by who owns the table. Its indexes matter only if
- * that role is trusted, and has used another role's function.
+ * Reads a table without giving Tidemark's privileges to its owner. Whenever PostgreSQL plans a
+ * query of a table, it calls the functions in the table's index expressions as the querying role,
+ * and the owner can add such an index at any moment. So the need for a sandbox depends on who owns
+ * the table. Its indexes matter only if the owner is trusted and has used another role's function.
  */
 public sealed interface RestrictedTableReader
     permits RestrictedTableReader.Direct, DefinerFunctionReader {
@@ -30,7 +30,7 @@ public sealed interface RestrictedTableReader
     T ask(String query) throws IOException, SQLException;
   }
 
-  /** For a table whose owner has our rights anyway. */
+  /** Reads directly, for a table whose owner already has all our privileges. */
   record Direct(Session session, String relation) implements RestrictedTableReader {
     @Override
     public List<String> typesOf(List<String> columns) {
@@ -64,7 +64,7 @@ public sealed interface RestrictedTableReader
    */
   String relation();
 
-  /** What {@link #run} has to be told of a query that selects these columns. */
+  /** The result types to pass to {@link #run} for a query that selects these columns. */
   List<String> typesOf(List<String> columns);
 
   /** {@code result} has the types of the query's columns. */

@@ -8,14 +8,15 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 
 /**
- * Room on the heap for the largest row that a {@code COPY} will send (rule 8). The driver allocates
- * a whole row before we see any of it, so connections that read side by side must ask first.
+ * A reservation of heap for the largest row that a {@code COPY} will send (rule 8 in
+ * ARCHITECTURE.md). The driver allocates a whole row before we see any of it, so connections that
+ * read in parallel must reserve first.
  */
 public final class RowMemoryBudget implements AutoCloseable {
   private static final String ESTIMATE = Sql.load(RowMemoryBudget.class, "row-size.sql");
   private static final int ALL_MEGABYTES = (int) ((Runtime.getRuntime().maxMemory() / 3) >> 20);
 
-  /** One for the process, as the heap is. Fair, or a large row might never get its turn. */
+  /** One per process, like the heap. It is fair, so that a large row cannot be starved. */
   private static final Semaphore FREE = new Semaphore(ALL_MEGABYTES, true);
 
   private final int megabytes;

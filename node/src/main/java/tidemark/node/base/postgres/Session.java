@@ -44,7 +44,8 @@ public record Session(Connection connection) {
   public void execute(String script) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      // The server would keep each until our next collection, and look at all of them at every DDL.
+      // A prepared statement would stay on the server until our next garbage collection, and the
+      // server checks all of them at every DDL.
       statement.unwrap(PGStatement.class).setPrepareThreshold(0);
       statement.execute(script);
     }
@@ -111,7 +112,7 @@ public record Session(Connection connection) {
         sql, row -> new Problem(row.getString(1), row.getString(2), row.getString(3)), parameters);
   }
 
-  /** From now on, a server that is silent for this long counts as gone. Zero is never. */
+  /** Treats the server as lost if it sends nothing for this long. Zero means no timeout. */
   public Session withNetworkTimeout(Duration limit) throws SQLException {
     connection.setNetworkTimeout(Runnable::run, (int) limit.toMillis());
     return this;

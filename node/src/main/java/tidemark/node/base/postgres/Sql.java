@@ -19,7 +19,9 @@ import tidemark.core.schema.Table;
 public final class Sql {
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{([a-z_]+)}");
 
-  /** At most the jar's own SQL files. A schema change fills a dozen of them for each table. */
+  /**
+   * A cache, bounded by the jar's SQL files. A schema change uses a dozen of them for each table.
+   */
   private static final Map<String, String> RESOURCES = new ConcurrentHashMap<>();
 
   /** Starts a transaction all of whose statements see one snapshot. */
@@ -74,12 +76,14 @@ public final class Sql {
     }
   }
 
-  /** Fills each {@code {placeholder}} in one pass, so that no value is taken for another. */
+  /**
+   * Fills each {@code {placeholder}} in one pass, so that no value is mistaken for a placeholder.
+   */
   public static String template(Class<?> owner, String resource, Map<String, String> values) {
     return fill(load(owner, resource), values::get);
   }
 
-  /** The same for a text that is at hand. */
+  /** Like {@link #template}, for a string instead of a resource. */
   public static String fill(String template, UnaryOperator<String> values) {
     return PLACEHOLDER
         .matcher(template)

@@ -5,14 +5,14 @@ import java.util.Optional;
 import tidemark.core.Problem;
 
 /**
- * As whom a {@link RestrictedTableReader} can read a table. Names are quoted.
+ * The role as which a {@link RestrictedTableReader} can read a table. Names are quoted.
  *
  * @param owner the role that can put code into the table
- * @param trusted whether that role has our rights anyway
- * @param reader a role that we can act as, and that has nothing which the owner should not get: the
- *     owner, or else the one that {@code tidemark grants} makes for this purpose
- * @param readsAllRows whether that role can read the whole table by its own rights
- * @param canCreateRole whether we can make up a reader if there is none
+ * @param trusted whether that role already has all our privileges
+ * @param reader a role that we can act as, and that has no privilege which the owner should not
+ *     get: the owner, or else the role that {@code tidemark grants} creates for this purpose
+ * @param readsAllRows whether that role can read the whole table with its own privileges
+ * @param canCreateRole whether we can create a reader role if there is none
  */
 public record TableAccess(
     String table,

@@ -18,8 +18,8 @@ import java.nio.channels.SocketChannel;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Unix sockets for the driver, which knows only {@link Socket}s, while the JDK has them only as
- * channels. Public because the driver makes it by name.
+ * Unix sockets for the driver, which accepts only {@link Socket}s, while the JDK has them only as
+ * NIO channels. Public because the driver instantiates it by name.
  */
 public final class UnixSockets extends AbortableSockets {
   /** The JDK copies all of a buffer to native memory for each call, however little is taken. */
@@ -36,7 +36,7 @@ public final class UnixSockets extends AbortableSockets {
     return new Adapter(address);
   }
 
-  /** The options of TCP land on the socket that it extends, which is never connected. */
+  /** TCP options are set on the inherited socket, which is never connected. */
   private static final class Adapter extends Socket {
     private final UnixDomainSocketAddress address;
     private volatile SocketChannel channel;
@@ -122,7 +122,7 @@ public final class UnixSockets extends AbortableSockets {
       };
     }
 
-    /** Like a TCP socket, it is deaf to interrupts: only a close ends the wait. */
+    /** Like a TCP socket, it ignores interrupts: only closing it ends the wait. */
     private static void await(Selector selector, long millis) throws IOException {
       boolean interrupted = Thread.interrupted();
       try {

@@ -7,14 +7,14 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
-/** Writes a file that is never there in part, nor for a moment with wider permissions. */
+/** Writes a file so that it is never visible half-written, nor briefly with wider permissions. */
 public final class AtomicFileWriter {
   public static final String SECRET = "rw-------";
   static final String PUBLIC = "rw-r--r--";
 
   private AtomicFileWriter() {}
 
-  /** A crash may leave a draft behind, whose name ends in {@code .new}. */
+  /** A crash may leave a temporary file behind, whose name ends in {@code .new}. */
   public static void write(Path file, String permissions, String text) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".new");
     Files.deleteIfExists(draft);

@@ -12,7 +12,10 @@ import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.tls.SecurityException;
 import org.apache.bookkeeper.tls.SecurityHandlerFactory;
 
-/** BookKeeper's TLS, with this process's {@link TlsIdentity}. Public because it is made by name. */
+/**
+ * TLS for BookKeeper, with this process's {@link TlsIdentity}. Public because BookKeeper
+ * instantiates it by name.
+ */
 public final class BookKeeperTls implements SecurityHandlerFactory {
   private SslContext context;
   private ByteBufAllocator allocator;
@@ -66,9 +69,10 @@ public final class BookKeeperTls implements SecurityHandlerFactory {
   }
 
   /**
-   * A connection starts in the clear. Someone on the path could leave the start of a frame in the
-   * decoder then, which the peer's first trusted bytes would complete. A removed decoder passes its
-   * remains on at once, while nothing is served yet.
+   * A connection starts unencrypted. An attacker on the path could leave the start of a BookKeeper
+   * message in the decoder then, which the peer's first trusted bytes would complete. So the
+   * decoder is replaced: once removed, it passes on its leftover bytes at once, while no request is
+   * served yet.
    */
   private void forgetPlainBytes(ChannelHandlerContext added) {
     ChannelHandlerContext old = added.pipeline().context(LengthFieldBasedFrameDecoder.class);

@@ -13,13 +13,14 @@ import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieConnectionPeer;
 
 /**
- * Lets only members use a bookie. BookKeeper's TLS is an upgrade that a client asks for, so by
- * itself it serves any client that does not ask. Public because it is made by name.
+ * Lets only cluster members use a bookie. BookKeeper's TLS is an upgrade that the client requests,
+ * so by itself a bookie serves any client that does not request it. Public because BookKeeper
+ * instantiates it by name.
  */
 public final class BookieTlsCheck implements BookieAuthProvider.Factory {
   private static final Executor SOON = CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS);
 
-  /** Each may make the bookie buffer a frame of 5 MB. */
+  /** Each unauthenticated connection can make the bookie buffer a message of 5 MB. */
   private final HandshakeLimiter handshakeLimiter = new HandshakeLimiter(24);
 
   @Override
@@ -61,7 +62,8 @@ public final class BookieTlsCheck implements BookieAuthProvider.Factory {
   }
 
   /**
-   * BookKeeper learns the peer's channel only after it has called us, and until then does nothing.
+   * BookKeeper learns the peer's Netty channel only after it has called us. Until then {@code
+   * disconnect} does nothing, so this retries.
    */
   private static void turnAway(BookieConnectionPeer peer, AtomicBoolean gone) {
     if (peer.getRemoteAddr() != null) {

@@ -57,7 +57,7 @@ public final class CertificateAuthority {
     key = PemReader.loadPrivateKey(file.toFile(), Optional.empty());
   }
 
-  /** Makes what the folder lacks, renews what ends soon, and returns the files that it wrote. */
+  /** Creates missing certificates, renews those that expire soon, and returns the files written. */
   public static List<Path> complete(CertificateFolder folder, List<NodeConfig> members)
       throws IOException, GeneralSecurityException {
     List<Path> written = new ArrayList<>();
@@ -110,7 +110,7 @@ public final class CertificateAuthority {
     }
   }
 
-  /** The hosts are in it for clients of {@code --listen}, which do compare them. */
+  /** The certificate lists host names for clients of {@code --listen}, which do verify them. */
   private Path issue(Path file, String holder, String host)
       throws IOException, GeneralSecurityException {
     KeyPair keys = newKeys();

@@ -10,15 +10,15 @@ import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.ExternalServices;
 
 /**
- * TLS to a ZooKeeper and a BookKeeper that someone else runs. Their authority may vouch for many
- * others, so it is trusted on these links only, and their host names are checked.
+ * TLS to a ZooKeeper and a BookKeeper that someone else runs. Their CA may have signed many other
+ * certificates, so it is trusted on these connections only, and their host names are checked.
  */
 public final class ExistingTls {
   private static final String PREFIX = "zookeeper.ssl.";
 
   private ExistingTls() {}
 
-  /** Replaces what an {@link TlsIdentity} has set. ZooKeeper's clients read system properties. */
+  /** Replaces what a {@link TlsIdentity} has set. ZooKeeper's clients read system properties. */
   public static void secureZooKeeper(ExternalServices existing) {
     Stream.concat(existing.authority().stream(), existing.certificate().stream())
         .forEach(ExistingTls::checkReadable);

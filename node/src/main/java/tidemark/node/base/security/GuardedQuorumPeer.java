@@ -21,10 +21,11 @@ import org.apache.zookeeper.util.ServiceUtils;
 import tidemark.node.base.task.Scope;
 
 /**
- * A member of a ZooKeeper quorum, with a lobby on its election port and on its quorum port.
+ * A member of a ZooKeeper quorum, with a {@link HandshakeLimiter} on its election port and on its
+ * quorum port.
  *
- * <p>ZooKeeper greets the connections to its election port one after the other, so a few that say
- * nothing keep every voter out, with or without TLS. Here each is greeted on its own thread.
+ * <p>ZooKeeper handles the handshakes on its election port one at a time, so a few idle connections
+ * keep every voter out, with or without TLS. Here each handshake has its own thread.
  */
 public class GuardedQuorumPeer extends QuorumPeer {
   private static final int ROOM = 32;
@@ -45,7 +46,8 @@ public class GuardedQuorumPeer extends QuorumPeer {
   public static void start(Scope scope, Properties settings, Maker maker) throws Exception {
     QuorumPeerConfig config = new QuorumPeerConfig();
     config.parseProperties(settings);
-    // It must not carry on as if a snapshot had been written. This sends it back to the election.
+    // ZooKeeper must not carry on as if a snapshot had been written. Throwing instead of exiting
+    // sends it back to the election.
     ServiceUtils.setSystemExitProcedure(
         code -> {
           throw new UncheckedIOException(new IOException("ZooKeeper gave up, with code " + code));

@@ -9,9 +9,9 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The connections to one port that have not yet shown who they are. When it is full, the one that
- * has waited longest is turned away rather than the newcomer, so idle strangers cannot keep a
- * member out.
+ * Limits the connections to one port that have not yet authenticated. At the limit, the one that
+ * has waited longest is closed rather than the new one, so idle unauthenticated clients cannot keep
+ * a cluster member out.
  */
 public final class HandshakeLimiter {
   private static final int PATIENCE_SECONDS = 10;
@@ -41,7 +41,7 @@ public final class HandshakeLimiter {
     close(oldest);
   }
 
-  /** The connection is known now, or has ended. Returns whether it was still waiting. */
+  /** Call when the connection has authenticated or ended. Returns whether it was still waiting. */
   public synchronized boolean leave(Closeable connection) {
     Future<?> deadline = waiting.remove(connection);
     if (deadline != null) {
@@ -60,7 +60,7 @@ public final class HandshakeLimiter {
     try {
       connection.close();
     } catch (IOException e) {
-      // It has gone by itself.
+      // The connection has already ended.
     }
   }
 

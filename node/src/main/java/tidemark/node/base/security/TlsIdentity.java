@@ -25,10 +25,11 @@ import org.slf4j.LoggerFactory;
 import tidemark.node.base.config.ConfigException;
 
 /**
- * A certificate with its key, and the authority that it trusts.
+ * A certificate with its key, and the certificate authority that it trusts.
  *
- * <p>It belongs to the whole process, because BookKeeper's ZooKeeper clients take their settings
- * from system properties alone, and its plug-ins are made by name. So no link can be overlooked.
+ * <p>It applies to the whole process, because BookKeeper's ZooKeeper clients take their settings
+ * from system properties alone, and its plug-ins are instantiated by name. As a result, no
+ * connection can be overlooked.
  */
 public final class TlsIdentity {
   private static final String PROTOCOL = "TLSv1.3";
@@ -64,7 +65,7 @@ public final class TlsIdentity {
     return current;
   }
 
-  /** Otherwise these mistakes would show only as handshakes that fail. */
+  /** Reports mistakes in the files that would otherwise show only as failed handshakes. */
   @SuppressWarnings("JavaUtilDate")
   private static void check(CertificateFolder folder, Path own)
       throws IOException, GeneralSecurityException {
@@ -106,8 +107,8 @@ public final class TlsIdentity {
   }
 
   /**
-   * Shakes hands over a connected socket. To end the link, close that socket rather than the
-   * returned one, whose close can block.
+   * Performs the TLS handshake over a connected socket. To end the link, close that socket rather
+   * than the returned one, whose {@code close} can block.
    */
   public Socket secure(Socket plain, boolean accepted) throws IOException {
     SSLSocket socket =
@@ -130,8 +131,8 @@ public final class TlsIdentity {
   }
 
   /**
-   * For the queues. Their servers use BoringSSL where Netty can load it. Their clients must not: it
-   * decrypts into direct buffers, and BookKeeper fails to release some answers.
+   * The TLS context for BookKeeper. Bookies use BoringSSL where Netty can load it. Clients must
+   * not: it decrypts into direct buffers, and BookKeeper fails to release some responses.
    */
   SslContext forNetty(boolean server) throws SSLException {
     SslContextBuilder builder =

@@ -11,8 +11,9 @@ import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import tidemark.node.base.config.NodeConfig;
 
 /**
- * ZooKeeper's client port. Without TLS it allocates up to a megabyte for whatever length the first
- * four bytes announce, hence the lobby. Public because it is made by name.
+ * ZooKeeper's client port. Without TLS, ZooKeeper allocates up to a megabyte for whatever length
+ * the first four bytes announce, so a {@link HandshakeLimiter} bounds these connections. Public
+ * because ZooKeeper instantiates it by name.
  */
 public final class ZooKeeperClientPort extends NIOServerCnxnFactory {
   private final HandshakeLimiter handshakeLimiter = new HandshakeLimiter(64);

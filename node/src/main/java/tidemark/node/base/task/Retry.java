@@ -11,7 +11,7 @@ import tidemark.core.ProblemException;
 import tidemark.node.RateLimitedLog;
 import tidemark.node.base.config.ConfigException;
 
-/** Runs something until it works, saying once, not each time, why it does not. */
+/** Retries work until it succeeds, and logs the reason for failing once rather than each time. */
 public final class Retry {
   private static final Logger LOG = LoggerFactory.getLogger(Retry.class);
   private static final long FIRST_PAUSE_MILLIS = 20;
@@ -29,7 +29,9 @@ public final class Retry {
   private final Consumer<String> onFailure;
   private final RateLimitedLog problemLog = new RateLimitedLog(LOG);
 
-  /** {@code subject} opens each line in the log; {@code onFailure} hears each reason. */
+  /**
+   * {@code subject} begins each log line; {@code onFailure} is given the reason for each failure.
+   */
   public Retry(String subject, Consumer<String> onFailure) {
     this.subject = subject;
     this.onFailure = onFailure;
@@ -39,12 +41,15 @@ public final class Retry {
     this(subject, reason -> {});
   }
 
-  /** Returns when a try does. Only an interrupt or a bad configuration ends it otherwise. */
+  /**
+   * Returns when an attempt succeeds. Otherwise only an interrupt or a bad configuration ends it.
+   */
   public void run(Work work) throws InterruptedException {
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(pause * 2, LONGEST_PAUSE_MILLIS)) {
       long started = System.nanoTime();
       try (Scope scope = new Scope()) {
-        // On a thread of its own: an interrupt here then closes the sockets that it is blocked on.
+        // Run the work on its own thread, so that an interrupt of this one closes the sockets that
+        // the work is blocked on.
         scope.runAside(subject, () -> work.run(scope));
         return;
       } catch (InterruptedException | ConfigException e) {
@@ -62,7 +67,7 @@ public final class Retry {
     }
   }
 
-  /** The process is stopping, so whatever fails from now on is no news. */
+  /** Stops logging failures, which are expected while the process shuts down. */
   public static void silence() {
     silenced = true;
   }

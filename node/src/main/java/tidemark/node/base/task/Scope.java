@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Threads and resources with one fate: the first failure ends them all. */
+/** Threads and resources that end together: the first failure ends them all. */
 public final class Scope implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scope.class);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
@@ -43,9 +43,9 @@ public final class Scope implements AutoCloseable {
   }
 
   /**
-   * As {@link #spawnWithRetry}, for a chore that only looks or tells. It begins again a second
-   * after it returns or its database fails, and does not log that: whoever needs that database
-   * reports it.
+   * Like {@link #spawnWithRetry}, for background work that only observes or reports. The work
+   * restarts a second after it returns or its database fails. That failure is not logged here,
+   * because whatever depends on the database reports it.
    */
   public void keepQuietly(String name, Retry.Work work) {
     Retry retry = new Retry(name);
@@ -66,12 +66,14 @@ public final class Scope implements AutoCloseable {
     }
   }
 
-  /** As {@link #spawnWithRetry}, for a chore that should not slow down what starts with it. */
+  /**
+   * Like {@link #spawnWithRetry} after a short delay, so as not to slow down other work at startup.
+   */
   public void keepSoon(Retry retry, Retry.Work work) {
     keepAfter(SOON, retry, work);
   }
 
-  /** It has no thread until then: starting one waits for the processors, which may all be busy. */
+  /** Starts the thread only after the delay: starting one waits for a CPU, and all may be busy. */
   public void keepAfter(Duration delay, Retry retry, Retry.Work work) {
     CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
         .execute(() -> spawnWithRetry(retry, work));

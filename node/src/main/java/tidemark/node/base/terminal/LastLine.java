@@ -10,13 +10,13 @@ import java.util.Optional;
 import picocli.CommandLine.Help.Ansi;
 
 /**
- * The last line of a terminal, which is drawn over again and again. It stands in for standard
- * error, so that whatever else is written there goes above it.
+ * The last line of a terminal, which is redrawn repeatedly. This stream replaces standard error, so
+ * that anything else written there appears above the line.
  */
 final class LastLine extends OutputStream {
   private static final String ERASE = "\r\033[K";
 
-  /** A line that wrapped could not be erased. */
+  /** Turns line wrapping off around the text, since a wrapped line could not be erased. */
   private static final String UNWRAPPED = "\033[?7l%s\033[?7h";
 
   /** Absent unless standard error is a terminal. */
@@ -38,7 +38,9 @@ final class LastLine extends OutputStream {
     return Optional.of(line);
   }
 
-  /** Java itself knows only whether the other two streams are one. */
+  /**
+   * Whether standard error is a terminal. Java itself can tell only for standard input and output.
+   */
   private static boolean isTerminal() {
     try {
       return Files.readSymbolicLink(Path.of("/proc/self/fd/2"))

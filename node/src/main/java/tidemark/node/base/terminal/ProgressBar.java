@@ -20,14 +20,14 @@ public final class ProgressBar implements AutoCloseable {
     this.plain = plain;
   }
 
-  /** May be called often: off a terminal, that gives a line every five seconds. */
+  /** May be called often: without a terminal, it prints a line every five seconds. */
   public void update(double fraction, String text) {
     if (LastLine.OF_PROCESS.isPresent() || System.nanoTime() - toldNanos >= PLAIN_NANOS) {
       step(fraction, text);
     }
   }
 
-  /** For news that gets a line of its own off a terminal, however soon it comes. */
+  /** Like {@link #update}, but without a terminal it always prints a line. */
   public void step(double fraction, String text) {
     toldNanos = System.nanoTime();
     int filled = (int) (WIDTH * Math.max(0, Math.min(1, fraction)));

@@ -7,18 +7,18 @@ import java.util.stream.Stream;
 import tidemark.node.base.task.Signal;
 
 /**
- * What capture wants an operator to know, also when it has no link to the gate. Setting a note
- * never blocks: a thread of its own carries the latest to ZooKeeper.
+ * What capture wants an operator to know, even when it has no link to the gate. Setting a message
+ * never blocks: a separate thread writes the latest ones to ZooKeeper.
  */
 public final class CaptureWarnings {
   private static final String PATH = "/notes";
 
   /**
-   * A text is empty if there is nothing to say.
+   * The current messages. Each is empty if there is nothing to report.
    *
-   * @param obstacle why capture is not following the log
-   * @param resync how the tables that are being copied again are getting on
-   * @param copying present while that is the first copy
+   * @param obstacle why capture is not following the WAL
+   * @param resync the progress of the tables that are being resynced
+   * @param copying present while the obstacle is the initial sync
    */
   public record Page(String obstacle, String warning, String resync, CopyProgress copying) {
     public static final Page BLANK = new Page("", "", "", null);

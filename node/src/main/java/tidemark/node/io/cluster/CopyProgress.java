@@ -3,11 +3,11 @@ package tidemark.node.io.cluster;
 import java.util.Locale;
 
 /**
- * How far the copying of existing rows has come. It is written as JSON, so what is unknown is null.
+ * The progress of copying existing rows. It is written as JSON, so unknown values are null.
  *
- * @param rows in the replica so far, those that an earlier attempt left included
+ * @param rows rows in the replica so far, including those from an earlier attempt
  * @param percent of the tables' bytes
- * @param secondsLeft until the last row; the indexes come after that
+ * @param secondsLeft until the last row; the indexes are built after that
  */
 public record CopyProgress(
     String step, long rows, int percent, long rowsPerSecond, Long secondsLeft) {

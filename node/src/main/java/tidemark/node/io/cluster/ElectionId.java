@@ -4,9 +4,9 @@ import java.util.List;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 
-/** What has one leader at a time: the gate, or the capture of one share. */
+/** Identifies something that has one leader at a time: the gate, or one capture partition. */
 public record ElectionId(NodeConfig.Role role, int share) {
-  /** The one that this node stands for. */
+  /** The election in which this node is a candidate for the role. */
   public static ElectionId of(Config config, NodeConfig node, NodeConfig.Role role) {
     return new ElectionId(role, role == NodeConfig.Role.CAPTURE ? config.shareOf(node) : 0);
   }

@@ -9,11 +9,11 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 
 /**
- * A link to every node that could be the gate. The spare ones keep theirs waiting, so a new gate
- * has its links the moment it takes over, and no one has to ask ZooKeeper where it is.
+ * Keeps a link to every node that could be the gate. Spare gates keep their links idle, so a new
+ * gate has its links the moment it takes over, and no node has to look it up in ZooKeeper.
  */
 public final class GateLinks {
-  /** What is said on the link to the gate of the latest term, until that link fails. */
+  /** The exchange of messages with the gate that has the highest term, until that link fails. */
   @FunctionalInterface
   public interface Talk {
     void run(Scope scope, NodeLink link, Message.Welcome welcome) throws Exception;
@@ -26,7 +26,7 @@ public final class GateLinks {
   private final Semaphore floor = new Semaphore(1);
   private Optional<Chosen> chosen = Optional.empty();
 
-  /** Only one talk goes on at a time. */
+  /** Only one {@link Talk} runs at a time. */
   public GateLinks(Message hello, Talk talk) {
     this.hello = hello;
     this.talk = talk;

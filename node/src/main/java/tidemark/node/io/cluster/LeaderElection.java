@@ -11,22 +11,26 @@ import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.task.Scope;
 
 /**
- * A node that could lead a role. It takes over when the leader has fallen silent in two ways at
- * once: its beats in ZooKeeper, and its pulses to this node. One alone is no news of the leader,
- * only of ZooKeeper or of the way between the two.
+ * Makes this node a candidate to lead a role. It takes over when both of the leader's heartbeats
+ * have stopped: those written to ZooKeeper ("beats"), and those sent directly to this node
+ * ("pulses"). If only one kind stops, the fault lies with ZooKeeper or the network between the two
+ * nodes, and says nothing about the leader.
  */
 public final class LeaderElection {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderElection.class);
   static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LOOK_MILLIS = 50;
 
-  /** After a longer gap between looks it was this node, or ZooKeeper, that stood still. */
+  /** A longer gap between two polls means that this node, or ZooKeeper, was stalled. */
   private static final long GAP_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** The time that a leader then gets to be heard again. */
+  /** After such a gap, how long the leader gets to send another heartbeat. */
   private static final long WAKING_NANOS = Duration.ofMillis(400).toNanos();
 
-  /** A leader that has lost ZooKeeper for this long, while we have it, cannot do all its work. */
+  /**
+   * A leader that has lost ZooKeeper for this long, while this node has not, cannot do all its
+   * work.
+   */
   private static final long STRANDED_NANOS = Duration.ofSeconds(15).toNanos();
 
   private final Config config;
@@ -49,7 +53,7 @@ public final class LeaderElection {
     rivals = electionId.candidates(config).stream().filter(other -> !other.equals(self)).toList();
   }
 
-  /** From now on, leaders can reach this node. */
+  /** Starts answering the direct heartbeats of leaders. */
   public LeaderElection listen(NodeLinkServer linkServer) {
     linkServer.route(
         hello -> hello instanceof Message.Pulse pulse && pulse.role().equals(electionId.toString()),
@@ -70,7 +74,8 @@ public final class LeaderElection {
       awakeNanos = now - lookedNanos > GAP_NANOS ? now : awakeNanos;
       lookedNanos = now;
       seen = sight;
-      // Our own last run is dead, since we hold its folder.
+      // If the record names this node, that earlier process is dead, since we hold its data
+      // directory.
       boolean free = List.of("", self.name()).contains(seen.term().node());
       if (free || isLost(now - beatNanos, now - awakeNanos)) {
         Optional<LeaderRecord.Term> won = leaderRecord.take(seen, self.name());
@@ -97,7 +102,10 @@ public final class LeaderElection {
     return sight;
   }
 
-  /** Under the lock, so that no pulse of the predecessor is confirmed later than we say. */
+  /**
+   * Synchronized, so that no heartbeat of the previous leader is acknowledged after {@code
+   * heardNanos}.
+   */
   private synchronized Leadership begin(Scope scope, LeaderRecord.Term term, long beatNanos) {
     latestTerm = term.number();
     long heardNanos = pulseNanos - beatNanos > 0 ? pulseNanos : beatNanos;

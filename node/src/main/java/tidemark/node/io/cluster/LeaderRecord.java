@@ -9,19 +9,19 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.data.Stat;
 
 /**
- * What ZooKeeper holds about who holds a post. None of it is tied to a session, so it outlasts any
- * trouble of ZooKeeper's own.
+ * ZooKeeper's record of who leads in one election. It is not tied to a ZooKeeper session, so it
+ * survives any outage of ZooKeeper itself.
  */
 final class LeaderRecord {
   /**
-   * One node's time in the post.
+   * One node's period as the leader.
    *
    * @param node empty while no one leads
-   * @param number the version of the record, which every change of holder raises
+   * @param number the version of the record, which every change of leader raises
    */
   record Term(String node, int number) {}
 
-  /** {@code beats} changes whenever the holder has shown that it lives. */
+  /** One reading of the record. {@code beats} changes with each heartbeat of the leader. */
   record Sight(Term term, int beats) {}
 
   private final CuratorFramework client;
@@ -95,7 +95,10 @@ final class LeaderRecord {
     }
   }
 
-  /** Spares a successor the wait. It does not wait for ZooKeeper, which may be stopping too. */
+  /**
+   * Gives up the lead, so that a successor need not wait for a timeout. This does not wait for
+   * ZooKeeper, which may be stopping too.
+   */
   void vacate(Term term) throws Exception {
     client.setData().withVersion(term.number()).inBackground().forPath(holderPath, new byte[0]);
   }

@@ -13,8 +13,8 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 
 /**
- * One term as the holder of a post. It lasts until another node has taken over, however long
- * ZooKeeper is away. Its writes take effect only while it lasts.
+ * This node's term as a leader. The term lasts until another node has taken over, however long
+ * ZooKeeper is unavailable. Writes to ZooKeeper through this class take effect only while it lasts.
  */
 public final class Leadership {
   private static final int ANY_VERSION = -1;
@@ -29,7 +29,7 @@ public final class Leadership {
   private final LeaderRecord.Term term;
   private final long predecessorsAssuredNanos;
 
-  /** For each rival, when the last pulse was sent that it has confirmed. */
+  /** For each other candidate, when the last heartbeat that it has acknowledged was sent. */
   private final Map<NodeConfig, Long> confirmedNanos = new HashMap<>();
 
   private long beatNanos;
@@ -46,7 +46,7 @@ public final class Leadership {
     beatNanos = heardNanos;
   }
 
-  /** Shows the rivals that this node lives, for as long as the scope does. */
+  /** Sends heartbeats for the other candidates to see, until the scope ends. */
   void hold(Scope scope, Config config, List<NodeConfig> rivals) {
     rivals.forEach(rival -> confirmedNanos.put(rival, beatNanos));
     scope.own(this::resign);
@@ -59,14 +59,15 @@ public final class Leadership {
     }
   }
 
-  /** Higher than that of any earlier term of this post. */
+  /** The term's number, which is higher than that of any earlier term in this election. */
   public int number() {
     return term.number();
   }
 
   /**
-   * The latest time at which this node was surely the leader: it then sent a beat that ZooKeeper
-   * took, or a pulse that every rival confirmed. So any successor knows that it lived until then.
+   * The latest time at which this node was certainly the leader: it then sent a heartbeat that
+   * ZooKeeper accepted, or one that every other candidate acknowledged. So any successor knows that
+   * this node was alive until then.
    */
   public synchronized long assuredNanos() {
     long now = System.nanoTime();
@@ -85,7 +86,7 @@ public final class Leadership {
     return predecessorsAssuredNanos;
   }
 
-  /** A number higher than any that a leader of this post has had. */
+  /** A new fencing token (epoch), higher than any that a leader in this election has had. */
   public long nextEpoch() throws Exception {
     synchronized (leaderRecord) {
       String path = epochPath(electionId);
@@ -95,7 +96,9 @@ public final class Leadership {
     }
   }
 
-  /** The latest epochs of any posts, read at a time when this term still lasted. */
+  /**
+   * The latest fencing tokens of the given elections, read at a time when this term still lasted.
+   */
   public List<Long> latestEpochs(List<ElectionId> posts) throws Exception {
     List<Long> latest = new ArrayList<>();
     for (ElectionId other : posts) {
@@ -164,7 +167,10 @@ public final class Leadership {
         });
   }
 
-  /** With no one to see a beat, it is enough to notice if ZooKeeper has forgotten the term. */
+  /**
+   * Writes heartbeats to ZooKeeper. If there is no other candidate to see them, it only checks that
+   * ZooKeeper still has the term.
+   */
   private void keepBeating(boolean watched) throws Exception {
     for (; ; Thread.sleep(watched ? BEAT_MILLIS : CONFIRM_MILLIS)) {
       long sentNanos = System.nanoTime();
@@ -179,7 +185,10 @@ public final class Leadership {
     }
   }
 
-  /** Each pulse waits for its answer, so a leader that can only send falls silent too. */
+  /**
+   * Sends heartbeats directly to one candidate. Each waits for its answer, so a leader that can
+   * send but not receive also falls silent.
+   */
   private void pulse(Scope scope, Config config, NodeConfig rival)
       throws IOException, InterruptedException {
     NodeLink link = NodeLink.connect(scope, config, rival);

@@ -14,8 +14,8 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
 
 /**
- * Which nodes are running, for the status alone. It rides on the sessions that they have with
- * ZooKeeper anyway, so it costs no message of its own.
+ * Which nodes are running; used only for the status. It relies on the ZooKeeper sessions that they
+ * have anyway, so it costs no extra messages.
  */
 public final class LiveNodes {
   private static final String PATH = ZooKeeperSession.ROOT + "/present";

@@ -14,9 +14,7 @@ public sealed interface Message {
     public static final String AWAITS_HANDOVER = "it waits for a row from another channel";
     public static final String SCHEMA_CHANGE = "a schema change (";
 
-    /**
-     * Such trouble holds up all channels, and is only reported by the one that makes the change.
-     */
+    /** A schema change holds up all channels, but only the channel that makes it reports it. */
     public static boolean isSchemaChange(String reason) {
       return reason.startsWith(SCHEMA_CHANGE);
     }
@@ -28,13 +26,17 @@ public sealed interface Message {
   /** The only answer to a caller that belongs to another replicator. */
   record OtherReplicator() implements Message {}
 
-  /** From capture, first: the id of its queues and its attempt. */
+  /**
+   * Capture's first message to the gate: the id of its queues, and its attempt (a fencing token).
+   */
   record CaptureHello(String node, long queues, long attempt) implements Message {}
 
-  /** From an apply node, first. */
+  /** An apply node's first message to the gate. */
   record ApplyHello(String node, long queues) implements Message {}
 
-  /** From a gate that has nothing to say yet: it is a spare, or has not placed the node. */
+  /**
+   * From a gate that has nothing to say yet: it is a spare, or has not assigned the node any work.
+   */
   record Wait() implements Message {}
 
   /** From the gate, once it leads. Of two gates, the one with the higher term is to be followed. */
@@ -52,10 +54,10 @@ public sealed interface Message {
   record PauseRequest(boolean pause) implements Message {}
 
   /**
-   * The gate's answer to that.
+   * The gate's answer to a {@link PauseRequest}.
    *
-   * @param at where the gate is held, or was until now; zero if it was not
-   * @param refusal why nothing has been done; empty if it has
+   * @param at the LSN at which the gate is paused, or was until now; zero if it was not paused
+   * @param refusal why the request was refused; empty if it was carried out
    */
   record PauseAnswer(Lsn at, String refusal) implements Message {
     public static PauseAnswer refused(String why) {
@@ -67,11 +69,12 @@ public sealed interface Message {
   record End(int channel, QueueEnd end) {}
 
   /**
-   * From a capture to the gate.
+   * From capture to the gate: the channels' watermarks.
    *
-   * @param read how far the source's log has been read
-   * @param vouched the mark of each of its channels that is not among the {@code ends}. Such a one
-   *     has had no frame since it was last named on this link, so a quiet channel takes no room.
+   * @param read how far the source's WAL has been read
+   * @param vouched the watermark of each of its channels that is not among the {@code ends}. Such a
+   *     channel has had no frame since it was last listed on this link, so idle channels take no
+   *     space.
    * @param throttle why reading has stopped; empty if it has not
    * @param trimmedBytes how much has been trimmed from its channels' queues since they began
    * @param holdBefore the commit that closed a table, while the sites that wait for closed tables
@@ -92,23 +95,27 @@ public sealed interface Message {
   /**
    * From the gate to capture: what the replica has durably finished.
    *
-   * @param frames for each channel of its share; none until the gate has heard from the replica
+   * @param frames for each channel of that capture partition; empty until the gate has heard from
+   *     the replica
    */
   record Durable(Lsn consistent, List<Long> frames, long bytes) implements Message {
     public static final Durable UNKNOWN = new Durable(Lsn.ZERO, List.of(), 0);
   }
 
-  /** The channels of one copy that one node applies. A higher epoch replaces a lower one. */
+  /**
+   * An assignment: the channels of one copy that one node applies. The epoch is a fencing token, so
+   * an assignment with a higher one replaces one with a lower.
+   */
   record Placement(String copy, long epoch, List<Integer> channels, int connections) {}
 
-  /** What may be applied under a placement, with the end of each of its channels' queues. */
+  /** The apply limit for one assignment, with the end of each of its channels' queues. */
   record Cleared(Placement placement, TimedLsn gate, TimedLsn limit, List<QueueEnd> ends) {}
 
-  /** From the gate to an apply node: all its placements. */
+  /** From the gate to an apply node: all its assignments, with their apply limits. */
   record Clearances(List<Cleared> shifts) implements Message {}
 
   /**
-   * The reach of each of a placement's channels.
+   * The resolved LSN of each channel of an assignment.
    *
    * @param commits changes whenever any cursor has moved
    */
@@ -118,7 +125,7 @@ public sealed interface Message {
   /** From an apply node to the gate. */
   record Reaches(List<Reached> shifts) implements Message {}
 
-  /** From an apply node to capture, first. */
+  /** An apply node's first message to capture, which opens a link for pushed frames. */
   record FeedHello(long queues) implements Message {}
 
   /** From an apply node to capture: the channels whose frames it is ready for. */
@@ -126,7 +133,7 @@ public sealed interface Message {
 
   /** From capture to an apply node: frames that have just become durable. */
   record Fed(List<Frame> frames) implements Message {
-    /** Nothing waits for a feed that has died, so both its ends may be slow to find out. */
+    /** Nothing waits for a frame push link that has died, so both ends may be slow to notice. */
     public static final Duration REPEAT = Duration.ofMillis(500);
   }
 

@@ -19,7 +19,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.base.task.Signal;
 
 /**
- * A connection between two nodes. Both ends speak ten times a second, so silence means it is dead.
+ * A connection between two nodes. Both ends send ten times a second, so silence means it is dead.
  */
 public final class NodeLink {
   private static final int HANDSHAKE_MILLIS = 2000;
@@ -48,8 +48,8 @@ public final class NodeLink {
   }
 
   /**
-   * If another replicator's node has that address, it acts on no message, and the first {@link
-   * #receive} throws {@link OtherReplicatorException}.
+   * Connects to a node. If the address belongs to another replicator's node, that node acts on no
+   * message, and the first {@link #receive} throws {@link OtherReplicatorException}.
    */
   public static NodeLink connect(Scope scope, Config config, NodeConfig node) throws IOException {
     Socket socket = scope.own(new Socket());
@@ -59,12 +59,12 @@ public final class NodeLink {
     return link;
   }
 
-  /** Sets how soon silence ends the link: sooner if another node is waiting to do the work. */
+  /** Sets the read timeout, which is shorter if a spare node is waiting to take over. */
   public void expectRegularly(boolean hasSpare) throws IOException {
     socket.setSoTimeout(hasSpare ? SILENCE_WITH_A_SPARE_MILLIS : SILENCE_MILLIS);
   }
 
-  /** For an answer that takes its time. */
+  /** Sets the read timeout for an answer that may be slow. */
   public void expectWithin(Duration time) throws IOException {
     socket.setSoTimeout((int) time.toMillis());
   }

@@ -77,7 +77,10 @@ public final class NodeLinkServer {
     }
   }
 
-  /** Both ends learn of a release that they cannot meet: our answer shows the other our version. */
+  /**
+   * Reads the first message. If the releases are incompatible, both ends find out, because our
+   * answer shows the caller our version.
+   */
   private Message greeting(NodeLink link, Socket socket) throws IOException {
     try {
       return link.receiveHello(identity);

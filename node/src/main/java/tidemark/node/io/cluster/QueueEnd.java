@@ -5,7 +5,7 @@ import tidemark.core.log.ByteWriter;
 import tidemark.core.log.DurableWatermark;
 
 /**
- * What a reader needs to know of a queue's end. With it, one that keeps up never asks coordination.
+ * The end of a queue. With this, a reader that keeps up never has to ask ZooKeeper.
  *
  * @param segment the writer's ledger, which has every frame from its first up to the tail
  */

@@ -19,10 +19,10 @@ import tidemark.node.base.security.ExistingTls;
 
 /** A node's ZooKeeper client. Values are compressed JSON under {@code /tidemark}. */
 public final class ZooKeeperSession implements AutoCloseable {
-  /** The session timeout where nothing waits to take over. */
+  /** The session timeout when no spare node could take over. */
   public static final int PATIENT_MILLIS = 20_000;
 
-  /** Nothing depends on the session. This only sets how soon a silent server is left. */
+  /** Nothing depends on the session. This only sets how soon the client leaves a silent server. */
   private static final int FAILOVER_MILLIS = 2_500;
 
   private static final long POLL_MILLIS = 50;
@@ -65,12 +65,15 @@ public final class ZooKeeperSession implements AutoCloseable {
     client.blockUntilConnected();
   }
 
-  /** The value as of now, not as some server that has fallen behind last knew it. */
+  /** The current value, never a stale one from a ZooKeeper server that has fallen behind. */
   public <T> Optional<T> read(String path, Class<T> type) throws Exception {
     return versioned(path, type).map(Versioned::value);
   }
 
-  /** Tells this value from any other that has had the path; 0 if there is none. It may be late. */
+  /**
+   * The zxid that created the znode, which tells it from any earlier one at this path; 0 if there
+   * is none. The answer may be stale.
+   */
   public long creation(String path) throws Exception {
     Stat stat = client.checkExists().forPath(ROOT + path);
     return stat == null ? 0 : stat.getCzxid();
@@ -128,7 +131,7 @@ public final class ZooKeeperSession implements AutoCloseable {
     return childrenOfPath(ROOT + path);
   }
 
-  /** As the server that we are connected to knows them. */
+  /** The children as the connected server knows them, which may be stale. */
   public List<String> childrenOfPath(String absolute) throws Exception {
     try {
       return client.getChildren().forPath(absolute);
@@ -141,7 +144,7 @@ public final class ZooKeeperSession implements AutoCloseable {
     deletePath(ROOT + path);
   }
 
-  /** For BookKeeper's own nodes, which lie outside our root. */
+  /** For BookKeeper's own znodes, which lie outside our root. */
   public boolean hasPath(String absolute) throws Exception {
     return client.checkExists().forPath(absolute) != null;
   }
