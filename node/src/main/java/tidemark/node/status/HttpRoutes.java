@@ -23,7 +23,7 @@ import tidemark.node.base.config.Quantity;
 final class HttpRoutes {
   private static final Duration READY_LAG = Duration.ofSeconds(10);
 
-  /** However many ask, the gate is asked no more often than this. */
+  /** The least time between two requests to the gate, however many clients ask. */
   private static final long SPACING_NANOS = Duration.ofMillis(50).toNanos();
 
   /** Without a gate, each report costs connections to the databases. */
@@ -113,10 +113,7 @@ final class HttpRoutes {
     return latest.get();
   }
 
-  /**
-   * Whether a reader of the site gets an answer now, from every table, and one that is fresh
-   * enough.
-   */
+  /** Whether a reader of the site gets an answer now, from every table, within the allowed lag. */
   private Answer readiness(URI request) throws InterruptedException {
     Config now = config.get();
     Duration limit;

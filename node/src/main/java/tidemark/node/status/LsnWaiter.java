@@ -22,8 +22,9 @@ import tidemark.node.base.task.Signal;
 import tidemark.node.base.terminal.ProgressBar;
 
 /**
- * Waits until a site's readers see an LSN. It asks as they do, and never the gate, so a server that
- * may not answer them (rule 7) does not count, however far it has applied.
+ * Waits until a site's readers see an LSN. It queries the site as a reader does, and never the
+ * gate, so a server that must refuse readers (rule 7 in ARCHITECTURE.md) does not count, however
+ * far it has applied.
  */
 public final class LsnWaiter {
   private static final long ASK_MILLIS = 10;
@@ -33,7 +34,10 @@ public final class LsnWaiter {
   private static final int CLOSED_EXPLAINED = 3;
   private static final Duration SILENCE = Duration.ofSeconds(5);
 
-  /** A refusal by rule 7, and what a database says before Tidemark has been installed in it. */
+  /**
+   * SQLSTATEs of temporary failures, such as a refusal by rule 7, or Tidemark not being installed
+   * yet.
+   */
   private static final Set<String> PASSING = Set.of("40001", "3F000", "42883", "42P01", "53300");
 
   private final Site site;
@@ -49,7 +53,7 @@ public final class LsnWaiter {
     this.replicator = replicator;
   }
 
-  /** The {@code replicator}, once it can be found, is asked why it takes long. */
+  /** The {@code replicator}, once it can be found, is asked for the reason if the wait is long. */
   public static LsnWaiter at(Site site, Supplier<Optional<Config>> replicator) {
     return new LsnWaiter(site, replicator);
   }
@@ -78,7 +82,7 @@ public final class LsnWaiter {
     }
   }
 
-  /** How far it is, and why it is no further. */
+  /** Describes how far the site is, and what it is waiting for. */
   public String explain(Lsn target) {
     Optional<Status.Wait> wait =
         status.map(
@@ -101,9 +105,9 @@ public final class LsnWaiter {
   }
 
   /**
-   * The tables that are closed at an LSN that readers have seen, or at a later one. The gate hears
-   * of an LSN a moment after the readers, so it is asked until it has. Without a gate, its last
-   * report to the replica has to do.
+   * The tables that are closed at an LSN that readers have seen, or at a later one. The gate learns
+   * of an LSN a moment after the readers do, so it is polled until it has. Without a gate, its last
+   * report to the replica is used.
    */
   public Optional<ClosedTables> closedSince(Lsn reached) throws InterruptedException {
     Optional<Config> config = replicator.get();

@@ -17,8 +17,8 @@ import tidemark.core.log.Lsn;
 import tidemark.core.schema.TextColumns;
 
 /**
- * A status in Prometheus's format. Nothing is counted on the way of a transaction: rates come from
- * how the LSNs move. What is not known is left out, never given as zero.
+ * A status in Prometheus's format. Nothing is counted on a transaction's path: rates come from how
+ * the LSNs move. Unknown values are left out, never given as zero.
  */
 final class Metrics {
   static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
@@ -167,7 +167,10 @@ final class Metrics {
     set(MetricDefinition.COPY_LAG_SECONDS, labels, seconds(copy.lagMs()));
   }
 
-  /** A new gate says 0/0 until it has heard, which would show as a leap. */
+  /**
+   * Leaves out 0/0, which a new gate reports until it has heard from the others, and which would
+   * show as a jump.
+   */
   private static Optional<Long> bits(String lsn) {
     return Optional.ofNullable(lsn).map(text -> Lsn.parse(text).bits()).filter(bits -> bits > 0);
   }

@@ -21,7 +21,7 @@ import tidemark.node.io.source.WalPositionProbe;
 
 /** The status when no gate answers: what the replica and the source themselves can tell. */
 final class OfflineStatus {
-  /** Whoever asks may be a probe or a scrape, with little patience of its own. */
+  /** Short, because the caller may be a probe or a scrape with a short timeout of its own. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   private final Config config;
@@ -39,7 +39,7 @@ final class OfflineStatus {
     return word.status();
   }
 
-  /** All at once, and without waiting for a connection that hangs to be given up. */
+  /** Queries all servers at once, and does not wait for a hanging connection to time out. */
   private void ask() throws InterruptedException {
     List<DatabaseUri> servers = config.sites().get(0).entrances();
     List<Runnable> questions = new ArrayList<>();

@@ -11,7 +11,7 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.cluster.Message;
 import tidemark.node.io.cluster.NodeLink;
 
-/** Has the gate's leader begin or end a pause. Either may be repeated. */
+/** Asks the gate's leader to begin or end a pause. Both requests are idempotent. */
 public final class PauseClient {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 

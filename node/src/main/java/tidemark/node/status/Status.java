@@ -13,12 +13,12 @@ import tidemark.node.io.source.WalPositionProbe;
 
 /**
  * The answer to {@code tidemark status}, from which the page, the metrics and the SQL views are all
- * made. It is written as JSON, so what is absent is null. {@code docs/monitoring.md} explains each
+ * made. It is written as JSON, so absent values are null. {@code docs/monitoring.md} explains each
  * field.
  *
  * @param lagMs of the first site, which the LSNs, {@code waitingFor} and the channels describe too
- * @param closed null while every table of that site is whole
- * @param copying the first copy, or a rebuild, that is under way
+ * @param closed null while no table of that site is closed
+ * @param copying the initial sync, or a rebuild, that is under way
  * @param throttled why capture has stopped reading, if it has in the last second
  * @param capture the node that leads capture
  */
@@ -41,7 +41,7 @@ public record Status(
     List<Site> sites,
     List<Copy> copies) {
 
-  /** How a site is doing, in a word. Only the first is a green light. */
+  /** A site's state in one word. Only the first is fully healthy. */
   public enum State {
     FOLLOWING,
     DEGRADED,
@@ -73,7 +73,7 @@ public record Status(
     }
   }
 
-  /** The stage on the way of a transaction that holds it up, or why none is on its way. */
+  /** The stage that holds transactions up, or the reason why none are being replicated. */
   public enum Cause {
     SOURCE,
     CAPTURE,
@@ -94,9 +94,10 @@ public record Status(
   }
 
   /**
-   * What holds the consistent LSN back. Without a channel, it is something that all depend on.
+   * What holds the consistent LSN back. Without a channel, it is something that all channels depend
+   * on.
    *
-   * @param moving the LSN moves all the same, only late
+   * @param moving whether the LSN still advances, only late
    */
   public record Wait(
       Integer channel, List<String> tables, String reason, Cause cause, boolean moving) {
@@ -110,11 +111,11 @@ public record Status(
   }
 
   /**
-   * The source's log.
+   * The source's WAL.
    *
    * @param readLsn how far capture has read it
-   * @param retainedBytes what the source keeps because of our slot
-   * @param limitBytes beyond which the source gives the slot up, if it has a limit
+   * @param retainedBytes how much WAL the source keeps because of our slot
+   * @param limitBytes the size beyond which the source invalidates the slot, if it has a limit
    * @param trouble why the other figures are missing
    */
   public record Source(
@@ -153,11 +154,11 @@ public record Status(
       String trouble) {}
 
   /**
-   * One member of the cluster.
+   * One node of the cluster.
    *
-   * @param up null while coordination does not say
-   * @param leads those of its roles that have one leader, and are its own now
-   * @param channels how many it applies, to all copies
+   * @param up null while ZooKeeper gives no answer
+   * @param leads the roles in which it is the leader now
+   * @param channels how many channels it applies, over all copies
    */
   public record Node(
       String name,
@@ -252,7 +253,7 @@ public record Status(
         List.of());
   }
 
-  /** What the databases alone can tell. */
+  /** The status when no gate answers, with only what the databases can tell. */
   static Status withoutGate(
       String consistentLsn, Long lagMs, Wait wait, ClosedTables closed, Source source) {
     return new Status(

@@ -26,7 +26,7 @@ public final class StatusClient {
     }
   }
 
-  /** Always something true: if no gate answers, the databases are asked. */
+  /** The gate's report or, if no gate answers, one made by querying the databases. */
   public static StatusReport report(Config config) throws InterruptedException {
     Optional<StatusReport> answer = askGates(config);
     return answer.isPresent() ? answer.get() : StatusReport.of(OfflineStatus.of(config));

@@ -5,11 +5,11 @@ import java.util.List;
 /** What the gate answers: the status now, and its last minutes for the page's charts. */
 public record StatusReport(Status status, List<Sample> history) {
   /**
-   * One second. Rates are in bytes of the source's log a second.
+   * One second of history. Rates are in bytes of the source's WAL per second.
    *
    * @param at in seconds since 1970
-   * @param written by the source
-   * @param replicated by which the consistent LSN has moved
+   * @param written the rate at which the source wrote WAL
+   * @param replicated the rate at which the consistent LSN advanced
    */
   public record Sample(long at, long lagMs, long written, long replicated, long queuedBytes) {}
 

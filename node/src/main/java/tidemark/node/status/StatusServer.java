@@ -23,7 +23,10 @@ import tidemark.node.base.task.Scope;
 
 /** The HTTP server at {@code --listen}. {@link HttpRoutes} says what it answers. */
 public final class StatusServer {
-  /** Even if a table's name were taken for markup, it could load, run and send nothing. */
+  /**
+   * With these headers, even a table name that was taken for markup could not load, run or send
+   * anything.
+   */
   private static final Map<String, String> HEADERS =
       Map.of(
           "Content-Security-Policy",
@@ -41,10 +44,10 @@ public final class StatusServer {
   private StatusServer() {}
 
   /**
-   * Returns the page's address.
+   * Starts the server, and returns the page's address.
    *
-   * @param config is asked each time that the gate is
-   * @param tls with which clients must show a certificate of the cluster, too
+   * @param config is called each time that the gate is asked
+   * @param tls if present, clients must also present a certificate of the cluster
    */
   public static String start(
       Scope scope, Supplier<Config> config, InetSocketAddress address, Optional<TlsIdentity> tls) {
@@ -94,7 +97,8 @@ public final class StatusServer {
     if (!Set.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
       return HttpRoutes.Answer.text(405, "nothing can be changed here");
     }
-    // A web page can have its own name resolve to loopback, and would then read this one.
+    // Guards against DNS rebinding: a web page can make its own host name resolve to loopback, and
+    // could then read this page.
     boolean local =
         !(exchange instanceof HttpsExchange)
             && exchange.getLocalAddress().getAddress().isLoopbackAddress();

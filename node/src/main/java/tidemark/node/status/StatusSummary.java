@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Locale;
 import tidemark.node.base.config.Quantity;
 
-/** The answer in one line, the same wherever it is shown. It takes the nulls of {@link Status}. */
+/**
+ * The status in one line, the same wherever it is shown. It accepts the nulls of {@link Status}.
+ */
 public final class StatusSummary {
   private static final int NAMED = 3;
 
@@ -50,7 +52,7 @@ public final class StatusSummary {
     return few(names, names.size());
   }
 
-  /** {@code names} are the first of so many. */
+  /** Lists a few names. {@code names} are the first of {@code count}. */
   static String few(List<String> names, int count) {
     return count <= NAMED + 1
         ? String.join(", ", names)

@@ -15,14 +15,15 @@ import tidemark.node.io.replica.PromotedCheck;
 import tidemark.node.io.replica.view.ReaderSchema;
 
 /**
- * The row behind {@code tidemark.status} and its sister views, on one server that readers connect
+ * The row behind {@code tidemark.status} and the related views, on one server that readers connect
  * to. Nothing but those views depends on it.
  */
 public final class StatusTable {
   private static final Duration SILENCE = Duration.ofSeconds(10);
 
   /**
-   * Writes only where Tidemark still may. A first copy has no queues yet, and a head always has.
+   * Writes only where this replicator still may. During the initial sync a copy has no queues id
+   * yet; a head always has one.
    */
   private static final String POST =
       """
@@ -36,14 +37,15 @@ public final class StatusTable {
       """;
 
   /**
-   * What a server shows of a Tidemark that does not answer.
+   * What a server can tell about a Tidemark that does not answer.
    *
    * @param stored the LSN on its disk
-   * @param readable it answers readers, so that LSN is the latest that was published
-   * @param lagMs at most
-   * @param connected a gate's session is still there
-   * @param reporting and it has posted lately
-   * @param closed as of the last post
+   * @param readable whether it answers readers, in which case that LSN is the latest that was
+   *     published
+   * @param lagMs an upper bound on the lag
+   * @param connected whether a gate's session is still there
+   * @param reporting whether that session has also written a status recently
+   * @param closed the closed tables, as of the last status written
    */
   public record Trace(
       boolean promoted,
@@ -65,9 +67,10 @@ public final class StatusTable {
   }
 
   /**
-   * Returns whether the board now has channels, from this time or an earlier one.
+   * Writes the status. Returns whether the row now has the channels, from this call or an earlier
+   * one.
    *
-   * @param brief the status without them
+   * @param brief the status without the channels
    */
   public boolean post(long queues, String brief, Optional<String> channels) throws SQLException {
     installed = installed || install();

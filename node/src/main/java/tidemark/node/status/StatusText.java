@@ -11,11 +11,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tidemark.core.log.Lsn;
 
-/** A status for a person: the answer first, then what there are many of, worst first. */
+/** A status as text for a person: the summary first, then the lists, each with the worst first. */
 public final class StatusText {
   public static final int USUAL_ROWS = 10;
 
-  /** A table's name may hold anything, and a terminal would obey it. */
+  /** A table's name may contain control characters, which a terminal would act on. */
   private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
 
   private static final String PLAIN = "";

@@ -3,7 +3,9 @@ package tidemark.node.status;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What is wrong beside the answer, so that a green light does not hide a lost spare. */
+/**
+ * Problems beyond those in the summary, so that a healthy state does not hide a lost spare node.
+ */
 final class StatusWarnings {
   private final List<String> sentences = new ArrayList<>();
 
@@ -43,7 +45,7 @@ final class StatusWarnings {
     return statusWarnings.sentences;
   }
 
-  /** Whether another site has a trouble, and not the one that has been told of the first site. */
+  /** Whether another site has a problem other than the one already reported for the first site. */
   private static boolean isOwn(Object trouble, Object ofFirstSite) {
     return trouble != null && !trouble.equals(ofFirstSite);
   }

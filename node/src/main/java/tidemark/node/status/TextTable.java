@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** Rows in columns as wide as their contents. A heading that begins with ">" is set right. */
+/** Rows in columns as wide as their contents. A heading that begins with ">" is right-aligned. */
 final class TextTable {
   private final List<String> headings;
   private final List<List<String>> rows = new ArrayList<>();

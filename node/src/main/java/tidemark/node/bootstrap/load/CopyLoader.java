@@ -35,7 +35,7 @@ import tidemark.node.io.replica.quarantine.QuarantineTable;
 public final class CopyLoader {
   private static final int BUFFER_BYTES = 1 << 16;
 
-  /** What a server has to spare with its default settings. */
+  /** The parallel workers that a server has to spare with its default settings. */
   private static final int INDEX_WORKERS = 7;
 
   /** A {@code COPY} in progress. */
@@ -109,15 +109,15 @@ public final class CopyLoader {
   }
 
   /**
-   * Removes the tables of an earlier attempt, and creates them empty, except for some that are to
-   * be kept as they are. Their views refuse readers below {@code since}. What the server cannot
-   * create is put in quarantine.
+   * Removes the tables of an earlier attempt and creates them empty, except for those in {@code
+   * kept}. Their views refuse readers below {@code since}. A table that the server cannot create is
+   * closed on this server.
    */
   public void create(Catalog catalog, Lsn since, List<Table> kept) throws SQLException {
     create(created.following(catalog), since, kept);
   }
 
-  /** The same, beginning with what a peer could create. */
+  /** The same, starting from the catalog that another copy of the shard was able to create. */
   public void create(ReducedCatalog catalog, Lsn since, List<Table> kept) throws SQLException {
     created = new StorageBuilder(this, copy.behindHead(), since).build(catalog, kept, mayHaveTypes);
     mayHaveTypes = true;
@@ -126,7 +126,7 @@ public final class CopyLoader {
   }
 
   /**
-   * Records what {@link #create} left out. It has to be done again after taking a peer's records.
+   * Records what {@link #create} left out. Call it again after taking over another copy's records.
    */
   public void quarantineReduced(Lsn since) throws SQLException {
     fenced(
@@ -151,8 +151,8 @@ public final class CopyLoader {
   }
 
   /**
-   * Puts the tables whose rows were rejected in quarantine. They are emptied and given their key,
-   * so that their storage is what later schema changes expect.
+   * Closes, on this server, the tables whose rows were rejected. They are emptied and given their
+   * key, so that their storage is what later schema changes expect.
    */
   public void quarantineRejected(Lsn since) throws SQLException {
     for (Table table : created.held().tables()) {
@@ -171,7 +171,7 @@ public final class CopyLoader {
     }
   }
 
-  /** Keeps a reading of the source's definitions, so that a new copy can be promoted at once. */
+  /** Stores the source's definitions, so that a new copy can be promoted at once. */
   public void define(DefinitionReading reading) throws SQLException {
     execute(StoredDefinitions.insertion(reading));
   }
@@ -180,7 +180,7 @@ public final class CopyLoader {
     return new FinishedPieces(this);
   }
 
-  /** Each row ends in one more value, its {@code _tm_from}. */
+  /** Begins a load in which each row ends with one extra value, its {@code _tm_from}. */
   public Load beginTagged(Table table) throws SQLException {
     TableLayout layout = new TableLayout(table);
     return begin(layout.current(), layout.copyInWithLsn());
@@ -195,8 +195,8 @@ public final class CopyLoader {
   }
 
   /**
-   * One task for each index, largest table first; they may run side by side. A build gets its
-   * parallel workers as it starts or never, so each asks only for its share of them.
+   * One task for each index, largest table first; they may run in parallel. An index build gets its
+   * parallel workers when it starts or not at all, so each asks only for its share of them.
    */
   public List<Task> indexTasks() throws SQLException {
     Catalog catalog = created.held();
@@ -241,8 +241,9 @@ public final class CopyLoader {
   }
 
   /**
-   * These come after the indexes, whose expressions have statistics of their own. Before PostgreSQL
-   * 18 a parent's children have to be named too, or the planner takes an empty undo for ten pages.
+   * The {@code ANALYZE} tasks. They come after the indexes, whose expressions have statistics of
+   * their own. Before PostgreSQL 18 a parent's children have to be named too, or the planner
+   * assumes ten pages for an empty undo table.
    */
   public List<Task> analyzeTasks() {
     return created.held().tables().stream()
@@ -256,7 +257,9 @@ public final class CopyLoader {
     return fenced(session -> session.texts(query));
   }
 
-  /** Each in a transaction of its own: one for thousands of tables would run out of locks. */
+  /**
+   * Runs each script in its own transaction: one for thousands of tables would run out of locks.
+   */
   void executeEach(List<String> scripts) throws SQLException {
     for (String script : scripts) {
       execute(script);
@@ -291,7 +294,7 @@ public final class CopyLoader {
     }
   }
 
-  /** A transaction, which fails if a later attempt has begun and holds it off until it ends. */
+  /** Begins a transaction that fails if a later attempt has begun, and blocks one until it ends. */
   private Session beginFenced() throws SQLException {
     Session session = idle.poll();
     if (session == null) {

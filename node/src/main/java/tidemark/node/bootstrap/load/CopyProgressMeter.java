@@ -10,7 +10,7 @@ import tidemark.node.base.task.Task;
 import tidemark.node.base.terminal.ProgressBar;
 import tidemark.node.io.cluster.CopyProgress;
 
-/** Runs the steps of a copy, and keeps saying how far it is. */
+/** Runs the steps of copying existing rows, and regularly reports the progress. */
 public final class CopyProgressMeter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CopyProgressMeter.class);
   private static final String COPYING = "copying the existing rows";

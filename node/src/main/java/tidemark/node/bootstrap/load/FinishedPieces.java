@@ -12,11 +12,12 @@ import tidemark.core.schema.Table;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /**
- * The record of a copy's finished pieces, each written in the transaction that wrote its rows.
+ * The record of which pieces (page ranges) of the tables have been loaded into a copy. Each is
+ * recorded in the transaction that wrote its rows.
  *
- * <p>A copied row is older than anything that can be read, so its {@code _tm_from} is free to hold
- * a negative <em>tag</em>: its piece and its place there. By that a later attempt finds it again,
- * whether or not the table has a key.
+ * <p>A loaded row is older than any readable LSN, so its {@code _tm_from} is free to hold a
+ * negative <em>tag</em>: its piece, and its place (row number) in the piece. A later attempt finds
+ * the row by that tag, whether or not the table has a key.
  */
 public final class FinishedPieces {
   private static final int PLACE_BITS = 24;
@@ -31,8 +32,8 @@ public final class FinishedPieces {
   /**
    * The snapshot that a piece was last read from.
    *
-   * @param slot the name of the one that the snapshot came with
-   * @param rows how many the piece had then, on all shards together
+   * @param slot the name of the replication slot that exported the snapshot
+   * @param rows how many rows the piece had then, on all shards together
    */
   public record Done(String stamp, String slot, Lsn lsn, long horizon, long rows) {}
 
@@ -139,7 +140,7 @@ public final class FinishedPieces {
   }
 
   /**
-   * Runs one of the table's scripts for an index, unless an earlier attempt has. It is recorded as
+   * Runs one of the table's index scripts, unless an earlier attempt has. The script is recorded as
    * a piece with a negative number.
    */
   void once(Table table, int nth, String script) throws SQLException {

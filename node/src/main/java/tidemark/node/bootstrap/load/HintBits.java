@@ -10,9 +10,9 @@ import tidemark.node.base.postgres.Session;
  * Reads a table's pages just behind the loads that fill it, so that PostgreSQL sets their hint bits
  * early.
  *
- * <p>The first reader of a row marks it as committed. If that were left to the building of an
- * index, every page would be written a second time and, with checksums, logged whole. Done at once,
- * it costs nothing but the reading: the page has reached neither the disk nor a checkpoint.
+ * <p>The first reader of a row marks it as committed. If that were left to the index build, every
+ * page would be written a second time and, with checksums, written to the WAL in full. Done at
+ * once, it costs only the read: the page has not yet been written to disk or checkpointed.
  */
 final class HintBits {
   private final String table;
@@ -36,7 +36,7 @@ final class HintBits {
     return start;
   }
 
-  /** The load has committed. Reads on to where the oldest one that still runs began. */
+  /** Call after a load has committed. Reads up to the page where the oldest running load began. */
   void follow(Session session, long start) throws SQLException {
     long end = PageRanges.countOf(session, table);
     long from;

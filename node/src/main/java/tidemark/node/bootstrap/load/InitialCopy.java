@@ -27,11 +27,14 @@ import tidemark.node.io.cluster.CopyProgress;
 import tidemark.node.io.definitions.DefinitionReading;
 import tidemark.node.io.source.Source;
 
-/** Brings the rows of a snapshot into copies that are empty, or that an earlier attempt began. */
+/**
+ * Loads the rows of a snapshot into copies that are empty, or that an earlier attempt began to
+ * fill.
+ */
 public final class InitialCopy {
   private static final Logger LOG = LoggerFactory.getLogger(InitialCopy.class);
 
-  /** Each keeps a core of the source busy. */
+  /** Each connection keeps one core of the source busy. */
   private static final int MOST_CONNECTIONS = 8;
 
   private final Source.Snapshot snapshot;
@@ -55,8 +58,8 @@ public final class InitialCopy {
   }
 
   /**
-   * The copies are to refuse readers below {@code since}. Returns the catalog that they have, in
-   * which any table that was altered under the snapshot is closed.
+   * Runs the load; the copies will refuse readers below {@code since}. Returns their catalog, in
+   * which any table that was altered after the snapshot was taken is closed.
    */
   public Catalog run(Scope scope, Lsn since, int connections) throws Exception {
     long started = System.nanoTime();
@@ -86,8 +89,8 @@ public final class InitialCopy {
   }
 
   /**
-   * A table that is truncated or rewritten before it has been read has to be copied again. Those
-   * that often are tend to be small, so the small ones that start afresh go first.
+   * A table that is truncated or rewritten before it has been read has to be copied again. Tables
+   * to which that often happens tend to be small, so small tables that start from scratch go first.
    */
   private static void load(
       Scope scope, List<TableCopy> tables, CopyProgressMeter meter, int connections)

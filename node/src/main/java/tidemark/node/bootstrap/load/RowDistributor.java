@@ -83,7 +83,9 @@ final class RowDistributor implements Source.Rows {
     return at;
   }
 
-  /** Looks no further than the key, and copies nothing else: a row may be huge. */
+  /**
+   * The row's channel. Parses only as far as the key and copies nothing else: a row may be huge.
+   */
   private int channel(byte[] bytes, int from, int to) {
     for (int next = 0, column = 0, start = from, i = from; next < hashed.length; i++) {
       if (i == to || bytes[i] == '\t') {

@@ -25,8 +25,9 @@ import tidemark.node.io.replica.view.ReaderViews;
 import tidemark.node.io.replica.view.ShardView;
 
 /**
- * Creates the types, tables and views of a copy that is about to be filled, each in a transaction
- * of its own. If the server rejects some, it starts over with those in a smaller form.
+ * Creates the types, tables and views of a copy that is about to be filled, each in its own
+ * transaction. If the server rejects some, it starts over with those in a reduced form (see {@link
+ * ReducedCatalog}).
  */
 final class StorageBuilder {
   private final CopyLoader loader;
@@ -91,7 +92,7 @@ final class StorageBuilder {
                 Map.of("kept", Arrays.toString(kept.toArray())))));
   }
 
-  /** A shard has no view under the table's name: that would answer with a part of the rows. */
+  /** A shard has no view under the table's name, since it would return only some of the rows. */
   private ReaderViews views() {
     Catalog shown = behindHead ? Catalog.EMPTY : catalog.held();
     return new ReaderViews(new CatalogDiff(Catalog.EMPTY, shown, Set.of()));

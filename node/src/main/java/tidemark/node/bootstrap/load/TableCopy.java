@@ -32,9 +32,9 @@ import tidemark.node.io.source.StoredValueCheck;
 import tidemark.node.io.source.TableAlteredException;
 
 /**
- * One table's part of an {@link InitialCopy}. What an earlier attempt took from its own snapshot is
- * mended until it is what this one shows: first the {@link #checks}, then the {@link #removals},
- * then the {@link #loads}. An attempt may end anywhere among them.
+ * One table's share of an {@link InitialCopy}. Rows that an earlier attempt loaded from its own
+ * snapshot are brought up to date with this snapshot: first the {@link #checks}, then the {@link
+ * #removals}, then the {@link #loads}. An attempt may be interrupted at any point.
  */
 final class TableCopy {
   private static final Logger LOG = LoggerFactory.getLogger(TableCopy.class);
@@ -85,7 +85,10 @@ final class TableCopy {
     return usable && !done.isEmpty();
   }
 
-  /** A digest of all that the table's objects on the copy, and its share of the rows, come from. */
+  /**
+   * A digest of everything that determines the table's objects on the copy, and which rows it
+   * holds.
+   */
   private String stamp(Shard shard) {
     Table table = table();
     Catalog catalog = snapshot.catalog();
@@ -111,7 +114,7 @@ final class TableCopy {
     return UUID.nameUUIDFromBytes(Json.write(parts).getBytes(UTF_8)).toString();
   }
 
-  /** These find the copied rows that the source has changed or deleted since. */
+  /** Tasks that find the loaded rows that the source has changed or deleted since. */
   List<Task> checks() {
     return pieces().mapToObj(piece -> unlessLeftOut(() -> check(piece))).toList();
   }
@@ -127,14 +130,15 @@ final class TableCopy {
     return pieces().mapToObj(piece -> unlessLeftOut(() -> load(piece))).toList();
   }
 
-  /** Closes the table if it could not be read, and so leaves it for capture to copy again. */
+  /** The change that closes the table, if it could not be read. Capture will then resync it. */
   Optional<SchemaChange.Close> leftOut() {
     return leftOut;
   }
 
   /**
-   * A large table that is altered ends the attempt, since the next is the quickest way to copy it.
-   * A small one may be truncated so often that no attempt would ever get through.
+   * If a large table is altered, the attempt fails, since the next attempt is the quickest way to
+   * load it. A small table is left out instead: it may be truncated so often that no attempt would
+   * ever finish.
    */
   private Task unlessLeftOut(Task task) {
     return () -> {
@@ -188,14 +192,18 @@ final class TableCopy {
     return targets.get(0).done().get(piece).rows();
   }
 
-  /** The table may have shrunk, so there are at least as many as ever. */
+  /**
+   * The piece numbers. The table may have shrunk, so they include all those of earlier attempts.
+   */
   private IntStream pieces() {
     int earlier =
         targets.stream().flatMap(t -> t.done().keySet().stream()).reduce(-1, Math::max) + 1;
     return IntStream.range(0, targets.isEmpty() ? 0 : Math.max(earlier, snapshot.pieces(table())));
   }
 
-  /** The copies that lack something of the piece, by horizon. Each commits by itself. */
+  /**
+   * The copies on which the piece is missing or out of date, by horizon. Each commits separately.
+   */
   private Map<Long, List<Target>> behind(int piece) {
     return targets.stream()
         .filter(target -> target.loader().accepts(table()))

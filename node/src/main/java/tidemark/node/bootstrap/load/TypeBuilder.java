@@ -16,18 +16,20 @@ import tidemark.node.io.replica.ddl.RetiredObjects;
 import tidemark.node.io.replica.ddl.ReversibleScript;
 
 /**
- * Gives a copy that is filled anew the source's types. Those that it has, and that still fit, stay:
- * users' own tables and views may rest on them. Types that users have made are not touched.
+ * Creates the source's types on a copy that is filled from scratch. Existing types that still match
+ * are kept, since users' own tables and views may depend on them. Types that users have created are
+ * not touched.
  */
 final class TypeBuilder {
-  /** For when the copy's catalog is stored, which then accounts for all the types. */
+  /** To run once the copy's catalog is stored, which then accounts for all the types. */
   static final String FINISH = "DELETE FROM tidemark_data.uncatalogued_type";
 
   private final CopyLoader loader;
   private final Map<Integer, UserType> kept;
 
   /**
-   * Moves aside the types that are of no more use. Views that refuse readers still rest on them.
+   * Moves aside the types that are no longer needed. Views that refuse readers still depend on
+   * them.
    */
   TypeBuilder(CopyLoader loader, Catalog wanted, boolean mayHaveTypes) throws SQLException {
     this.loader = loader;

@@ -1,9 +1,9 @@
 /**
- * Copies the rows of a snapshot of the source into copies that have none.
+ * Loads the rows of a snapshot of the source into empty copies.
  *
- * <p>An {@code InitialCopy} reads each table in pieces, deals the rows to their shards, and writes
- * them through a {@code CopyLoader}. It can be cut short at any point: each piece is recorded with
- * its rows ({@code FinishedPieces}), and the next attempt takes a new snapshot and mends what the
- * earlier ones left ({@code TableCopy}).
+ * <p>An {@code InitialCopy} reads each table in pieces (page ranges), distributes the rows to their
+ * shards, and writes them through a {@code CopyLoader}. It can be interrupted at any point: each
+ * piece is recorded together with its rows ({@code FinishedPieces}), and the next attempt takes a
+ * new snapshot and brings the finished pieces up to date ({@code TableCopy}).
  */
 package tidemark.node.bootstrap.load;

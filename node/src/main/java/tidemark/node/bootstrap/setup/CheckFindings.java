@@ -32,10 +32,10 @@ import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCatalog;
 
 /**
- * What {@code tidemark check} finds. Beyond the {@link Preflight}, which looks only at what a start
- * cannot do without, it visits every head and copy, and warns of what is merely unwise.
+ * What {@code tidemark check} finds. {@link Preflight} checks only what a start requires; this also
+ * visits every head and copy, and warns of what is merely unwise.
  *
- * @param setUp whether a first copy has been made
+ * @param setUp whether the initial sync has been done
  */
 public record CheckFindings(
     boolean setUp, List<Server> servers, List<Problem> errors, List<Problem> warnings) {
@@ -119,7 +119,10 @@ public record CheckFindings(
               .catalog();
     }
 
-    /** An empty database is tried with the source's types. One in use has them, or stand-ins. */
+    /**
+     * On an empty database, tries to create the source's types. One in use already has them, or
+     * substitutes.
+     */
     private void types(Session session, UnaryOperator<Problem> about) throws SQLException {
       ReplicaSuitability replicaSuitability = new ReplicaSuitability(session);
       if (replicaSuitability.contents().isEmpty() && replicaSuitability.isWritable()) {

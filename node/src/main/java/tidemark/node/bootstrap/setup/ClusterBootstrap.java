@@ -98,9 +98,7 @@ public final class ClusterBootstrap {
     }
   }
 
-  /**
-   * Each shard that is being copied again knows of the request, in case the first loses its disk.
-   */
+  /** Each shard that is being resynced records the request, in case the first loses its disk. */
   private Optional<FullResyncRequest> checkedResync(Scope parent) throws SQLException {
     try (Scope scope = parent.own(new Scope())) {
       for (Copy copy : firstCopies(config)) {
@@ -150,7 +148,7 @@ public final class ClusterBootstrap {
         FullResyncRequest.make(target.session());
         resync.get().save(target.session());
       }
-      // The first is attached last: once it is whole, all are.
+      // The first shard is attached last, so once it is complete, all are.
       targets.add(0, new Target(copy.shard(), target, begun));
       loaders.put(copy.shard(), new CopyLoader(scope, copy, begun.attempt()));
     }
@@ -189,8 +187,9 @@ public final class ClusterBootstrap {
   }
 
   /**
-   * The first shard knows it, unless that has lost its disk. Another's word counts only if its copy
-   * is unfinished, so that a whole one is never taken for ours and emptied.
+   * Finds an earlier attempt's record. The first shard has it, unless that has lost its disk.
+   * Another shard's record counts only if its initial sync is unfinished, so that a complete copy
+   * is never mistaken for ours and emptied.
    */
   private Optional<Installation.Stored> earlierAttempt(Scope scope, Installation first)
       throws SQLException {
@@ -205,7 +204,10 @@ public final class ClusterBootstrap {
     return found;
   }
 
-  /** A restored source gives out the ids and places of the rows that it has lost a second time. */
+  /**
+   * Discards loaded pieces if the source was restored to before their snapshot, since it then
+   * reuses the ids and positions of the rows that it has lost.
+   */
   private void forgetLostPast(Scope scope, Collection<CopyLoader> loaders) throws SQLException {
     for (CopyLoader loader : loaders) {
       Optional<FinishedPieces.Done> newest = loader.pieces().newest();
@@ -218,7 +220,7 @@ public final class ClusterBootstrap {
     }
   }
 
-  /** The replica is whole but the queues are gone. The source still has what they held. */
+  /** For a complete replica whose queues are gone. The source still has the WAL that they held. */
   private Setup adopt(Scope scope, Installation installation, Installation.Stored stored)
       throws Exception {
     if (installation.isBeingFed()) {
@@ -244,7 +246,8 @@ public final class ClusterBootstrap {
     }
     checkNothingLost(consistent, released);
     LOG.info("found a replica at {} but no queues; rebuilding them from the source", consistent);
-    // The slot can trail the oldest catalog that is left, whose commit is as good a place to begin.
+    // The slot can be behind the oldest remaining catalog, whose commit LSN is an equally good
+    // start.
     CatalogVersions.Entry revision = new CatalogVersions(installation.session()).at(released);
     Setup setup = earlier.withNewQueues(released.max(revision.since()), revision.source());
     for (Target target : targets) {

@@ -28,12 +28,12 @@ import tidemark.node.io.replica.ReceivedWalExtent;
 import tidemark.node.io.source.Source;
 
 /**
- * {@code tidemark resync --all}: a first copy over again, into the databases that are there, with a
- * new slot and new queues. It is the way on when the WAL can no longer be followed.
+ * {@code tidemark resync --all}: repeats the initial sync into the existing databases, with a new
+ * slot and new queues. It is the way to recover when the WAL can no longer be followed.
  *
- * <p>The command leaves a {@link FullResyncRequest} on the first copy. Capture's leader sees that,
- * and removes the {@link Setup} from ZooKeeper. Every role then starts again and waits for a new
- * one, which {@link ClusterBootstrap} makes as it made the first. Each step can be repeated.
+ * <p>The command leaves a {@link FullResyncRequest} on the first copy. The capture leader sees it,
+ * and removes the {@link Setup} from ZooKeeper. Every role then restarts and waits for a new {@code
+ * Setup}, which {@link ClusterBootstrap} creates as it did the first. Each step can be repeated.
  */
 public final class FullResync {
   private static final Logger LOG = LoggerFactory.getLogger(FullResync.class);
@@ -52,10 +52,11 @@ public final class FullResync {
     checked(first, Optional.empty());
   }
 
-  /** Gives up the present set-up, if that has been asked for and a new one can be made. */
+  /** Discards the current {@link Setup}, if a full resync has been requested and is possible. */
   public void discardSetup(Session first, ZooKeeperSession zooKeeper, Leadership leadership)
       throws Exception {
-    // In this order: a request is fulfilled before its set-up is stored, so this is not that one.
+    // Read in this order. A request is fulfilled before its new Setup is stored, so the Setup read
+    // here cannot be the result of the pending request.
     Optional<Setup> present = Setup.read(zooKeeper);
     if (present.isPresent() && FullResyncRequest.on(first).isPresent()) {
       checked(first, present).save(first);
@@ -68,8 +69,9 @@ public final class FullResync {
   }
 
   /**
-   * The request, with all that the copies know. Nothing is given up before this has passed: if the
-   * source is gone, an old state is better than none.
+   * Checks that a resync is possible, and returns the request with all that the copies know.
+   * Nothing is discarded before this has passed: if the source is gone, an old state is better than
+   * none.
    */
   FullResyncRequest checked(Session first, Optional<Setup> present) throws SQLException {
     Optional<Problem> promoted = PromotedCheck.problem(first, config.replica());
@@ -89,7 +91,7 @@ public final class FullResync {
       checkNotBehind(source.gauge(scope, "").read().flushed(), request.floor());
       return request;
     } catch (ConfigException e) {
-      // Not a reason for a node to exit: the replica has its readers.
+      // Not a reason for a node to exit: the replica still serves readers.
       throw new ProblemException(e.problems());
     } catch (IOException | SQLException e) {
       throw new ProblemException(List.of(source.cannotUse(e)));
@@ -97,8 +99,8 @@ public final class FullResync {
   }
 
   /**
-   * A shard that is being filled refuses its head's connections. Readers are to get 40001 and not
-   * that, so the heads of the first copies are closed beforehand.
+   * A shard that is being filled refuses its head's connections. Readers should get 40001 rather
+   * than a connection error, so the heads of the first site are closed beforehand.
    */
   void closeHeads(Setup previous) {
     String script =
@@ -142,13 +144,13 @@ public final class FullResync {
         if (ClusterBootstrap.firstCopies(config).contains(copy)) {
           throw new ProblemException(List.of(database.cannotUse(e)));
         }
-        // Any other is built from the first of its shard when it returns.
+        // Any other copy is rebuilt from its shard's first copy when it returns.
       }
     }
     return new FullResyncRequest(floor, previous);
   }
 
-  /** A source that was restored from a backup can stand below what readers have seen. */
+  /** A source that was restored from a backup can be behind the LSN that readers have seen. */
   static void checkNotBehind(Lsn source, Lsn floor) {
     if (!source.covers(floor)) {
       throw new ProblemException(

@@ -7,11 +7,12 @@ import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 
 /**
- * The record of {@code tidemark resync --all} on a copy. It is kept there, and not in ZooKeeper, so
- * that it can be made while the nodes are stopped, and outlasts the loss of their folders.
+ * The record of {@code tidemark resync --all} on a copy. It is kept there rather than in ZooKeeper,
+ * so that it can be made while the nodes are stopped, and survives the loss of their data
+ * directories.
  *
- * @param floor the new copy must not lie below this LSN, which readers may have seen
- * @param previous the set-up that is being replaced, once that is known
+ * @param floor the new snapshot must not be below this LSN, which readers may have seen
+ * @param previous the {@link Setup} that is being replaced, once that is known
  */
 public record FullResyncRequest(Lsn floor, Optional<Setup> previous) {
   private static final String TABLE = "tidemark_data.full_resync";
@@ -29,7 +30,7 @@ public record FullResyncRequest(Lsn floor, Optional<Setup> previous) {
                         .map(json -> Json.read(json, Setup.class))));
   }
 
-  /** Making it twice is the same as making it once. */
+  /** Records a request. This is idempotent. */
   public static void make(Session copy) throws SQLException {
     copy.execute("UPDATE " + TABLE + " SET requested = true");
   }

@@ -27,7 +27,7 @@ import tidemark.node.io.source.Source;
  */
 public record PlanPreview(
     boolean inForce, RoutingPlan plan, Catalog catalog, List<Script> scripts) {
-  /** A first start draws the real one at random. */
+  /** A placeholder id. A first start draws the real one at random. */
   private static final String REPLICATOR = "000000000000";
 
   /** SQL, and the databases that it would run on. */

@@ -23,10 +23,10 @@ import tidemark.node.io.source.Source;
 /** Checks both databases, changes nothing, and reports every problem at once. */
 public final class Preflight {
   /**
-   * What does not stop a start.
+   * Problems that do not prevent a start.
    *
-   * @param outages of servers, to be waited out
-   * @param unfitTables are closed from the start, while the others are replicated
+   * @param outages servers that are down, to be waited for
+   * @param unfitTables tables that are closed from the start, while the others are replicated
    */
   public record Warnings(List<Problem> outages, List<Problem> unfitTables) {}
 
@@ -45,10 +45,11 @@ public final class Preflight {
   }
 
   /**
-   * Throws a {@link ConfigException} if anything stands in the way of a start. It then lists the
+   * Throws a {@link ConfigException} if anything prevents a start. The exception then lists the
    * unfit tables too.
    *
-   * @param patient a server that is away is not wrong, but is returned as an outage to wait out
+   * @param patient whether a server that is down is returned as an outage to wait for, not as an
+   *     error
    */
   public static Warnings check(Config config, boolean patient) {
     Preflight preflight = new Preflight(config);
@@ -65,7 +66,7 @@ public final class Preflight {
 
   /**
    * A replica may get a new address, but not be exchanged for an empty one: {@code destroy} would
-   * then no longer find the old one's slot, which would keep the source's log for ever.
+   * then no longer find the old one's slot, which would retain the source's WAL forever.
    */
   public static void checkMove(DatabaseUri earlier, DatabaseUri now) {
     if (earlier.isSameDatabase(now)) {
@@ -153,9 +154,7 @@ public final class Preflight {
     }
   }
 
-  /**
-   * {@code mayHaveSlot}: we may have been here before, and be using the last free slot ourselves.
-   */
+  /** {@code mayHaveSlot} means that an earlier start of ours may itself hold the last free slot. */
   private void checkSource(Scope scope, boolean mayHaveSlot) {
     try {
       Source.Inspection found = source.inspect(scope, mayHaveSlot);

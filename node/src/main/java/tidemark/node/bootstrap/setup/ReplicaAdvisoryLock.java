@@ -7,8 +7,9 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.task.Scope;
 
 /**
- * An advisory lock on the replica, by which a second {@code run} learns of the first. Safety does
- * not rest on it: without it the two would fence each other, and neither finish its copy.
+ * An advisory lock on the replica, by which a second {@code run} detects the first. Safety does not
+ * depend on it: without it the two would fence each other, and neither would finish its initial
+ * sync.
  */
 public final class ReplicaAdvisoryLock {
   /** "tidemark" in ASCII. */
@@ -31,7 +32,7 @@ public final class ReplicaAdvisoryLock {
         throw refusal(replica);
       }
     } catch (SQLException e) {
-      // A replica that is away is reported, and waited for, by those who need it.
+      // A replica that is down is reported, and waited for, by the roles that need it.
     }
   }
 

@@ -15,18 +15,21 @@ import tidemark.node.SourceMessageCodec;
 import tidemark.node.io.cluster.ZooKeeperSession;
 
 /**
- * The catalogs since the queues began, kept in ZooKeeper by their commit LSN, for whoever starts in
- * the middle of the log. Each is written before any frame of its commit. They follow from the log
- * alone, so a deposed capture can write nothing that its successor would not.
+ * The catalogs since the queues began, kept in ZooKeeper by commit LSN, for a role that starts in
+ * the middle of the WAL. Each is written before any frame of its commit. They are derived from the
+ * WAL alone, so a deposed capture can write nothing that its successor would not.
  *
- * <p>Among thousands of tables, writing a whole catalog would be most of what a schema change costs
- * capture. So most entries hold only their commit's revisions, and name the entry before.
+ * <p>With thousands of tables, writing a whole catalog would be most of what a schema change costs
+ * capture. So most entries hold only their commit's schema changes, and name the previous entry.
  */
 public final class SchemaHistory {
-  /** A new attempt can resume a little below the gate that its predecessor knew. */
+  /**
+   * Old entries are kept, since a new capture attempt can resume a little below the gate that its
+   * predecessor knew.
+   */
   private static final int KEPT = 16;
 
-  /** A catalog is written whole after so many commits, or so much text of revisions. */
+  /** A whole catalog is written after this many commits, or this much text of schema changes. */
   private static final int LONGEST_CHAIN = 64;
 
   private static final int MOST_CHAIN_CHARACTERS = 1 << 20;
@@ -34,7 +37,7 @@ public final class SchemaHistory {
   /** Ends a delta's name. A deposed capture can thus never put one in place of a whole catalog. */
   private static final String DELTA = "+";
 
-  /** The revisions of one commit, and the commit whose catalog they apply to. */
+  /** The schema changes of one commit, and the commit whose catalog they apply to. */
   record Delta(long previous, List<String> revisions) {}
 
   /** The entries that this instance has added since its last whole one. */
@@ -55,9 +58,7 @@ public final class SchemaHistory {
     return setup;
   }
 
-  /**
-   * The catalog at an LSN that capture has read, and that the source has not been told to release.
-   */
+  /** The catalog at an LSN that capture has read, and whose WAL the source may not yet recycle. */
   public Catalog at(Lsn lsn) throws Exception {
     NavigableMap<Long, Boolean> whole = entries();
     Long since = whole.floorKey(lsn.bits());
@@ -80,9 +81,11 @@ public final class SchemaHistory {
   }
 
   /**
-   * From time to time it also forgets the entries that were replaced at or below {@code passed}.
+   * Adds a catalog. From time to time this also deletes the entries that were replaced at or below
+   * {@code passed}.
    *
-   * @param revisions what leads to the catalog from the one that this instance was last given
+   * @param revisions the schema changes that lead to the catalog from the one that this instance
+   *     was last given
    */
   public synchronized void add(
       Lsn commit, Catalog catalog, List<SchemaChange> revisions, Lsn passed) throws Exception {
@@ -124,7 +127,7 @@ public final class SchemaHistory {
     }
   }
 
-  /** Fails if {@code resync --all} has given these queues up. */
+  /** Fails if {@code resync --all} has abandoned these queues. */
   public void confirmCurrent() throws Exception {
     setup.confirmCurrent(zooKeeper);
   }

@@ -24,15 +24,15 @@ import tidemark.node.io.replica.Installation;
 import tidemark.node.io.source.Source;
 
 /**
- * What every node must agree on. ZooKeeper holds it, and so does the replica, so that queues that
- * were lost can be rebuilt from the source.
+ * What every node must agree on. ZooKeeper holds it, and so does the replica, so that lost queues
+ * can be rebuilt from the source.
  *
- * @param id what every copy knows this replicator by
+ * @param id identifies this replicator on every copy
  * @param catalog as it was at {@code start}. Later ones are in the {@link SchemaHistory}, and on
  *     each copy.
  * @param plans each applies from its LSN on; so far there is only ever one
- * @param queues tells these queues from any earlier ones, whose frames were cut differently
- * @param start the LSN from which these queues follow the log
+ * @param queues distinguishes these queues from any earlier ones, whose frames had other boundaries
+ * @param start the LSN from which these queues follow the WAL
  */
 public record Setup(
     int format,
@@ -56,7 +56,7 @@ public record Setup(
     return zooKeeper.await(PATH, Setup.class);
   }
 
-  /** After a first copy. The queues begin where the plan does, at the snapshot that was copied. */
+  /** The result of an initial sync. The queues begin where the plan does, at the snapshot's LSN. */
   static Setup first(
       String id, Source.Slot slot, Catalog catalog, RoutingPlan plan, Config config) {
     return new Setup(
@@ -71,7 +71,7 @@ public record Setup(
         plan.since());
   }
 
-  /** Empty until the first copy is whole. */
+  /** Empty until the initial sync is complete. */
   static Optional<Setup> read(ZooKeeperSession zooKeeper) throws Exception {
     return zooKeeper.read(PATH, Setup.class);
   }
@@ -99,7 +99,7 @@ public record Setup(
                 confirmed = creation;
               }
             } catch (KeeperException e) {
-              // No role stops because ZooKeeper is away.
+              // No role stops because ZooKeeper is unavailable.
             }
           }
         });
@@ -112,7 +112,7 @@ public record Setup(
     }
   }
 
-  /** The one that a copy holds, from when its first copy is whole. */
+  /** The one that a copy holds, once its initial sync is complete. */
   public static Optional<Setup> on(Installation copy) throws SQLException {
     return copy.stored().flatMap(Setup::in);
   }
@@ -121,7 +121,7 @@ public record Setup(
     return stored.setup().map(json -> Json.read(json, Setup.class));
   }
 
-  /** Fails if the configuration has been changed in what the queues depend on. */
+  /** Fails if a setting that the queues depend on has been changed. */
   public Setup checkFits(Config config) {
     List<Problem> conflicts = conflictsWith(config);
     if (!conflicts.isEmpty()) {

@@ -8,11 +8,11 @@ import tidemark.node.io.source.Source;
 import tidemark.node.io.source.WalFingerprint;
 
 /**
- * Capture's word, kept in ZooKeeper, that this incarnation of the source has the log that the
- * queues hold. Rows may be taken from no other.
+ * Capture's record in ZooKeeper that this incarnation of the source has the WAL that the queues
+ * hold. Rows may be read from no other incarnation.
  *
- * @param landmark a recent commit, which the next connection has to show
- * @param copied how far the copies had come when they were last asked
+ * @param landmark a recent commit, which the source must still have at the next connection
+ * @param copied how far the copies had applied when they were last asked
  * @param amidLargeTransaction a hint for the next capture, on how best to read
  */
 public record VerifiedSourceRecord(

@@ -12,8 +12,9 @@ import org.apache.commons.io.FileUtils;
 import tidemark.node.base.config.ConfigException;
 
 /**
- * The files by which BookKeeper recognises a bookie's folder. At the first start it writes them,
- * and then a copy in ZooKeeper. It refuses to start if they differ from that, or from the folder.
+ * The cookie files by which BookKeeper recognises a bookie's directory. At the first start it
+ * writes them, and then stores a duplicate in ZooKeeper. It refuses to start if the files do not
+ * match that duplicate, or the directory.
  */
 final class BookieCookies {
   private static final String NAME = "VERSION";
@@ -36,7 +37,10 @@ final class BookieCookies {
     }
   }
 
-  /** BookKeeper does not sync them, so a power loss could leave a node that it does not know. */
+  /**
+   * Syncs the cookies. BookKeeper does not, so a power loss could leave a bookie that it does not
+   * recognise.
+   */
   static void sync(Path folder) throws IOException {
     for (String part : List.of("journal", "ledgers")) {
       Path cookie = folder.resolve(part).resolve("current").resolve(NAME);

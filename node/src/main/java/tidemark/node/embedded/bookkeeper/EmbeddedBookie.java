@@ -23,9 +23,9 @@ import org.apache.bookkeeper.stats.StatsLogger;
 import tidemark.node.base.task.Scope;
 
 /**
- * A bookie that ends with its scope, however far it got, and opens its port only when it is ready.
- * BookKeeper's own opens it first, and whoever restarts nodes in turn would take that for the sign
- * to stop the next.
+ * A bookie that ends with its scope, however far its startup got, and opens its port only when it
+ * is ready. BookKeeper's own server opens the port first, which someone doing a rolling restart
+ * would take as the sign to stop the next node.
  */
 final class EmbeddedBookie {
   private static final StatsLogger NO_STATISTICS = NullStatsLogger.INSTANCE;
@@ -106,7 +106,7 @@ final class EmbeddedBookie {
     return new BookieServiceInfo(Map.of(), List.of(endpoint));
   }
 
-  /** Takes the rest of what it needs from the fields above, so it is made after them. */
+  /** Reads the fields above, so it must be constructed after they are set. */
   private final class OwnedBookie extends BookieImpl {
     private boolean started;
 
@@ -123,7 +123,7 @@ final class EmbeddedBookie {
           EmbeddedBookie.this::address);
     }
 
-    /** The server starts it once more. */
+    /** Idempotent, because {@code BookieServer} starts the bookie a second time. */
     @Override
     public synchronized void start() {
       if (!started) {
@@ -132,7 +132,9 @@ final class EmbeddedBookie {
       }
     }
 
-    /** One that has failed to start would otherwise leave its threads running. */
+    /**
+     * True while closing: a bookie that failed to start would otherwise leave its threads running.
+     */
     @Override
     public boolean isRunning() {
       return closing || super.isRunning();

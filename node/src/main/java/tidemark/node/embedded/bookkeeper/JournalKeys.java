@@ -11,14 +11,18 @@ import org.apache.bookkeeper.bookie.LogMark;
 import tidemark.node.io.queue.LedgerClient;
 
 /**
- * Completes a ledger's key where the journal was cut short inside it.
+ * Repairs a ledger's master key where the bookie's journal was cut short in the middle of it.
  *
- * <p>Such a record has no checksum, and would be replayed with zeros for its end. The node would
- * then refuse the ledger's entries and its fence for ever, or fail every start if its index has the
- * true key already. All our ledgers have the same key, so what was meant is known.
+ * <p>Such a record has no checksum, and would be replayed with zeros in place of its end. The
+ * bookie would then refuse the ledger's entries and its fence forever, or fail at every start if
+ * its index already has the true key. All our ledgers have the same key, so the right value is
+ * known.
  */
 final class JournalKeys {
-  /** A record is its length, a ledger and an entry; that of a key goes on with length and key. */
+  /**
+   * A record holds its length, a ledger id and an entry id. A key record continues with the key's
+   * length and the key.
+   */
   private static final int HEADER_BYTES = 2 * Long.BYTES;
 
   private JournalKeys() {}

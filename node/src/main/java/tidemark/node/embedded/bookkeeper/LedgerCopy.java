@@ -20,13 +20,13 @@ import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.apache.bookkeeper.util.ByteBufList;
 import tidemark.node.io.queue.LedgerClient;
 
-/** This node's copy of one ledger, and how to complete it from the other nodes' copies. */
+/** This bookie's entries of one ledger, and how to complete them from the other bookies. */
 final class LedgerCopy {
   private static final int BATCH_ENTRIES = 1000;
   private static final int BATCH_BYTES = 1 << 20;
 
   private record Answer(int code, List<byte[]> entries) {
-    /** A failed read is how a node in limbo says that it has no such entry. */
+    /** A bookie whose ledger is in limbo reports a missing entry as a failed read. */
     boolean lacksIt() {
       return code == BKException.Code.NoSuchEntryException
           || code == BKException.Code.NoSuchLedgerExistsException
@@ -52,8 +52,9 @@ final class LedgerCopy {
   }
 
   /**
-   * An old disk may have forgotten a fence, and entries that a recovery will ask about. No fence is
-   * sent before coordination says so, so a ledger that is open there can go on taking entries.
+   * A disk restored from a snapshot may have lost a fence, and entries that a ledger recovery will
+   * ask about. No fence is sent before ZooKeeper records the recovery, so a ledger that is still
+   * open in ZooKeeper can go on taking entries.
    */
   void distrust() throws IOException {
     bookie.getLedgerStorage().setMasterKey(ledger, key);
@@ -68,8 +69,9 @@ final class LedgerCopy {
   }
 
   /**
-   * Fetches every entry that may have been acknowledged, leaves limbo, and returns how many it
-   * fetched. A ledger that is in recovery is fenced on the way, so that its end stands still.
+   * Fetches every entry that may have been acknowledged, takes the ledger out of limbo, and returns
+   * how many entries it fetched. A ledger in recovery is fenced meanwhile, so that it stops
+   * growing.
    */
   long complete(BookieClient others) throws Exception {
     bookie.getLedgerStorage().setMasterKey(ledger, key);
@@ -99,7 +101,7 @@ final class LedgerCopy {
     }
   }
 
-  /** Empty if so many others lack the entry that it cannot have been acknowledged. */
+  /** Empty if so many other bookies lack the entry that it cannot have been acknowledged. */
   private List<byte[]> fetch(BookieClient others, long entry) throws Exception {
     List<BookieId> peers = new ArrayList<>(metadata.getEnsembleAt(entry));
     peers.remove(self);
@@ -164,7 +166,9 @@ final class LedgerCopy {
     }
   }
 
-  /** Through the journal, so they are durable when this returns. Returns how many were new. */
+  /**
+   * Stores entries through the journal, so they are durable on return. Returns how many were new.
+   */
   private int store(long first, List<byte[]> entries) throws Exception {
     List<CompletableFuture<Integer>> writes = new ArrayList<>();
     for (int i = 0; i < entries.size(); i++) {

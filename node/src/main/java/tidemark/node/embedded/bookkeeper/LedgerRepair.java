@@ -21,21 +21,24 @@ import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.queue.LedgerRepairAssignment;
 
 /**
- * Keeps a queue node's share of the ledgers whole, when there are several copies.
+ * Keeps a bookie's share of the ledgers complete, when the replication factor is above one.
  *
  * <p>A disk that was rolled back to a snapshot looks just like one that lost power, so every start
- * is taken for the former. Each open ledger is put in limbo, where the node hands out the entries
- * that it has but never says that one does not exist, until it has caught up from the others.
+ * assumes a rollback. Each open ledger is put in BookKeeper's limbo state until the bookie has
+ * caught up from the others. In limbo, the bookie serves the entries that it has, but never says
+ * that an entry does not exist.
  *
- * <p>That needs the ledger's end to stand still. Its writer soon closes it, having seen the node
- * return. Only if there seems to be no writer is it fenced.
+ * <p>Catching up needs the ledger to stop growing. Its writer soon closes it, having seen the
+ * bookie return. The ledger is fenced only if there seems to be no writer.
  */
 final class LedgerRepair {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerRepair.class);
   private static final long ROUND_MILLIS = 2000;
   private static final long HURRIED_ROUND_MILLIS = 300;
 
-  /** Each node reads the record of every ledger in a round. All together read no more than this. */
+  /**
+   * In each pass, every bookie reads the metadata of every ledger. This limits their total rate.
+   */
   private static final long RECORDS_PER_SECOND = 500;
 
   private static final long WRITER_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
@@ -46,7 +49,7 @@ final class LedgerRepair {
   private final RateLimitedLog problemLog = new RateLimitedLog(LOG);
   private final Set<Long> inLimbo = new HashSet<>();
 
-  /** Closed ledgers of which this node has every entry. */
+  /** Closed ledgers of which this bookie has every entry. */
   private final Set<Long> whole = new HashSet<>();
 
   private final long startNanos = System.nanoTime();
@@ -55,7 +58,7 @@ final class LedgerRepair {
   private long fetched;
   private boolean announced;
 
-  /** Must run before the node answers. */
+  /** Must run before the bookie serves requests. */
   LedgerRepair(LedgerClient ledgers, Bookie bookie, BookieId self) throws Exception {
     this.ledgers = ledgers;
     this.bookie = bookie;
@@ -83,7 +86,7 @@ final class LedgerRepair {
     }
   }
 
-  /** The coming or going of a node cuts it short. */
+  /** Sleeps, but returns early if a bookie joins or leaves. */
   private void rest(long millis) throws Exception {
     Set<BookieId> before = ledgers.register().writable();
     for (long left = millis;
@@ -93,7 +96,10 @@ final class LedgerRepair {
     }
   }
 
-  /** Returns whether nothing is left to do. Limbo comes first: capture may be waiting. */
+  /**
+   * One repair pass. Returns whether nothing is left to do. Ledgers in limbo come first, since
+   * capture may be waiting for them.
+   */
   private boolean round() throws Exception {
     Map<Long, Versioned<LedgerMetadata>> all = new HashMap<>();
     ledgers.all().forEach(ledger -> all.put(ledger.getValue().getLedgerId(), ledger));

@@ -6,12 +6,12 @@ import java.util.concurrent.locks.StampedLock;
 import org.apache.bookkeeper.bookie.storage.ldb.WriteCache;
 
 /**
- * BookKeeper's write cache, except that it is not cleared while an entry goes in or out.
+ * BookKeeper's write cache, except that it is not cleared while an entry is added or read.
  *
- * <p>The storage adds without a lock, and adds again if a checkpoint came between. But a thread
- * that gets no processor for that whole checkpoint finishes its first try in a cache that has been
- * cleared, and leaves its entry's name on bytes that the next entries overwrite. A later checkpoint
- * stores those in place of the good copy.
+ * <p>The storage adds an entry without a lock, and adds it again if a checkpoint came in between.
+ * But a thread that gets no CPU for that whole checkpoint finishes its first try in a cache that
+ * has been cleared. It leaves an index entry that points at a cache buffer which later entries
+ * overwrite. A later checkpoint then stores those bytes in place of the good entry.
  */
 final class LockedWriteCache extends WriteCache {
   private final StampedLock lock = new StampedLock();

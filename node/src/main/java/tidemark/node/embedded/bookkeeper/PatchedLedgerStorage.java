@@ -17,13 +17,13 @@ import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.stats.StatsLogger;
 
 /**
- * BookKeeper's storage, mended where it would lose an acknowledged entry: see {@code
+ * BookKeeper's storage, patched where it would lose an acknowledged entry: see {@code
  * journal/full-disks.md}.
  *
- * <p>An entry is acknowledged from the journal, and waits in a cache until a checkpoint has moved
- * it to the entry log and released the journal. After one failed write the {@link
- * WriteFailureLatch} allows no other, so the journal keeps all that may be missing, and the next
- * start replays it.
+ * <p>An entry is acknowledged once it is in the bookie's journal. It waits in a cache until a
+ * checkpoint has moved it to the entry log and released that part of the journal. After one failed
+ * write, the {@link WriteFailureLatch} allows no other, so the journal keeps everything that may be
+ * missing, and the next start replays it.
  */
 final class PatchedLedgerStorage extends DbLedgerStorage {
   /** An entry is this header, a checksum of all the rest, and the payload. */
@@ -78,8 +78,9 @@ final class PatchedLedgerStorage extends DbLedgerStorage {
   }
 
   /**
-   * "I cannot tell", the answer for an entry that a ledger in limbo lacks, is sent as a failed
-   * read. A client of the version 2 protocol does not know that answer's code, and would hang up.
+   * For an entry that a ledger in limbo lacks, BookKeeper answers "unknown". This sends a failed
+   * read instead, because a client of the version 2 protocol does not know that code and would
+   * disconnect.
    */
   @Override
   public ByteBuf getEntry(long ledger, long entry) throws IOException, BookieException {
@@ -104,8 +105,8 @@ final class PatchedLedgerStorage extends DbLedgerStorage {
   }
 
   /**
-   * A bookie that fails calls this while requests still run, and a read of a closed index would
-   * crash the process. Its owner calls {@link #close} when they have ended.
+   * Does nothing. A failing bookie calls this while requests are still running, and a read of a
+   * closed index would crash the process. The owner calls {@link #close} when they have ended.
    */
   @Override
   public void shutdown() {}
@@ -148,7 +149,10 @@ final class PatchedLedgerStorage extends DbLedgerStorage {
         writeCacheBeingFlushed = new LockedWriteCache(allocator, writeCacheBytes / 2);
       }
 
-      /** Left alone, it reports success after a failure, as long as nothing new has come in. */
+      /**
+       * Unpatched, a checkpoint reports success after a failure, as long as no new entry has come
+       * in.
+       */
       @Override
       public synchronized void checkpoint(Checkpoint checkpoint) throws IOException {
         if (closing) {
@@ -168,8 +172,8 @@ final class PatchedLedgerStorage extends DbLedgerStorage {
   }
 
   /**
-   * After a failed write the log has lost count of its position, and would give later entries wrong
-   * addresses. Compaction writes here too, outside any checkpoint.
+   * After a failed write, the entry log has lost track of its position, and would give later
+   * entries wrong offsets. Compaction also writes here, outside any checkpoint.
    */
   private final class FusedLog extends DefaultEntryLogger {
     FusedLog(ServerConfiguration settings, LedgerDirsManager folders, ByteBufAllocator allocator)

@@ -46,7 +46,7 @@ public final class QueueServer {
   }
 
   private void serve(Scope scope) throws Exception {
-    // BookKeeper remembers the folder as text, so it must always be spelled alike.
+    // BookKeeper stores the directory's path as text, so it must always be spelled the same way.
     Path folder = Files.createDirectories(self.dataDir().resolve("queue")).toRealPath();
     if (folder.toString().contains(",")) {
       throw new ConfigException(
@@ -70,7 +70,7 @@ public final class QueueServer {
       LedgerRepair repair =
           new LedgerRepair(ledgers, server.bookie(), BookieId.parse(settings.getBookieId()));
       server.start();
-      // A scope of its own ends first, so the storage is not closed under it.
+      // A nested scope ends first, so the storage is not closed while the repair uses it.
       scope
           .own(new Scope())
           .spawnWithRetry(new Retry("repairing the queues"), unused -> repair.run());
@@ -83,7 +83,9 @@ public final class QueueServer {
     }
   }
 
-  /** Also by writing, since a quota does not show in the free space. */
+  /**
+   * Checks for disk space. It also writes a file, since a quota does not show in the free space.
+   */
   private static void checkRoom(Path folder) throws IOException {
     if (Files.getFileStore(folder).getUsableSpace() < FREE_TO_START_BYTES) {
       throw new IOException("the disk is full at " + folder);
@@ -98,7 +100,7 @@ public final class QueueServer {
     }
   }
 
-  /** BookKeeper refuses a node that it knows, if that comes back with an empty disk. */
+  /** BookKeeper refuses a registered bookie that comes back with an empty disk. */
   private void checkFolder(Path folder, String registeredCookie) throws Exception {
     if (zooKeeper.hasPath(registeredCookie) && BookieCookies.isUnused(folder)) {
       if (config.queue().copies() > 1) {
@@ -122,7 +124,7 @@ public final class QueueServer {
     ServerConfiguration settings = new ServerConfiguration();
     settings.setMetadataServiceUri(QueueClient.metadataUri(config));
     settings.setZkTimeout(ZooKeeperSession.PATIENT_MILLIS);
-    // By default it waits a whole session's length, so a node that is back would stay unused.
+    // The default backoff is a whole session timeout, so a node that is back would stay unused.
     settings.setZkRetryBackoffStartMs(100).setZkRetryBackoffMaxMs(500);
     settings.setBookieId(QueueClient.bookieId(config, self));
     settings
@@ -145,7 +147,7 @@ public final class QueueServer {
     settings.setLedgerDirNames(new String[] {folder.resolve("ledgers").toString()});
     settings.setFlushInterval(1000);
     settings.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 64);
-    // The system caches the files anyway, and a start that fails does not free this cache.
+    // The operating system caches the files anyway, and a failed start does not free this cache.
     settings.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 1);
     settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
     settings.setProperty("dbStorage_rocksDB_blockCacheSize", 16 << 20);
@@ -155,15 +157,16 @@ public final class QueueServer {
   }
 
   private void freeDisk(ServerConfiguration settings, Path folder) throws IOException {
-    // Ledgers share files, and one frame of a quiet channel would keep a whole file: hence
-    // compaction.
+    // Ledgers share files, so without compaction one frame of an idle channel would keep a whole
+    // file.
     settings.setEntryLogSizeLimit((long) FILE_MEGABYTES << 20);
     settings.setGcWaitTime(5000).setMinorCompactionInterval(10).setMinorCompactionThreshold(0.1);
     settings.setMajorCompactionInterval(300).setMajorCompactionThreshold(0.5);
     settings.setIsThrottleByBytes(true).setCompactionRateByBytes(32 << 20);
     settings.setIsForceGCAllowWhenNoSpace(true);
 
-    // Short of space, it refuses frames, which throttles capture, and takes them again later.
+    // When short of space, the bookie refuses frames, which throttles capture, and accepts them
+    // again later.
     double reserve =
         (double) config.queue().reserveBytes() / Files.getFileStore(folder).getTotalSpace();
     float full = (float) Math.max(0.001, 1 - Math.max(reserve, 1e-6));

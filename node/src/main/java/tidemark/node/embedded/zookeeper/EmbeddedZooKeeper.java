@@ -27,7 +27,7 @@ public final class EmbeddedZooKeeper {
   private static final long WATCH_MILLIS = 2000;
   private static final long PURGE_MILLIS = 30_000;
 
-  /** Where in the role's folder ZooKeeper keeps its snapshots and logs. */
+  /** Where in the role's directory ZooKeeper keeps its snapshots and transaction logs. */
   private static final String FILES = "data/version-2";
 
   private EmbeddedZooKeeper() {}
@@ -85,7 +85,7 @@ public final class EmbeddedZooKeeper {
     started.await();
   }
 
-  /** ZooKeeper's own purge prints each file's name to standard output. */
+  /** Used instead of ZooKeeper's own purge, which prints each file's name to standard output. */
   private static void keepPurging(Path files) throws IOException, InterruptedException {
     while (true) {
       Thread.sleep(PURGE_MILLIS);
@@ -94,7 +94,10 @@ public final class EmbeddedZooKeeper {
     }
   }
 
-  /** A lone server that fails to write, as on a full disk, closes its port and tells no one. */
+  /**
+   * Probes the port, because a standalone server that fails to write, as on a full disk, closes it
+   * without reporting anything.
+   */
   private static void watch(InetSocketAddress address) throws IOException, InterruptedException {
     while (true) {
       Thread.sleep(WATCH_MILLIS);
@@ -104,7 +107,10 @@ public final class EmbeddedZooKeeper {
     }
   }
 
-  /** A lone server syncs no snapshot, and after a power loss cannot start without one. */
+  /**
+   * A standalone server does not sync its snapshots, and after a power loss cannot start without
+   * one.
+   */
   private static void syncSnapshots(Path folder) throws IOException {
     try (var snapshots = Files.newDirectoryStream(folder, "snapshot.*")) {
       for (Path snapshot : snapshots) {

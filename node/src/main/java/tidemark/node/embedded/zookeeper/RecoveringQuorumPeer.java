@@ -17,9 +17,9 @@ import tidemark.node.RateLimitedLog;
 import tidemark.node.base.security.GuardedQuorumPeer;
 
 /**
- * A ZooKeeper member that takes its disk to be old or empty until it has caught up with a leader
- * once. Until then it neither leads nor follows without the others' {@link RecoveryVotes}, and a
- * leader that needs it for a majority cannot commit or serve anything.
+ * A ZooKeeper server that assumes its disk is old or empty until it has caught up with a leader
+ * once. Until then it neither leads nor follows unless the other servers' {@link RecoveryVotes}
+ * show that to be safe, and a leader that needs it for a majority cannot commit or serve anything.
  */
 final class RecoveringQuorumPeer extends GuardedQuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveringQuorumPeer.class);

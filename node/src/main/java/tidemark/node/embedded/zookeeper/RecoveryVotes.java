@@ -9,10 +9,12 @@ import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.apache.zookeeper.server.quorum.Vote;
 
 /**
- * What the other members have told one that has just started, and so cannot trust its own disk.
+ * The votes that a ZooKeeper server has received since it started, while it cannot yet trust its
+ * own disk.
  *
- * <p>Whatever was committed with its help is on enough other disks that any majority without it
- * includes one. So a candidate is safe once such a majority is known to have nothing newer.
+ * <p>Whatever was committed with this server's help is on enough other disks that any majority
+ * without this server includes one of them. So a candidate is safe once such a majority is known to
+ * have nothing newer than the candidate.
  */
 final class RecoveryVotes {
   private static final Comparator<Vote> NEWER_LAST =
@@ -28,8 +30,8 @@ final class RecoveryVotes {
   private final int needed;
 
   /**
-   * For each member, the most that it can have: one that is looking for a leader never votes for a
-   * candidate with less than it has itself.
+   * For each server, an upper bound on its data: a server that is looking for a leader never votes
+   * for a candidate with older data than its own.
    */
   private final Map<Long, Vote> ceilings = new HashMap<>();
 
@@ -47,7 +49,7 @@ final class RecoveryVotes {
 
   /** Takes in the members' latest votes, and says whether it is safe to follow the candidate. */
   boolean clears(Vote candidate, Map<Long, Vote> votes) {
-    // Following is evidence only if our own vote cannot be what made the member follow.
+    // That a server follows the candidate is evidence only if our own vote cannot have caused it.
     boolean electedWithoutUs = !backed.contains(new Candidacy(candidate));
     Set<Long> witnesses = new HashSet<>();
     witnesses.add(candidate.getId());

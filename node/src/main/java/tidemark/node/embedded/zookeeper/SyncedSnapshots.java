@@ -8,9 +8,9 @@ import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 
 /**
- * A coordination member's files, with every snapshot written whole and synced. After its first
- * election ZooKeeper would write over its only snapshot without that, and a power loss would leave
- * an empty file from which it cannot start.
+ * A ZooKeeper server's files, with every snapshot written atomically and synced. Otherwise, after
+ * its first election ZooKeeper would overwrite its only snapshot, and a power loss would leave an
+ * empty file from which it cannot start.
  */
 final class SyncedSnapshots extends FileTxnSnapLog {
   SyncedSnapshots(File logs, File snapshots) throws IOException {

@@ -10,13 +10,13 @@ import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.SnapStream;
 import org.apache.zookeeper.server.persistence.Util;
 
-/** The snapshots and logs that a coordination server no longer needs. */
+/** Deletes the snapshots and transaction logs that a ZooKeeper server no longer needs. */
 final class ZooKeeperFilePurge {
   private static final int KEPT_SNAPSHOTS = 3;
 
   private ZooKeeperFilePurge() {}
 
-  /** Keeps the latest whole snapshots, and the logs that lead on from the oldest of them. */
+  /** Keeps the latest complete snapshots, and the transaction logs since the oldest of them. */
   static void purge(Path folder) throws IOException {
     File[] files;
     try (Stream<Path> listed = Files.list(folder)) {
