@@ -10,18 +10,18 @@ Only the last was built.
 | Option | What goes wrong |
 |---|---|
 | `dblink` in a `SECURITY DEFINER` function, with the reader's SQL | The text would run on the shards as Tidemark's user, and cannot be vetted |
-| The same with only a table, columns and names of aggregates | No `WHERE` and no expressions; and second connections, which the fence, the choice of copies and `REPEATABLE READ` would all have to learn of |
+| The same, accepting only a table, columns and names of aggregates | No `WHERE` and no expressions. It also opens a second set of connections, which fencing, the choice of copies and `REPEATABLE READ` would all have to cover |
 | **A view for each table and shard, and the query once on each, in a `UNION ALL`** | Chosen |
 
-Each branch is over one foreign table, so it is pushed down, and an asynchronous `Append` runs all of them at once. They are made from
-the same `view.sql` as the table's own view, and use the same connections. So the LSN, rule 7 and the snapshot of a transaction need no new
-code, and the function has the caller's rights: there is nothing to inject into.
+Each branch is over one foreign table, so it is pushed down, and an asynchronous `Append` runs all of them at once. The per-shard views are made from
+the same `view.sql` as the table's own view, and use the same connections. So the LSN, the refusal of a shard that is behind (rule 7) and a transaction's snapshot need no new
+code. The function that builds the union runs with the caller's privileges, so SQL injection gains nothing.
 
-These *portions* are granted to everyone, and test the caller's right to the table's own view, as they are planned and again as they run.
+These per-shard views, called *portions*, are granted to everyone. They check the caller's privilege on the table's own view, when they are planned and again when they run.
 Copying grants to them would have missed every later `GRANT` and `REVOKE`.
 
-The query names its table `shard`. Shadowing the table's own name would read better, but a query that wrote `public.accounts` would
-then count every row once for each shard, in silence.
+The reader's query refers to the table as `shard`. Shadowing the table's own name would read better, but a query that wrote `public.accounts` would
+then silently count every row once for each shard.
 
 ## What went wrong
 A sum was pushed down, and `GROUP BY held % 100` was not: the planner expected nearly as many groups as rows, and saw no gain.

@@ -1,7 +1,7 @@
 # Going on after a lost slot
 
 ## The problem
-After a dropped or invalidated slot, or a damaged publication, the only advice was `destroy` and an empty replica. That lost the grants and
+After a dropped or invalidated slot, or a damaged publication, the only remedy was to run `destroy` and start again with an empty replica. That lost the grants and
 the users' own objects, and left readers with "no such table" instead of an error to retry on.
 
 ## Options
@@ -9,27 +9,27 @@ Both were reasoned through; the second was built.
 
 | Option | |
 |---|---|
-| Keep the queues, jump to a new slot, close every table and copy each through the queues | It reuses the barriers, which already keep grants. But when the slot is lost, some channels can hold parts above the gate whose other parts will never come, so every worker would have to learn to skip a range of LSNs. It cannot help when the queues or the only copy are lost too |
-| **A first copy over again, with new queues** | The old queues do not matter. The copy is parallel and resumable, and the other copies are built from the first as usual. It needs the roles to start again, and the filling of a copy to keep what users have made, which a rebuild lacked too |
+| Keep the queues, switch to a new slot, close every table and resync each through the queues | It reuses the barriers, which already keep grants. But when the slot is lost, some channels can hold parts above the gate whose other parts will never come, so every worker would have to learn to skip a range of LSNs. It cannot help when the queues or the only copy are lost too |
+| **Repeat the initial sync, with new queues** | The old queues do not matter. The sync is parallel and resumable, and a shard's other copies are built from its first as usual. The roles have to restart, and loading a copy has to preserve users' own objects, which rebuilds did not do either |
 
 ## The choice
-- **The request is a row on the replica.** ZooKeeper is down when the nodes are, and may be what was lost. On the source, anyone could forge it.
-- **Removing the set-up from ZooKeeper is the signal.** Every role already waits for one at its start, and the status of a first copy comes for free.
-- **The plan is kept.** A head's tables are partitioned by it, and are only made anew when their columns change.
+- **The request is stored as a row on the replica.** ZooKeeper is down when the nodes are, and may be what was lost. On the source, anyone could forge the request.
+- **Removing the set-up record from ZooKeeper tells the roles to start again.** Every role already waits for that record when it starts, and `status` reports the initial sync as usual.
+- **The routing of tables to channels is kept.** A head's tables are partitioned by it, and are recreated only when their columns change.
 - **Nothing is emptied until the source has passed the checks.** Otherwise a request that was left waiting would empty the replica just as
   `promote --source-lost` started the nodes.
-- A restored source can stand below the replica. The command refuses then, since the consistent LSN must not move backward.
-- **Types that still fit are kept, and views are replaced in place.** Filling a copy used to drop every view with `CASCADE` and every type in the
-  database, also those of its users. A view is matched by its name, since the stored catalog does not describe a database whose filling was interrupted.
+- A restored source can be at a lower LSN than the replica. The command then refuses, since the consistent LSN must not move backward.
+- **Types that still match are kept, and views are replaced in place.** Loading a copy used to drop every view with `CASCADE` and every type in the
+  database, including its users' own. A view is matched by its name, since the stored catalog does not describe a database whose load was interrupted.
 
 ## Wrong guesses
-- That a head needs no attention, since a new shard refuses its old LSN. While the shard is filled it refuses the head's connections, which is not
+- That a head needs no attention, since a reloaded shard refuses the head's old LSN. But while the shard is being loaded it refuses the head's connections, and that error is not
   40001. So the heads are closed first.
-- That removing earlier attempts' objects before making one's own is enough. A capture leader that was frozen during the copy woke up after its
+- That it is enough for an initial sync to remove earlier attempts' objects from the source before it creates its own. A capture leader that was frozen during the sync woke up after its
   successor had finished, and installed a second set. Capture now looks for such leftovers every 10 s.
 
 ## Measured
-200 tables of one row, with both servers and Tidemark on 3 cores, one run: the command took 6.2 s, of which 2.5 s were the copy.
+200 tables of one row, with both servers and Tidemark on 3 cores, one run: the command took 6.2 s, of which 2.5 s were the sync.
 
-With 300,000 rows and a writer: a slot invalidated by `max_slot_wal_keep_size`, then three requests, and up to three `kill -9` during each copy. On
+With 300,000 rows and a writer, we had a slot invalidated by `max_slot_wal_keep_size`, then made three requests, with up to three `kill -9` during each sync. On
 one server 249 reads were answered and 493 got 40001; on two shards, 83 and 786. None was wrong, went backward or got another error (one run each).

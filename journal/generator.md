@@ -1,30 +1,30 @@
 # A log that is computed, not stored
 
 ## The problem
-No PostgreSQL at hand commits five times the bank's load, so the lab needs a synthetic source. It has to replay from any
-unreleased LSN after `kill -9`, hold still under a stalled consumer, and state the exact data at any LSN, all without taking
-the machine from what it measures. On the wire a row of the bank is 149 bytes, so five minutes at 600,000 rows a second are 27 GB.
+No PostgreSQL server available to us commits five times the bank's load, so the lab needs a synthetic source, which we call the generator. It has to replay from any
+unconfirmed LSN after `kill -9`, use no more resources when its consumer stalls, and state the exact data at any LSN, all without taking
+the machine's resources from the system being measured. On the wire a row of the bank is 149 bytes, so five minutes at 600,000 rows a second are 27 GB.
 
 ## Options
 | | For | Against |
 |---|---|---|
-| Write the log to files | Any workload | 90 MB/s on the disk whose fsync is being measured, and a stall fills it |
+| Write the WAL to files | Any workload | 90 MB/s on the disk whose fsync is being measured, and a stall fills it |
 | Compute it from the seed and the current data | Any key can be deleted | A checkpoint is the whole data set, and every reconnect needs one |
 | **Compute it from the seed alone** | A checkpoint is a few numbers | The workload must be able to tell which keys exist without looking |
 
 Only the third was built; the first two were ruled out by arithmetic, not by trial.
 
 ## The choice
-A row's values are a hash of its key and a *stamp* that names the write, so an update need not know the old row. Preloaded keys
-stay, and deletes take the oldest inserted key, so two counters for each table say what exists. A batch owns a range of keys, and
-its n-th change follows from n, which is how it is sent again from its beginning. The log has a time of its own, which passes only
-while the load is on; the few moments of starting and stopping are the only history on disk.
+A row's values are a hash of its key and a *stamp* that identifies the write, so an update need not know the old row. Preloaded keys
+are never deleted, and deletes take the oldest inserted key, so two counters for each table say which keys exist. A large batch transaction owns a range of keys, and
+its n-th change is computed from n, so it can be sent again from its beginning. The generated WAL has a clock of its own, which runs only
+while the load is on; the few times of starting and stopping are the only history on disk.
 
-The lab computes the same log for itself. So it knows every commit's scheduled time without being told, even while the generator
+The lab computes the same WAL for itself. So it knows every commit's scheduled time without being told, even while the generator
 is dead, and it can aim reads at the transactions just *above* the replica's LSN, which some channels have applied and others not.
 
-The checker's model keeps a stamp for each key and only moves forward. Rather than keep old versions, it holds short reads back for
-a second and judges them in LSN order; scans, which return late, have a second model. Each table's count and checksum are kept up to
+The checker's model of the data keeps a stamp for each key, and only moves forward. Rather than keep old versions, the checker buffers the results of short reads for
+a second and checks them in LSN order; scans, which return late, use a second model. Each table's count and checksum are kept up to
 date change by change. Pages of rows that were inserted and never touched take no memory.
 
 ## Measured
@@ -42,14 +42,14 @@ Workload `bank`, JDK 25, on a 32-core machine that had other work on its other c
 So at 600,000 rows a second the generator needs a quarter of a core, and the two models and the look-ahead together under a fifth.
 
 ## What it costs
-- The books do not balance, and deletes never pick a key at random. The bank on a real PostgreSQL covers the first.
-- A copy at a late LSN, and a checker that joins late, first play the log from its start.
+- Account balances do not add up, and deletes never pick a key at random. The bank workload on a real PostgreSQL covers the first.
+- A sync at a late LSN, and a checker that joins late, first have to replay the WAL from its start.
 - Changes of an open batch that are sent again carry an LSN from the past, but not the one they first had.
 
 ## What went wrong
 - The first keepalive repeated the LSN that the client had asked for. When that lay inside a commit record, the commit that followed
   began below it. Keepalives now name only the ends of records.
-- Held reads were ordered by LSN alone. On a replica that stood still, a young read could stay at the head of the queue, and a
+- Buffered reads were ordered by LSN alone. On a stalled replica, a recent read could stay at the head of the queue, and a
   verdict took 6 s instead of 1.
 
 ## What it found

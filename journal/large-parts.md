@@ -1,10 +1,10 @@
 # A large part is written on several connections, and committed in order
 
 ## The problem
-After the commit of 5 million rows on 12 channels, the worst lag was 12 s, against a goal of 10 and later 5. We took that for the
-work of 12 server processes. Sampling `pg_stat_activity` showed half of the lanes idle: neighbouring channels were placed together, so
-all 12 lay on one of the two apply nodes and shared its 8 connections. Worse, a table that is written only at night is planned onto
-one channel, and so got one connection.
+After the commit of 5 million rows on 12 channels, the worst lag was 12 s, against a goal of 10 and later 5. We assumed that this was the time that
+12 backends need. But sampling `pg_stat_activity` showed half of the apply connections idle: neighbouring channels were assigned together, so
+all 12 were on one of the two apply nodes and shared its 8 connections. Worse, the routing plan puts a table that is written only at night on
+one channel, so it got one connection.
 
 ## What the server can do at best
 [A trial](experiments/large-parts/Trial.java) applies the same rows with the replica's statements alone, with no other load. Seconds
@@ -19,28 +19,28 @@ for 5 million rows on 32 cores, one run each, on the lab's PostgreSQL 18:
 | No index on the undo table | | 4.6 | | 4.6 |
 | No undo table | | 3.7 | | 3.6 |
 
-One connection needs 10.8 µs a row. At 24, a quarter or more of the time is spent waiting to insert into the log, however the keys are
-dealt, and 128 MB of `wal_buffers` gave no gain. **So connections cannot bring this server to 5 s; only fewer log records can.** Small
-batches help because a page's dead rows are sooner free: 86% of the updates needed no new index entry, against 59 to 65%.
+One connection needs 10.8 µs a row. With 24, a quarter or more of the time is spent waiting to insert into the WAL, however the keys are
+distributed, and 128 MB of `wal_buffers` gave no gain. **So more connections cannot bring this server to 5 s; only fewer WAL records can.** Small
+batches help because the space of a page's dead rows can be reused sooner: 86% of the updates needed no new index entry, against 59 to 65%.
 
 ## Options
-- **Slices of a channel by key, each with a position.** New durable state, which promotion, rebuilding and barriers would all have to know.
-- **Staging typed rows, and applying them by one statement.** It saves the way through Java and the parsing, but not one log record.
-  The lanes waited for Java about an eighth of the time. Not built.
-- **Starting each channel at another key.** The best of the trial, but it needs proof that no key occurs twice in the whole part.
+- **Split a channel by key, with a position for each piece.** That is new durable state, which promotion, rebuilding and barriers would all have to handle.
+- **Stage typed rows, and apply them with one statement.** It saves the trip through Java and the parsing, but not one WAL record.
+  The connections waited for Java about an eighth of the time. Not built.
+- **Start each channel at a different key.** This was the best in the trial, but it needs proof that no key occurs twice in the whole part.
 - **An unlogged undo table** nearly halves the records (2.8 against 5.2 million, for 2 million rows). Promotion and shards need undo after a crash.
-- **Writing rows, or their undo, before the commit,** under a name that becomes an LSN later. The only way to far below 5 s that we
-  see. It changes the views, and for rows rule 9 too.
-- **A relay.** Chosen: a lane fills a batch, passes the channel on, and writes. The next lane writes at the same time if the two batches
-  share no key, which is known from memory. Each sets the position last, once the one before has committed.
+- **Write the rows, or their undo, before the source commits,** under an identifier that is mapped to an LSN later. This is the only way that we see to get far below 5 s.
+  It changes the views, and for the rows it also breaks rule 9 (uncommitted rows are never applied).
+- **A commit pipeline.** Chosen: one connection fills a batch, passes the channel on to the next connection, and writes. The next one writes at the same time if the two batches
+  share no key, which is checked in memory. Each sets the channel's position last, once the batch before has committed.
 
-A channel still has one position, set by compare-and-set, so nothing durable is new and exactly-once needs no new argument. A failure
-fails all later batches, and the channel goes on alone from what is stored. Batches that others must read back (fragments, handovers,
-deferred changes, barriers) are not overtaken. The simulation writes ahead too, and catches a relay that ignores shared keys.
+A channel still has one position, set by compare-and-set, so there is no new durable state and the argument for exactly-once apply is unchanged. If one batch fails,
+all later ones fail too, and the channel continues on one connection from its stored position. A batch that later ones must read back (fragments, rows that move between channels,
+deferred changes, barriers) has to commit before they start. The simulation pipelines its batches too, and catches a pipeline that ignores shared keys.
 
-[Fewer log records](log-records.md) came later.
+[Writing fewer WAL records](log-records.md) came later.
 
-With it, channels are dealt round the apply nodes, and a chunk and its batch end at 128 kB. On one channel a chunk had been megabytes.
+Along with the pipeline, channels are now assigned to the apply nodes round-robin, and a chunk and its batch are limited to 128 kB. On a single channel, a chunk used to be megabytes.
 
 ## Measured
 `./tidemark scenario batch --variant commit` on 32 cores, worst lag in seconds:
@@ -48,8 +48,8 @@ With it, channels are dealt round the apply nodes, and a chunk and its batch end
 | | | As the first run on a fresh virtual machine |
 |---|---|---|
 | Before | 12.3 | 17.4, on a disturbed host |
-| Channels dealt round | 8.9, 9.0 | |
-| And the relay | 8.5 | 11.6 |
+| Channels assigned round-robin | 8.9, 9.0 | |
+| And the commit pipeline | 8.5 | 11.6 |
 | **And small batches** | **7.7, 6.7, 7.8** | **10.2** |
 | The same with 24 connections | 7.5 | |
 

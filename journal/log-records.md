@@ -1,9 +1,9 @@
 # A large part is applied with fewer log records
 
 ## The problem
-[Large parts](large-parts.md) left the batch at 6.7 to 7.8 s against a goal of 5, on a server that inserts about 2 million log records
-a second however many connections ask. [`Waits.java`](experiments/large-parts/Waits.java) counted 14.7 million records for the 5 million
-rows and the bank's load beside them, where about 11 million should do.
+After the work on [large parts](large-parts.md), a transaction of 5 million rows still caused 6.7 to 7.8 s of lag against a goal of 5. The server inserts about 2 million WAL records
+a second, however many connections write. [`Waits.java`](experiments/large-parts/Waits.java) counted 14.7 million records for those
+rows and the bank's load beside them, where about 11 million should be enough.
 
 ## Options
 [A trial](experiments/large-parts/Records.java) applies the same rows to a bare PostgreSQL 18 on 32 cores: half of them updates, four
@@ -20,28 +20,28 @@ tenths inserts, a tenth deletes. One run each, on 16 connections.
 | Staggered; undo unlogged, with one logged value for each batch | 4.59 | 5.6 | 99% |
 | Staggered; no undo, as if it had been written before the commit | 4.04 | 5.3 | 99% |
 
-On a second, new server with 256 MB of `wal_buffers`, "both" took 8.3 s, and 9.0 s on 24 connections with smaller batches, a third to a
-half of it waiting to insert into the log. We suspect the creation of log files, which the first server had behind it. **So 3.94 s is a
+On a second, new server with 256 MB of `wal_buffers`, "both" took 8.3 s, and 9.0 s on 24 connections with smaller batches. A third to a
+half of that was spent waiting to insert into the WAL. We suspect the creation of WAL segments, which the first server had already done. **So 3.94 s is a
 best case.**
 
-- **Staggering.** Channels are dealt rows by hash, so all of them work on the same pages. Abreast, they update half of a page's rows at
-  once, where there is room for 15%; the rest move, and need index entries. A tenth of a second apart, each finds the room free again.
-- **`COPY`** is the only statement that logs a page of rows in one record, and it reads only from the client. So the table's function
-  returns the old versions as text, and the lane sends them back. Large ones stay on the server (rule 8).
+- **Staggering.** Rows are assigned to channels by hash, so all channels work on the same pages. If they advance side by side, they update half of a page's rows at
+  once, where there is room for 15%; the rest move to other pages, and need index entries. If they run a tenth of a second apart, each finds the room free again.
+- **`COPY`** is the only statement that logs a page of rows in one record, and it reads only from the client. So the table's apply function
+  returns the old versions as text, and the worker sends them back. Large ones stay on the server, to keep memory bounded (rule 8).
 - **No index on undo,** or a table of its own for each large part: a look-up would scan millions of rows until the part is published.
 - **Unlogged undo:** a crash would have to rebuild it from the logged values, across schema changes, before a promotion could go back.
-- **Undo before the commit:** its rows lack their end until then, so every view would have to look that up, for ever.
+- **Undo before the commit:** until the commit, the undo rows lack the LSN at which they end, so every view would always have to look that up.
 - **The rows themselves before the commit,** hidden as PostgreSQL hides an open transaction's. Only this could bring the lag under a
   second. It breaks rule 9, and a rollback would cost what the commit costs now.
-- **Publishing others meanwhile** breaks "whole": the consistent LSN would no longer stand for a prefix of the log.
+- **Publishing other transactions meanwhile** breaks the promise of whole transactions: the consistent LSN would no longer stand for a prefix of the WAL.
 
 The last five were not built; the trial gives the most that three of them could gain.
 
 ## The choice
-`BulkUndo`; `LargePartPriority`, which staggers the channels and puts the large part before all that was committed after it; and 24 connections
-by default. `experiments/large-parts/watch.sh` runs `./tidemark scenario batch --variant commit` with the counting. On 32 cores, one run each:
+We made three changes. `BulkUndo` writes undo by `COPY`. `LargePartPriority` staggers the channels, and puts the large part before all that was committed after it. And the default is now 24 connections.
+`experiments/large-parts/watch.sh` runs `./tidemark scenario batch --variant commit` and counts the records. On 32 cores, one run each:
 
-| | Connections | Worst lag, s | Million records | Lanes waiting for the log |
+| | Connections | Worst lag, s | Million records | Connections waiting for the WAL |
 |---|---|---|---|---|
 | Before | 16 | 7.67 | 14.7 | 0.7 |
 | `COPY`, and the part goes first | 16 | 6.95 | 11.8 | 0.3 |
@@ -54,8 +54,8 @@ by default. `experiments/large-parts/watch.sh` runs `./tidemark scenario batch -
 The profile is flat, with no function above 4%. What is left to remove is the undo's index, a quarter of the time in the trial.
 
 ## What it costs
-- At first every batch of 400 replaced rows took the way through the lane. Draining small transactions on 13 busy cores then cost the
-  replica 72 and 76 s of CPU against 67 and 70 with uniform keys (62 and 63 against 61 and 66 with skewed ones). Now only a large part does.
+- At first every batch with 400 replaced rows sent its old versions through the worker. Draining small transactions on 13 busy cores then cost the
+  replica 72 and 76 s of CPU against 67 and 70 with uniform keys (62 and 63 against 61 and 66 with skewed ones). Now only a large part does so.
 - Each table has a second function, made from the same `apply.sql`.
 - Staggered channels keep about a million more rows' pages in use at a time.
 - Eight more connections are open, and idle unless there is a large part or a backlog.
@@ -69,5 +69,5 @@ the bank's rows as fast as they are written. At 8,000 transactions a second it c
 A run at 25,000 a second was cut off after 280 s, during the subscription's turn, and left no figures.
 
 ## Wrong guesses
-- We took the log for the only limit. With fewer records, 16 connections were simply too few; with 32, the log was the limit again.
+- We took the WAL for the only limit. With fewer records, 16 connections were simply too few; with 32, the WAL was the limit again.
 - PostgreSQL's `COPY` has a fixed cost of its own, 8% of the trial's CPU, so larger batches looked better. They let fewer updates stay on their pages.

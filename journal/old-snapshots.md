@@ -6,16 +6,16 @@ versions of accounts a second, as many rows of undo, and hundreds of versions of
 With 200 readers and two snapshots of 90 s, on 13 busy cores, lag reached 69 s and the replica took all of them.
 
 ## What walked the dead versions
-| Who | Was | Now |
+| Who, and what for | What it read before | Now |
 |---|---|---|
 | Every read, twice, for the consistent LSN | A scan of all its versions | An index on the writer's transaction id, read backward from the snapshot's `xmax`: one step, for old snapshots too |
 | A worker, for its progress row | All versions of the channel's | A key that grows |
 | A worker, for the row to update | All its versions, oldest first | The key's index, read backward. The table only grows, so the live version comes first |
 | A look-up, in undo | Every version of that key | The index is on (key, `_tm_to`), and the view has a bound for it |
-| The collector | Scanned and vacuumed all of undo, to no effect | Deletes only at the table's end, and does not vacuum |
+| The task that removes old versions | Scanned and vacuumed all of undo, to no effect | Deletes only at the table's end, and does not vacuum |
 | **The key's test for uniqueness** | All versions, on each update that leaves its page | Fewer updates leave their page |
 
-The last was what remained after the others: apply took 6 cores after 100 s, nearly all in fetching heap pages. Its cost goes with the square of a row's moves.
+The uniqueness check was what remained after the others were fixed: apply took 6 cores after 100 s, nearly all in fetching heap pages. Its cost grows with the square of the number of times that a row has moved to another page.
 
 | Option | |
 |---|---|
@@ -24,11 +24,11 @@ The last was what remained after the others: apply took 6 cores after 100 s, nea
 | Keep a busy row's live version in undo | Every user of the current table would have to know. Not built |
 | A snapshot of our own: the reader names an LSN, and undo keeps only the versions at it | Avoids the problem altogether, but no ordinary client would use it. Not built; the best next step |
 | Fillfactor 85 throughout | Lag p50 282 ms and p99 4.3 s, growing |
-| **Lower the fillfactor while the pin lasts: 50, 25, then 10** | p50 65 ms and p99 1.5 s, not growing. Chosen (`OldSnapshotWatch`) |
+| **Lower the fillfactor while the old snapshot lasts: 50, 25, then 10** | p50 65 ms and p99 1.5 s, not growing. Chosen (`OldSnapshotWatch`) |
 
-Those two are one run each of `bench --phases lag --seconds 150 --readers 180,2,2 --hold 120`, on 13 cores of a busy machine. The fillfactor
-only says where a row goes that has to move anyway. It is lowered for tables that are mostly updated, and only as far as their dead versions
-have already outgrown them. The whole ten minutes, on a quiet machine, are in [performance](../docs/performance.md#readers).
+The last two rows are one run each of `bench --phases lag --seconds 150 --readers 180,2,2 --hold 120`, on 13 cores of a busy machine. The fillfactor
+only decides where a row goes that has to move anyway. It is lowered for tables that are mostly updated, and only in proportion to how far their dead versions
+have already bloated them. Results for the full ten minutes, on a quiet machine, are in [performance](../docs/performance.md#readers).
 
 ## A bound that the planner believes
 | `_tm_to` is compared with | Estimate for a join of 80,000 rows | Uses undo's index |
@@ -38,11 +38,11 @@ have already outgrown them. The whole ten minutes, on a quiet machine, are in [p
 | `ANY` of an array that holds the LSN | 73,825 | Yes, but each probe is priced seven times too high |
 | **The LSN at the time of planning, besides the `CASE`** | 71,123 | Yes |
 
-The consistent LSN only grows, so the one at planning stays a lower bound. A plan that is run under an *older* snapshot, which takes an imported one
-or a contrived function, is refused with 40001. A text key may already be as long as an index allows, so only keys of fixed width get the second column.
+The consistent LSN only grows, so its value at planning time stays a lower bound. A plan that is run under an *older* snapshot, which requires an imported snapshot
+or a contrived function, is refused with 40001. A text key may already be as long as an index entry allows, so only the indexes of fixed-width keys get `_tm_to` as a second column.
 
-Undo's versions of hot rows also made the key look far from unique in the parent's statistics, and a join of 80,000 rows was estimated at
-819,247. A key of one column is now declared unique there.
+The undo table's versions of hot rows also made the key look far from unique in the statistics of the parent from which both tables inherit, and a join of 80,000 rows was estimated at
+819,247. A key of one column is now declared unique in those statistics.
 
 ## Afterwards
 Vacuum's truncation needs a lock that a busy table never gives, so undo stayed at its largest, and readers scanned the empty pages.
@@ -50,7 +50,7 @@ Vacuum's truncation needs a lock that a busy table never gives, so undo stayed a
 Under analysts that overlap without a gap it has to queue, and it then rewrites the current rows too: see [the bank day](bank-day.md).
 
 ## The holder's own look-ups
-The index led to the version that the old snapshot needs, but the scan went on through all newer ones, and fetched each to find it invisible.
+When the holder of an old snapshot looked up a row, the index led to the version that it needs. But the scan went on through all newer versions, and fetched each only to find it invisible.
 
 | Option | |
 |---|---|
@@ -72,4 +72,4 @@ The empty parent is now left out of plans, by a check that contradicts the view.
 - A head's own row of the consistent LSN has no such index.
 
 ## Wrong guesses
-We expected the hottest rows to cost most. They keep their pages longest; by our arithmetic it is the thousands that change a few times a second.
+We expected the hottest rows to cost most. But they stay on their pages longest; by our arithmetic, the cost comes from the thousands of rows that change a few times a second.

@@ -1,57 +1,58 @@
 # A failure on the replica closes one table
 
-**The problem.** Any error while a copy applied rows or made a schema change held the consistent LSN for good. A key of type `regclass` that
-named a dropped table was enough, and so was a row of 1,017 `bigint`s, which fits a page on the source and not with our 16 bytes added.
+**The problem.** Any error while a copy applied rows or made a schema change stopped the consistent LSN permanently. A key of type `regclass` that
+named a dropped table was enough, and so was a row of 1,017 `bigint`s, which fits a page on the source but not with Tidemark's 16 bytes added.
+Now the server closes only the affected table. The code calls a table that one server has closed in this way *quarantined*.
 
 ## Who closes the table
 
 | Option | Why not, or why |
 |---|---|
-| Ask the source for a closing revision, and wait for it | It arrives behind the change that fails, so the channel never gets to it. It also needs the source |
-| A revision of the copy's own, which replaces the view | Workers are not at a barrier when a row fails, and DDL on a view has to get past its readers |
+| Have the source send a message that closes the table, and wait for it | The message arrives after the change that fails, so the channel never gets to it. It also needs the source to be up |
+| A schema change local to the copy, which replaces the view | Workers are not at a barrier when a row fails, and DDL on a view has to wait for its readers |
 | **A row in a table that every view consults** | No lock and no barrier. It commits before the first change is skipped, so whoever sees that LSN sees the row |
 
-The row holds the first commit that may be missing, and workers skip only from there on. So the table is still whole below it, which a
-site that waits for closed tables and a promotion both rely on. Other workers need no notice: each goes on writing until it fails too, or
-next reads the table of quarantines.
+That row holds the LSN of the first commit that may be missing, and workers skip the table's changes only from there on. So the table is still complete below that LSN, which a
+site that waits for closed tables and a promotion both rely on. Other workers need not be told: each keeps writing until it fails too, or
+until it next reads the list of quarantined tables.
 
-A skipped change can still be waited for: a row whose key changes is handed over to another channel, perhaps on another shard. The giver
-therefore leaves a handover without columns, and the taker closes the table too. For the same reason a quarantined table's deferred
-changes are still staged and replayed.
+Another channel may be waiting for a skipped change: a row whose key changes moves to another channel, perhaps on another shard. The old channel
+therefore leaves a `handover` record without columns, and the new channel then closes the table too. For the same reason, the changes that a resync defers
+are still staged and replayed for a quarantined table.
 
-The price is one more function call in each view on a lone server. In a PL/pgSQL loop of 20,000, on a machine that was busy with other work,
+The price is one more function call in each view on a single-server replica. In a PL/pgSQL loop of 20,000, on a machine that was busy with other work,
 the call took 6.8 and 9.7 µs, and a whole look-up by key through the view 27 and 29 µs (two runs).
 
 ## Which table is at fault
 
-Error texts name no table, or the wrong one. So both paths go by trials that are rolled back:
+Error messages name no table, or the wrong one. So for both rows and schema changes, Tidemark finds the table by trials that it rolls back:
 
 - **Rows.** Each table's part of the batch is written alone. If it fails, it is written again without the table's indexes, and then with
   one at a time, so that an index that fails on a row is dropped and the table stays open.
-- **Schema changes.** The migration is a black box that is run towards smaller catalogs: first without all that it touches, then with
-  halves of that added back. A table that fails becomes a closed stand-in, then one of built-in types, and at last is absent. Marking each
+- **Schema changes.** The migration is treated as a black box, and run with reduced target catalogs: first without any of the objects that it touches, then with
+  halves of them added back. A table that fails is replaced by a closed placeholder; if that fails, by a placeholder with only built-in types; and as a last resort it is left out. Tagging each
   statement with its table would need fewer trials, but every future migration step would have to get that right.
 
-The copy stores the reduced catalog beside the source's. Migration, sweeping, going back for a promotion and building a peer all work on
-the reduced one unchanged.
+The copy stores the reduced catalog beside the source's. Migration, the clean-up of dropped objects, rewinding for a promotion and building another copy all work on
+the reduced catalog, with no special code.
 
-Only the SQLSTATE's class is read, to tell a rejection from a lost connection, a lock or a full disk. Those close nothing.
+Only the SQLSTATE's class is used, to tell a rejected change from a lost connection, a lock timeout or a full disk. Those three close no table.
 
 ## When to copy again
 
-A new copy reads the whole table and closes it on every site, so it must not be the way to poll for a missing function. The gate instead
-tries the migration in a transaction that it rolls back, and asks for the copy once that succeeds. For rejected rows there is no such
-trial, and the pauses between copies double.
+A resync reads the whole table and closes it on every site, so it must not be the way to poll for a missing function. The gate instead
+tries the migration in a transaction that it rolls back, and requests the resync once that succeeds. For rejected rows there is no such
+trial, so the delay between resyncs doubles each time.
 
 ## What went wrong on the way
 
-- Each copy first asked for its own new copies. With two copies of a shard, the second request voided the copy that the first had begun.
-  Now one task in the gate asks for all.
+- At first each copy requested its own resyncs. With two copies of a shard, the second request cancelled the resync that the first had begun.
+  Now one task in the gate makes all requests.
 - The list of indexes was read before the table was locked. The background builder added one in between, and the table was closed for
   what was an index's fault.
 - `CREATE OR REPLACE VIEW` does not fail when a user's view has the new table's name and columns: it replaces it. The name is now checked.
-- A new copy of the table of 1,017 columns held all tables up for seconds. The server was idle: writing a keyless table's functions took
-  time in the square of its columns. Copying its one row again took 2.2 and 3.1 s before, and 0.7 and 0.9 s after.
+- A resync of the table with 1,017 columns held all tables up for seconds. The server was idle: generating a keyless table's apply functions took
+  time proportional to the square of its number of columns. Resyncing its one row took 2.2 and 3.1 s before the fix, and 0.7 and 0.9 s after.
 
 ## Under load
 
@@ -62,5 +63,5 @@ with 40001, and at the end the tables equalled the source's.
 
 ## Not done
 
-A head does not move to a spare copy because the one that it reads has a table in quarantine. A damaged copy is not repaired from its
-peer, which would spare the source and the other sites.
+A head does not switch to a spare copy just because the copy that it reads has a quarantined table. And a damaged copy is not repaired from another copy of its
+shard, which would spare the source and the other sites.

@@ -1,8 +1,8 @@
 # A first copy that can be resumed
 
 ## The problem
-A snapshot dies with the connection that holds it, so any crash of Tidemark or of the source started the copy over. Reading the
-remaining pages from a second snapshot is wrong: an update moves a row between pages, so it is missed or doubled.
+A snapshot ends with the connection that holds it, so any crash of Tidemark or of the source restarted the initial sync from the beginning. Reading the
+remaining pages from a second snapshot is wrong: an update can move a row between pages, so it would be missed or duplicated.
 
 ## Options
 Only the last was built; the others were reasoned about.
@@ -11,25 +11,25 @@ Only the last was built; the others were reasoned about.
 |---|---|
 | Key ranges, each with its own LSN, below which workers skip its changes | Workers must order keys as the source's collation does. A key update between two ranges has no old row to take its TOAST values from. Tables without a key have no ranges |
 | One unit for each channel | Each reads the whole table to find its share, and a table on one channel is one unit. Key updates as above |
-| Bring the old rows forward from the log, then go on | The log names rows by key and not by page, so it cannot tell "not copied yet" from "missing". The source keeps its log all the while |
+| Bring the rows already copied up to date from the WAL, then continue | Decoded changes name rows by key and not by page, so apply cannot tell "not copied yet" from "missing". The source retains its WAL all the while |
 | **Ask the new snapshot which copied rows are unchanged** | One more scan of the finished pages on each side. Chosen |
 
 ## The choice
 A row version never moves while its table keeps its file. So a row that the new snapshot sees, and whose `xmin` is below the old
 snapshot's oldest running transaction, is the very row that was copied from that `ctid`.
 
-1. Each copied row carries its `ctid`, as a negative `_tm_from`. A piece commits together with the set of its places.
-2. A new attempt makes a new slot and snapshot. For each finished piece it asks for the places of the unchanged rows, and deletes the
-   others from the replica, in one pass over each table.
+1. Each copied row carries its source `ctid`, stored as a negative `_tm_from`. A piece (a range of pages) commits together with the set of its `ctid`s.
+2. A restarted sync creates a new slot and snapshot. For each finished piece it asks the source for the `ctid`s of the unchanged rows, and deletes the
+   other rows from the replica, in one pass over each table.
 3. It reads the changed rows of those pieces, and all rows of the rest.
 
-Everything is then at one LSN. Capture and the workers know nothing of it, and keys, TOAST values and the log play no part. Each
-shard keeps its own record, so they may be cut off at different pieces. Indexes that were built stay, since rows go before others come.
+All rows are then as of one LSN. Capture and the workers know nothing of this, and keys, TOAST values and the WAL play no part. Each
+shard keeps its own record of finished pieces, so shards may have been interrupted at different ones. Indexes that were already built can stay, since outdated rows are deleted before new ones are inserted.
 
-What would make it wrong is checked. A table's *stamp* (file, columns, enum labels, the source's timeline) must be the same, and is
-compared with the present after every piece. The source must still have the slot that the newest piece came with, or the footprint
-of a later attempt; otherwise it may be an older disk image, which gives out the same ids again. At first any footprint without a slot was
-taken for a later attempt's, and so was an image from while the slot was being made. Now each piece names its slot.
+Tidemark checks the assumptions. A table's *stamp* (its file, columns and enum labels, and the source's timeline) must be unchanged, and is
+checked again after every piece. The source must still have the slot that the newest piece was read with, or Tidemark's objects
+from a later attempt at the sync; otherwise it may be an older disk image, which assigns the same transaction ids again. At first, any such objects without a slot were
+taken to be from a later attempt, which wrongly accepted an image taken while the slot was being created. Now each piece names its slot.
 
 ## Speed
 `./tidemark bench --source postgres --phases copy`: 50 million rows, 32 cores, PostgreSQL 18, both databases on one disk. In seconds:
@@ -56,12 +56,12 @@ cause. It is probably [the virtual machine's untouched memory](../docs/performan
 Two more runs, on another machine that had been up for hours, took 39.3 and 35.1 s for rows, indexes and analysis. A time limit cut off the
 subscription's turn in both, so they give no ratio.
 
-Samples of the replica's sessions found loading about as often waiting for the disk as running, so more connections do not help. Two
-changes halved the time for the indexes, and were not measured apart. Pages are read just behind the load (`HintBits`), so that marking
-their rows as committed does not write and log them again. And each index asks only for its share of the parallel workers, since the
-small tables seemed to take them all. The node that copied peaked at 376 MB.
+In samples of the replica's sessions, the load was waiting for the disk about as often as it was running, so more connections do not help. Two
+changes halved the time for the indexes, and were not measured separately. Pages are read just behind the load (`HintBits`), so that setting
+their hint bits does not write and WAL-log them again. And each index asks only for its share of the parallel workers, since the
+small tables seemed to take them all. The node that ran the sync peaked at 376 MB.
 
 ## What went wrong
-- A table that was truncated ten times a second ended every attempt at a rebuild (`RebuildTest`). Now a small table that is altered
-  is closed, and copied again through the queues. One of more than 8 pieces still ends the attempt, and only it starts again.
-- A copy that is built from a peer is parallel and shows its progress, but is not resumed: its `_tm_from` is in use.
+- A table that was truncated ten times a second aborted every attempt at a rebuild (`RebuildTest`). Now a small table that is altered during the sync
+  is closed, and resynced through the queues. A table of more than 8 pieces still aborts the attempt, but only that table starts again.
+- Building a copy from another copy of its shard is parallel and shows its progress, but cannot be resumed: `_tm_from` holds real LSNs there, so it cannot hold `ctid`s.

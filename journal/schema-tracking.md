@@ -1,17 +1,17 @@
 # Tracking the schema by its state
 
-This replaces how [schema changes](schema-changes.md) were learned of at `995185f`. The barriers at which a replica makes them are unchanged.
+This design replaces the way in which [schema changes](schema-changes.md) were detected at `995185f`. The barriers at which a replica applies them are unchanged.
 
 ## The problem
-Tried with the DDL of real databases, Tidemark showed a hold without its posting, kept wrong values behind a green status, deadlocked
-transactions on the source, and stopped for good on legal statements. Thirty-two cases failed, from four causes:
+When we tried it with the DDL of real databases, Tidemark showed half of a transaction (a hold without its posting), kept wrong values while the status looked healthy, deadlocked
+transactions on the source, and stopped permanently on legal statements. Thirty-two cases failed, from four causes:
 
 | Cause | Example |
 |---|---|
 | The trigger ran `ALTER PUBLICATION` on one publication, whose lock lasts until commit | Two transactions that create tables deadlock. Under a `lock_timeout` the new partition is silently left out |
-| It guessed from a command's text, and kept notes in a setting between events | `USING` inside a function, or DDL nested in a rewrite, left old values on the replica |
+| The trigger guessed from a command's text, and kept state in a setting between events | `USING` inside a function, or DDL nested in a rewrite, left old values on the replica |
 | One relation's description made claims about others | `INHERIT` did not lock the grandchildren, so they were missing from the new parent |
-| What it did not expect stopped capture | A row that another trigger wrote before ours had described its table |
+| Anything unexpected stopped capture | A row that another trigger wrote before ours had described its table |
 
 ## Publishing a new table
 The options were weighed from PostgreSQL's source code. Only the last was built.
@@ -27,24 +27,24 @@ The options were weighed from PostgreSQL's source code. Only the last was built.
 Users' event triggers are kept from firing by `event_triggers` from 17 on, and by `session_replication_role` before. The second resets the
 session's plan cache, so it is set only if there is such a trigger.
 
-A replica identity's former value was noted on an empty type, and each dropped table left two types behind. It is now the comment on the table's array
-type, which goes with the table.
+A table's former replica identity used to be recorded on an empty type, and each dropped table left two types behind. It is now the comment on the table's array
+type, which is dropped with the table.
 
 ## Judging a change
-The trigger sends state, and `CatalogUpdater` judges it. Four rules replace the special cases.
+The trigger sends a description of each relation's current state, and `CatalogUpdater` works out what changed. Four rules replace the special cases.
 
-1. **A relation speaks only of itself:** its columns, its direct parents and the OID of its schema. Members and names are derived in the core.
-2. **A description counts only if its snapshot saw the relation's last change.** That one check covers `REPEATABLE READ`, and lets the comparison from
-   outside work without locks. It replaces `outdated.sql`, which could not see a row that was inserted after the snapshot.
-3. **A new filenode closes the table unless no column was touched.** The catalogs do not record `USING`, so `int` to `bigint` is now a new copy. Before,
+1. **A description covers only the relation itself:** its columns, its direct parents and the OID of its schema. A parent's children, and qualified names, are derived in `core`.
+2. **A description counts only if its snapshot saw the relation's last change.** That one check covers `REPEATABLE READ`, and lets Tidemark compare the schema from
+   its own connection without locks. It replaces `outdated.sql`, which could not see a row that was inserted after the snapshot.
+3. **A new filenode closes the table unless no column was touched.** The catalogs do not record `USING`, so changing `int` to `bigint` now causes a resync. Before,
    it held up all tables for 12.3 s on 5 million rows; now it closes one.
-4. **A row that does not fit closes its table** at its commit.
+4. **A row that does not match its table's description closes the table** when its transaction commits.
 
 The trigger still reads `pg_locks`, but only to know where to look when a command may have gone through partitions or dropped an index. Walking
 `pg_inherits` instead finds neither a partition that was just detached nor one that is newer than the snapshot, and costs time for each partition at each `ATTACH`.
 
 Three commands need something done at their *start*, when a trigger knows only their text: `SET UNLOGGED` (and `SET EXPRESSION` on 18), `DETACH CONCURRENTLY` and
-`DROP INDEX CONCURRENTLY`. A match only ever closes a table, so a false one costs a copy.
+`DROP INDEX CONCURRENTLY`. Matching the text only ever closes a table, so a false match costs a resync.
 
 ## Wrong guesses
 - That the trigger could unpublish a table at the start of `DROP INDEX CONCURRENTLY`. That command refuses to run in a transaction that has written anything.
@@ -53,26 +53,26 @@ Three commands need something done at their *start*, when a trigger knows only t
 - That a column's `xmin` and `cmin` together prove it untouched. DDL nested in a rewrite describes the table halfway, with the new column and the old file;
   the final description then differs only in the file. So a column that the transaction itself wrote proves nothing.
 - That `VACUUM FULL` touches no column. It clears `atthasmissing`. Where a column has a default, the OID of that stands in for its `xmin`.
-- That capture may drop the rows of a closed table. In a streamed transaction, whether the table is closed can differ between the row and the commit.
-  Rows that fit are now passed on, and the workers drop them.
-- That a misfit row could raise its barrier on the spot. Two capture attempts must raise the same barriers, and only one may see the transaction streamed.
-  Hence the closing at the commit, and the wait for a table's writers *before* its copy begins.
-- That a notice stays ahead of the rows written after it. PostgreSQL's own regression suite lost a row: logical decoding files a message under the LSN at which it
-  *ends*, which is where the next row begins, and merges savepoints by LSN. An empty message now follows each notice. A row of an unknown table also closes it, should it become known in that transaction.
+- That capture may drop the rows of a closed table. In a streamed transaction, the table can be closed at the row and open at the commit, or the reverse.
+  Rows that match the table's description are now passed on, and the workers drop them.
+- That a mismatched row could raise its barrier at once. A restarted capture must raise the same barriers as the one before, but perhaps only one of the two sees the transaction streamed.
+  That is why the table is closed at the commit, and why a resync waits for the table's writers *before* it begins.
+- That a logical message stays ahead of the rows written after it. Replicating PostgreSQL's own regression suite lost a row: logical decoding files a message under the LSN at which it
+  *ends*, which is where the next row begins, and merges subtransactions by LSN. An empty message now follows each of Tidemark's messages. Also, if a row arrives for an unknown table that then becomes known in the same transaction, the table is closed.
 - That the old `lock_briefly` was harmless. It waited for `ACCESS EXCLUSIVE` while it held `SHARE UPDATE EXCLUSIVE`, so a reader that went on to alter the table
-  closed a cycle with it. It now waits holding nothing.
-- That Tidemark's own connection could judge a table's replica identity first and lock it afterwards. A user's `REPLICA IDENTITY DEFAULT` came in between,
-  and her next `DELETE` failed. It now looks again under the lock.
-- That deleting a table's row from `pg_publication_rel` waits for no one who matters. Without the table's lock it deadlocked with a `DROP TABLE`, and a table
+  deadlocked with it. It now holds no lock while it waits.
+- That Tidemark's own connection could check a table's replica identity first and lock the table afterwards. A user's `REPLICA IDENTITY DEFAULT` came in between,
+  and that user's next `DELETE` failed. Tidemark now checks again under the lock.
+- That deleting a table's row from `pg_publication_rel` cannot conflict with anything important. Without the table's lock it deadlocked with a `DROP TABLE`, and a table
   that took over the name during the wait stayed published. The trigger now first takes the lock that `SET UNLOGGED` will take, by name and under the user's timeout.
 - That closing a parent is enough for `DETACH CONCURRENTLY`. A description that was read before that commit, and written after it, opened the parent again
-  with the partition in it. The trigger now also counts as a change to the parent, which outdates such a description.
+  with the partition in it. The trigger's message now also counts as a change to the parent, so such a description is out of date by rule 2 above.
 - That a composite's `CREATE TYPE` statement says all about it. `DROP ATTRIBUTE b, ADD ATTRIBUTE b int` leaves the statement as it was and the values null.
   The attribute numbers are now compared too.
 - That a generated column always equals its expression. PostgreSQL 15 lets an `UPDATE` of a parent assign it in a child. Such a child is closed.
 
 ## What it costs
-PostgreSQL 15 with fsync on, on a quiet machine of 32 cores, beside a twin without Tidemark. [The script](experiments/ddl-cost) has the commands.
+We measured on PostgreSQL 15 with fsync on, on an otherwise idle machine of 32 cores, beside an identical database without Tidemark. [The script](experiments/ddl-cost) has the commands.
 
 | | Without | With | Goal | `995185f` |
 |---|---|---|---|---|
@@ -81,7 +81,7 @@ PostgreSQL 15 with fsync on, on a quiet machine of 32 cores, beside a twin witho
 | One `ALTER TABLE` among 2,000 tables, six medians | 0.4 to 0.5 ms | 1.3 to 2.0 ms | 5 ms more | |
 | The same as the first DDL of its session | 1.3 to 1.6 ms | **20 to 23 ms** | Missed | |
 
-Where the goal for the load is missed:
+The goal for loading the schema (the first row) is missed in these cases:
 - On 4 cores that the source shares with Tidemark and the replica, 3.8 times (one run). In the source's processor time alone, which counts without fsync, 4.7 times.
 - In one transaction, 5.7 times on those 4 cores. `pg_lock_status()` copies every lock, and such a transaction ends up with thousands. It is the only way
   found to learn the present savepoint's transaction id.
@@ -100,6 +100,6 @@ Three ways to learn the savepoint without `pg_lock_status()` were weighed, and n
 | The newest `xmin` among the table's catalog rows | A command that only deletes rows (`DROP CONSTRAINT`, `NO INHERIT`) would get an earlier savepoint, and its description would survive a rollback |
 | Any transaction id that is at least the savepoint's | Enough for rollbacks that PostgreSQL reports, but [silent ones](silent-rollbacks.md) are found by asking for that very id's status |
 
-Of what is left in a load, `CREATE TABLE` and `ADD PRIMARY KEY` are nearly half: each changes the replica identity, and the first also a publication.
+`CREATE TABLE` and `ADD PRIMARY KEY` account for nearly half of the remaining cost of a schema load: each changes the replica identity, and the first also changes a publication.
 
-**The replica was much slower than the source at DDL** until it made [changes in groups](ddl-in-groups.md): about 30 ms for each statement. It had the load above 58 s after the source, on 4 cores, and 70 s after when it was one transaction.
+**The replica was much slower than the source at DDL** until it made [changes in groups](ddl-in-groups.md): about 30 ms for each statement. On 4 cores it finished the schema load above 58 s after the source, and 70 s after it when the load was one transaction.
