@@ -8,7 +8,7 @@ import java.io.InputStreamReader;
 import picocli.CommandLine.Option;
 import tidemark.core.ProblemException;
 
-/** The question that comes before a step that cannot be taken back. */
+/** Asks for confirmation before a step that cannot be undone. */
 final class ConfirmationPrompt {
   @Option(names = "--yes", description = "Do not ask.")
   private boolean yes;

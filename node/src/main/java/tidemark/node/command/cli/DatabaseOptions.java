@@ -7,7 +7,7 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigFile;
 import tidemark.node.role.DataDir;
 
-/** The options that say what is replicated, and where to. They beat the configuration file. */
+/** The options that say what is replicated, and where to. They override the configuration file. */
 final class DatabaseOptions {
   @Option(
       names = "--source",
@@ -27,7 +27,10 @@ final class DatabaseOptions {
     return ConfigFile.read(location.file(), tables.with(source, replica, channels));
   }
 
-  /** With nothing to go by, those of the {@code run} in the data directory. */
+  /**
+   * Reads the settings. If no file or database is named, uses those that {@code run} left in the
+   * data directory.
+   */
   Config readOrRecall(LocationOptions location) {
     boolean unnamed = location.file().isEmpty() && source.isEmpty() && replica.isEmpty();
     return unnamed && DataDir.wasUsed(location.dataDir())

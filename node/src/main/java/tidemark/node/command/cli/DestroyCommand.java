@@ -109,7 +109,7 @@ final class DestroyCommand implements Callable<Integer> {
     if (config.existing().isPresent()) {
       eraseExisting(scope, config);
     }
-    // Last, so that this command can be repeated if the source fails it.
+    // Last, so that this command can be repeated if the cleanup on the source fails.
     for (DataDir folder : folders) {
       folder.clear();
     }

@@ -24,7 +24,7 @@ import tidemark.node.status.LsnWaiter;
 import tidemark.node.status.Status;
 import tidemark.node.status.StatusClient;
 
-/** The command's side of {@link FullResync}: it makes the request, and waits for the new copy. */
+/** The command's side of {@link FullResync}: it makes the request, and waits for the resync. */
 final class FullResyncRun {
   private static final long POLL_MILLIS = 250;
 
@@ -68,9 +68,9 @@ final class FullResyncRun {
   }
 
   /**
-   * Returns the LSN of the new copy once readers see it. Nodes that are stopped run here meanwhile,
-   * if they are all on this machine. If they are not, nothing is returned: it is left to their
-   * start.
+   * Returns the LSN of the resync once readers see it. Stopped nodes are run in this process
+   * meanwhile, if they are all on this machine. Otherwise the result is empty, and the resync
+   * happens when they start.
    */
   Optional<Lsn> await() throws Exception {
     try (Scope scope = new Scope()) {
@@ -113,7 +113,7 @@ final class FullResyncRun {
     return now.isPresent() ? StatusClient.ask(now.get()) : Optional.empty();
   }
 
-  /** The new set-up, once the first copy has it. */
+  /** The new {@link Setup}, once the first shard's first copy has it. */
   private Optional<Setup> fulfilled() {
     try (Scope scope = new Scope()) {
       Installation first = Installation.open(scope, config.replica(), "resync");
@@ -123,7 +123,7 @@ final class FullResyncRun {
     }
   }
 
-  /** A copy that is away is not waited for. */
+  /** Whether the copy still lacks the new setup. A copy that is down is not waited for. */
   private static boolean lacks(Copy copy, Setup setup) {
     try (Scope scope = new Scope()) {
       Installation each = Installation.open(scope, copy.uri(), "resync");

@@ -25,7 +25,7 @@ final class ListenOptions {
 
   private Optional<InetSocketAddress> inFile = Optional.empty();
 
-  /** Takes on the node's certificate or, without TLS, makes sure that it may do without. */
+  /** Loads the node's certificate or, without TLS, checks that it may listen unencrypted. */
   void secure(Config config, NodeConfig self) {
     if (config.tls().isPresent()) {
       CertificateFolder folder = new CertificateFolder(config.tls().get());
@@ -36,7 +36,7 @@ final class ListenOptions {
     }
   }
 
-  /** For a command, which serves without TLS whatever the nodes do. */
+  /** The address for a command, which serves without TLS even if the nodes use it. */
   Optional<InetSocketAddress> plainAddress() {
     address().filter(unused -> !insecure).ifPresent(ListenOptions::requireLoopback);
     return address();
@@ -51,7 +51,7 @@ final class ListenOptions {
     }
   }
 
-  /** Without the option, goes by the configuration file. */
+  /** Falls back to the configuration file if the option is not given. */
   void orAsIn(Optional<Path> file) {
     inFile = ConfigFile.local(file).listen();
   }

@@ -29,7 +29,9 @@ final class LocationOptions {
     return file;
   }
 
-  /** The default lies beside the file, so that the file finds it from any folder. */
+  /**
+   * The default is next to the configuration file, so that it is found from any working directory.
+   */
   Path dataDir() {
     return dataDir
         .or(() -> ConfigFile.local(file).dataDir())

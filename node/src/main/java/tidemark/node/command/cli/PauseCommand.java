@@ -25,7 +25,7 @@ import tidemark.node.status.PauseClient;
 final class PauseCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  /** {@code reached} is whether the first site has come to rest there. */
+  /** {@code reached} is whether the first site has applied up to that LSN and stopped. */
   private record Result(boolean paused, String lsn, boolean reached) {}
 
   @Mixin private ReplicatorOptions replicator;

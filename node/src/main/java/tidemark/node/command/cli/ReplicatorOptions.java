@@ -30,7 +30,10 @@ final class ReplicatorOptions {
         .orElseGet(this::config);
   }
 
-  /** For a command that lasts: a {@code run} may start later, and has a new port each time. */
+  /**
+   * Finds the replicator again, for a long-running command: a {@code run} may start later, and has
+   * a new port each time.
+   */
   Optional<Config> anew(Config earlier) {
     try {
       return Optional.of(earlier.members().size() > 1 ? earlier : config());
@@ -39,7 +42,7 @@ final class ReplicatorOptions {
     }
   }
 
-  /** Also takes on a certificate, if the replicator's nodes ask for one. */
+  /** Also loads a certificate, if the replicator's nodes require one. */
   Config config() {
     Config config =
         location

@@ -73,7 +73,7 @@ final class ResyncCommand implements Callable<Integer> {
 
   record Result(List<String> tables, String requestedAt, boolean done) {}
 
-  /** {@code lsn} is that of the new copy, and null until it is done. */
+  /** {@code lsn} is that of the resync, and null until it is done. */
   record ResultOfAll(boolean all, boolean done, String lsn) {}
 
   @Override
@@ -130,7 +130,7 @@ final class ResyncCommand implements Callable<Integer> {
     Optional<T> ask(Session copy) throws SQLException;
   }
 
-  /** The answer of the first copy that is up and whole. */
+  /** The answer of the first copy that is up and has finished its initial sync. */
   private static <T> T onAnyCopy(Config config, Question<T> question) {
     Problem problem =
         new Problem(
@@ -198,13 +198,16 @@ final class ResyncCommand implements Callable<Integer> {
     }
   }
 
-  /** Capture's note ends with how far it is with the present table. */
+  /** The fraction done of the current table, which ends capture's progress message. */
   private static double shareIn(String news) {
     Matcher percent = Pattern.compile("(\\d+)%$").matcher(news);
     return percent.find() ? Integer.parseInt(percent.group(1)) / 100.0 : 0;
   }
 
-  /** How many of the tables have been copied. Fails if waiting will not get one of them copied. */
+  /**
+   * How many of the tables have been resynced. Fails if one of them will not be, however long we
+   * wait.
+   */
   private static Optional<Long> done(Session copy, Lsn asked, List<Integer> tables)
       throws SQLException {
     Optional<Lsn> consistent = new Installation(copy).consistent();

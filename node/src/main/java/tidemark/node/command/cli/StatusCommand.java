@@ -36,7 +36,9 @@ final class StatusCommand implements Callable<Integer> {
   private static final String WRAP = "\033[?7h";
   private static final String NO_WRAP = "\033[?7l";
 
-  /** Unlike a newline it never scrolls, so a small terminal loses the end and not the answer. */
+  /**
+   * Unlike a newline, this never scrolls, so a small terminal loses the end and not the summary.
+   */
   private static final String NEXT_LINE = "\033[K\033[E";
 
   @Mixin private ReplicatorOptions replicator;
@@ -77,7 +79,10 @@ final class StatusCommand implements Callable<Integer> {
     return status.state() == Status.State.DOWN || promoted ? 1 : 0;
   }
 
-  /** It outlives the replicator, and spares a browser the cluster's certificates. */
+  /**
+   * Serves the status page from this command, which outlives the replicator and does not require
+   * the browser to have the cluster's certificates.
+   */
   private void serve(InetSocketAddress address) throws Exception {
     try (Scope scope = new Scope()) {
       String page = StatusServer.start(scope, this::config, address, Optional.empty());
@@ -87,7 +92,8 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   /**
-   * A {@code run} has another port after each start. A file that is being edited is passed over.
+   * Rereads the settings, since a {@code run} has another port after each start. A file that is
+   * invalid, as while it is being edited, is ignored.
    */
   private synchronized Config config() {
     if (latest.isAlone()) {

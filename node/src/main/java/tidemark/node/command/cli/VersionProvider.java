@@ -4,7 +4,7 @@ import java.util.stream.Stream;
 import picocli.CommandLine.IVersionProvider;
 import tidemark.core.log.VersionedFormat;
 
-/** What {@code --version} prints: the release, and the formats by which it meets others. */
+/** What {@code --version} prints: the release, and the format versions that it reads and writes. */
 final class VersionProvider implements IVersionProvider {
   private static final String NUMBER = "0.1.0";
 

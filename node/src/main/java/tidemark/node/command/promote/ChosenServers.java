@@ -63,7 +63,7 @@ record ChosenServers(
     return head.orElse(copies.get(0));
   }
 
-  /** The head comes last, since it rests on the others. */
+  /** The head comes last, since it depends on the others. */
   List<SiteServer> all() {
     return Stream.concat(copies.stream(), head.stream()).toList();
   }

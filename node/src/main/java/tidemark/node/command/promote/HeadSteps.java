@@ -11,7 +11,9 @@ import tidemark.node.command.promote.convert.ConversionSteps;
 import tidemark.node.command.promote.convert.ShardLogins;
 import tidemark.node.io.replica.head.ForeignServer;
 
-/** What a promotion does to a site's heads: the chosen one gets writable ways to its shards. */
+/**
+ * What a promotion does to a site's heads: the chosen one gets writable connections to its shards.
+ */
 final class HeadSteps {
 
   private HeadSteps() {}
@@ -60,7 +62,7 @@ final class HeadSteps {
         .formatted(name, options(shard, ForeignServer.SERVER_KEYWORDS), login);
   }
 
-  /** Clients that ask for a writable server then pass over it. */
+  /** Makes a head read-only, so that clients that ask for a writable server skip it. */
   static void retire(SiteServer head) throws SQLException {
     head.session()
         .execute(

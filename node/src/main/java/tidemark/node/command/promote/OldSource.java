@@ -17,7 +17,10 @@ import tidemark.node.io.sequence.SequenceReading;
 
 /** The source of a planned promotion, which has to stop taking writes. */
 final class OldSource {
-  /** The clients, but for Tidemark, that connected before some time. Not everyone may see when. */
+  /**
+   * The clients, other than Tidemark, that connected before a given time. Not every role may see
+   * when a client connected.
+   */
   private static final String EARLIER =
       """
       SELECT pid::text FROM pg_stat_activity WHERE datname = current_database() AND usesysid IS NOT NULL
@@ -54,7 +57,7 @@ final class OldSource {
     }
   }
 
-  /** Tries the setting, and takes it back. */
+  /** Tries the read-only setting and rolls it back. */
   private boolean mayStopWriters() throws SQLException {
     try {
       session.execute("BEGIN; " + setting("SET", " = on"));
@@ -75,7 +78,7 @@ final class OldSource {
     return session.lsn("SELECT pg_logical_emit_message(true, 'tidemark promote', '')::text");
   }
 
-  /** New sessions are read-only from the commit on, and then the old ones are ended. */
+  /** Makes new sessions read-only, and then terminates the older ones. */
   void stopWrites() throws SQLException {
     if (!isReadOnly()) {
       session.execute(setting("SET", " = on"));
@@ -111,7 +114,8 @@ final class OldSource {
   }
 
   /**
-   * All of them, as they are now. Autovacuum and Tidemark itself may still lock a table briefly.
+   * All current definitions. This retries, since autovacuum and Tidemark itself may still lock a
+   * table briefly.
    */
   String definitions() throws SQLException, InterruptedException {
     DefinitionReader reader = new DefinitionReader(session);

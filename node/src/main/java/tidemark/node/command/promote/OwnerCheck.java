@@ -6,7 +6,7 @@ import java.util.Optional;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 
-/** Finds the owners of the source's objects as whom Tidemark's role on the replica cannot act. */
+/** Finds the owners of the source's objects that Tidemark's role on the replica cannot act as. */
 final class OwnerCheck {
   private static final String LAST_READ =
       """

@@ -1,6 +1,6 @@
 package tidemark.node.command.promote;
 
-/** Hears how a promotion is getting on, from several threads. */
+/** Receives a promotion's progress, from several threads. */
 @FunctionalInterface
 public interface ProgressListener {
   /** Something that the operator wants to know. */

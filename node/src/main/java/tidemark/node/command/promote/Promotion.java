@@ -18,7 +18,7 @@ import tidemark.node.command.promote.convert.ConversionPhase;
 import tidemark.node.command.promote.convert.ShardLogins;
 import tidemark.node.io.replica.head.ForeignServer;
 
-/** One attempt at promoting a site. It goes on from wherever an earlier one stopped. */
+/** One attempt at promoting a site. It resumes from wherever an earlier one stopped. */
 public final class Promotion {
   private final Scope scope;
   private final ProgressListener listener;
@@ -32,7 +32,7 @@ public final class Promotion {
     reachable = new ReachableServers(scope, servers, listener);
   }
 
-  /** A lone server, or a head and the copies that it reads. */
+  /** A single server, or a head and the copies that it reads. */
   public static List<DatabaseUri> serversBehind(DatabaseUri front) {
     Database database = Database.replica(front);
     try (Scope scope = new Scope()) {
@@ -44,7 +44,7 @@ public final class Promotion {
     }
   }
 
-  /** What an earlier attempt went by, if one has got as far as the fence. */
+  /** The inputs of an earlier attempt, if one got as far as fencing the servers. */
   public Optional<PromotionInputs> begun() throws SQLException {
     return storedAnywhere("basis", PromotionInputs.class).stream().findFirst();
   }
@@ -136,7 +136,7 @@ public final class Promotion {
     return decision;
   }
 
-  /** On the copies side by side, and then on the head. */
+  /** Runs a phase on the copies in parallel, and then on the head. */
   private void run(ConversionPhase phase, ChosenServers chosen, Map<SiteServer, StepRunner> runners)
       throws Exception {
     boolean announced = false;

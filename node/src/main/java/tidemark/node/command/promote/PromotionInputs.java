@@ -5,8 +5,8 @@ import tidemark.core.log.Lsn;
 import tidemark.node.io.sequence.SequenceReading;
 
 /**
- * What was learnt from the source and the queues before the fence. It is stored with the fence, so
- * that a repeated promotion needs neither.
+ * What was learnt from the source and the queues before the servers were fenced. It is stored in
+ * the transaction that fences them, so that a repeated promotion needs neither source nor queues.
  *
  * @param gate how far the queues were applied; zero if there were none
  * @param definitions read from a source that had stopped writing; otherwise empty
@@ -14,7 +14,7 @@ import tidemark.node.io.sequence.SequenceReading;
  */
 public record PromotionInputs(
     Lsn gate, String definitions, SequenceReading sequences, List<String> notes, double seconds) {
-  /** The replica is all that there is. */
+  /** For a promotion with neither the source nor the queues. */
   public static PromotionInputs withoutQueues() {
     return ofLostSource(
         Lsn.ZERO,

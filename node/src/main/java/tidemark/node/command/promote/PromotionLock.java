@@ -11,9 +11,10 @@ import tidemark.node.base.postgres.Session;
 /**
  * Lets only one session at a time promote a database, for as long as that session lives.
  *
- * <p>Any reader could hold an advisory lock. So the session claims the database by its {@code
- * application_name}, and then looks for other claims: of two that race, at least one sees the other
- * and steps back. Only sessions of roles that could promote the database count.
+ * <p>An advisory lock would not do, since any reader could hold it. So the session claims the
+ * database by its {@code application_name}, and then looks for other claims: of two that race, at
+ * least one sees the other and backs off. Only sessions of roles that could promote the database
+ * count.
  */
 final class PromotionLock {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);

@@ -29,8 +29,9 @@ import tidemark.node.io.replica.head.HeadLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 
 /**
- * Takes the chosen copies back to the final LSN, and writes each server's steps into it. No step is
- * run before all servers have theirs, so until then the copies' storage is there to be looked at.
+ * Rewinds the chosen copies to the final LSN, and stores each server's steps in that server. No
+ * step runs before all servers have theirs, so until then the copies' storage can still be
+ * inspected.
  */
 final class PromotionPlanner {
   private final ChosenServers chosen;

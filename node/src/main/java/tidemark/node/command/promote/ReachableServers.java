@@ -28,11 +28,11 @@ final class ReachableServers {
   private static final long CLOCK_SKEW_MICROS = 5_000_000;
 
   /**
-   * That state.
+   * The best state that the servers can give.
    *
-   * @param shards the copy to take for each
-   * @param work changes while apply gets further
-   * @param doubts why something may have been published above it
+   * @param shards the copy to use for each shard
+   * @param work changes as long as apply makes progress
+   * @param doubts reasons why a higher LSN may have been published
    */
   record Best(
       TimedLsn reach,
@@ -70,7 +70,7 @@ final class ReachableServers {
     if (servers.isEmpty()) {
       throw failed.isEmpty() ? new ConfigException(absent) : new ProblemException(absent);
     }
-    // Heads are fenced first, so that their readers are refused and not cut off.
+    // Heads are fenced first, so that their readers are refused rather than disconnected.
     servers.sort(Comparator.comparing(server -> !server.isHead()));
   }
 
@@ -82,7 +82,7 @@ final class ReachableServers {
     return absent;
   }
 
-  /** Fails if some shard has no whole copy left, or several shards no head. */
+  /** Fails if some shard has no complete copy left, or if there are several shards and no head. */
   Best best() throws SQLException {
     Map<SiteServer, Standing> copies = standings();
     int count = copies.keySet().stream().mapToInt(c -> c.shard().count()).max().orElse(1);
@@ -119,7 +119,8 @@ final class ReachableServers {
   /** Fails if that state lies below what readers have seen, or below {@code floor}. */
   void check(Best best, Lsn floor) throws SQLException {
     Lsn needed = floor.max(lowestState(best));
-    // Until the fence the site goes on, and may have published more since "best" was found.
+    // Until it is fenced the site keeps running, and may have published more since "best" was
+    // found.
     if (!best.reach().lsn().covers(needed) && !best().reach().lsn().covers(needed)) {
       throw lacking(
           "the copies that answer reach only %s, and the site has been at %s"
@@ -143,7 +144,10 @@ final class ReachableServers {
     return lowest;
   }
 
-  /** A site that waits for closed tables ends where they were last whole, if it has that state. */
+  /**
+   * The final LSN. A site that waits for closed tables ends at the last LSN with no table closed,
+   * if it still has that state.
+   */
   private TimedLsn finalMoment(Best best, List<String> notes) throws SQLException {
     TimedLsn whole = best.reach();
     for (SiteServer copy : best.shards()) {
@@ -183,9 +187,10 @@ final class ReachableServers {
   }
 
   /**
-   * Capture never lets the source's time go back. So after that clock has jumped ahead, later
-   * commits carry its time until it is reached, and the true one is not known. A source that has
-   * stopped writing is still as it was at the final LSN, so the present will do for it.
+   * The source's time at the final LSN. Capture never lets commit times go backward, so after the
+   * source's clock has jumped ahead, later commits carry that time until it is really reached, and
+   * their true time is unknown. A source that has stopped writing is still as it was at the final
+   * LSN, so the current time is used for it.
    */
   private static long finalMicros(
       TimedLsn end, Best best, PromotionInputs inputs, List<String> notes) throws SQLException {

@@ -67,11 +67,11 @@ public final class ReplicationDrain {
     }
   }
 
-  /** Applies all that the queues hold whole. */
+  /** Applies every transaction that the queues hold completely. */
   public PromotionInputs toGate() throws SQLException, InterruptedException {
     Status status = awaitGate();
     Lsn gate = Lsn.ZERO;
-    // Frames that were on their way may still move it.
+    // Frames that were in flight may still advance the gate.
     for (int round = 0; round < MOST_ROUNDS && !gate.covers(siteGate(status)); round++) {
       gate = siteGate(status);
       listener.say("applying up to the gate, " + gate);
@@ -112,7 +112,9 @@ public final class ReplicationDrain {
         .orElse(gate(status));
   }
 
-  /** A status is not taken at one instant: it may name a capture and still lack its marks. */
+  /**
+   * A status is not an atomic snapshot: it may name a capture node and still lack its watermarks.
+   */
   static boolean knowsTheGate(Status status) {
     return status.capture() != null
         && !status.capture().isEmpty()
@@ -132,8 +134,8 @@ public final class ReplicationDrain {
   }
 
   /**
-   * Also waits for the tables that are being copied again, for as long as the operator does. Fails
-   * if one will not open by itself, once Tidemark has had the time to try it again.
+   * Waits for the target and also for the tables that are being resynced, without a time limit.
+   * Fails if a table will not open by itself, once Tidemark has had time to retry it.
    */
   private void wholly(Lsn target) throws SQLException, InterruptedException {
     to(target);

@@ -26,9 +26,10 @@ import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 
 /**
- * Makes a copy's tables of current rows hold the state at an LSN, in the caller's transaction. It
- * does not scan them: each row above the LSN is named by an undo table or by the inserted keys. The
- * exception is a table whose key was redefined above the LSN, so that those keys no longer fit.
+ * Rewinds a copy's tables of current rows to their state at an LSN, in the caller's transaction. It
+ * does not scan them: each row above the LSN is found through an undo table or the record of
+ * inserted keys. The exception is a table whose key was redefined above the LSN, so that those keys
+ * no longer fit.
  */
 public final class RewindToLsn {
   private static final int BATCHES_PER_FETCH = 16;
@@ -60,7 +61,8 @@ public final class RewindToLsn {
     CatalogVersions catalogVersions = new CatalogVersions(session);
     List<CatalogVersions.Entry> later = catalogVersions.above(lsn);
     Catalog catalog = catalogVersions.revertTo(lsn, behindHead);
-    // The storage of a table in quarantine may be damaged in any way, and is not promoted.
+    // The storage of a table that is closed on this server may be damaged in any way, and is not
+    // promoted.
     Set<Integer> quarantined =
         new QuarantineTable(session).closeIn(Catalog.EMPTY, lsn).closed().keySet();
     List<Table> whole =

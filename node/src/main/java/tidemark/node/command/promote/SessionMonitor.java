@@ -7,8 +7,8 @@ import java.util.Optional;
 import tidemark.node.base.postgres.Session;
 
 /**
- * Watches a promotion's session from a second one. It tells how a long step is getting on, and ends
- * those who keep an urgent one waiting.
+ * Watches a promotion's session from a second one. It reports the progress of a long step, and
+ * terminates the sessions that block an urgent one.
  */
 final class SessionMonitor {
   private static final long LOOK_MILLIS = 200;

@@ -32,7 +32,10 @@ final class SiteServer {
   private static final String HEAD = "head";
   private static final Pattern SHARD = Pattern.compile("shard (\\d+) of (\\d+)");
 
-  /** Until it is chosen, a server must not be able to hold the promotion up for ever. */
+  /**
+   * The network timeout. Until it is chosen, a server must not be able to block the promotion
+   * forever.
+   */
   private static final Duration SILENCE = Duration.ofSeconds(30);
 
   private static final long READERS_GRACE_NANOS = Duration.ofSeconds(2).toNanos();
@@ -41,9 +44,9 @@ final class SiteServer {
   /**
    * What a copy holds: it can give the state at any LSN from {@code collected} to {@code reach}.
    *
-   * @param fence the turn of the last head that was active
+   * @param fence the fencing token of the last head that was active
    * @param proved whether it has shown, since it last started, that it has all that was published
-   * @param work changes while its slowest channels get further
+   * @param work changes as long as its slowest channels make progress
    * @param waits whether its site waits for closed tables
    */
   record Standing(
@@ -55,7 +58,7 @@ final class SiteServer {
       long work,
       boolean waits) {}
 
-  /** What a head has published, and in which turn. */
+  /** The LSN that a head has published, and the fencing token of its lease. */
   record Published(Lsn lsn, long epoch) {}
 
   private final DatabaseUri uri;
@@ -77,7 +80,7 @@ final class SiteServer {
     scope.spawn("overseer", monitor::run);
   }
 
-  /** Empty if Tidemark has made nothing of the database. */
+  /** Empty if Tidemark has not set up the database. */
   static Optional<SiteServer> open(Scope scope, DatabaseUri uri, ProgressListener listener)
       throws SQLException, InterruptedException {
     Session session =
@@ -153,7 +156,7 @@ final class SiteServer {
     return closed;
   }
 
-  /** The last moment up to this one at which no table was closed; zero if there was none. */
+  /** The last LSN up to this one at which no table was closed; zero if there was none. */
   TimedLsn lastWhole(TimedLsn reach) throws SQLException {
     return new CatalogVersions(session).lastWhole(reach);
   }
@@ -175,14 +178,17 @@ final class SiteServer {
             .map(json -> Json.read(json, type));
   }
 
-  /** Tells it from the others, whatever address it is reached by. It gets one with the fence. */
+  /**
+   * Identifies the server, whatever address it is reached by. It is assigned when the server is
+   * fenced.
+   */
   String token() throws SQLException {
     return session.text("SELECT token FROM tidemark.promotion");
   }
 
   /**
-   * Shuts Tidemark out for good. New sessions are refused from the commit on, and then the old ones
-   * are ended, so afterwards what the server holds is final and durable.
+   * Shuts Tidemark's nodes out permanently. New sessions are refused from the commit on, and then
+   * the old ones are terminated, so afterwards what the server holds is final and durable.
    */
   void fence(PromotionInputs inputs) throws SQLException {
     if (!PromotedCheck.isSo(session)) {
@@ -241,8 +247,8 @@ final class SiteServer {
   }
 
   /**
-   * Waits for the snapshots that are open now to end, and soon ends them. They would see the tables
-   * as they were before the rewind, with no view to hide that.
+   * Waits briefly for the snapshots that are open now to end, and then terminates their sessions.
+   * They would see the tables as they were before the rewind, with no view to hide that.
    */
   void outlastReaders() throws SQLException, InterruptedException {
     String open =
@@ -267,7 +273,7 @@ final class SiteServer {
     }
   }
 
-  /** Passes over those that this user may not end. */
+  /** Terminates the sessions, except those that this user may not terminate. */
   static void end(Session session, List<String> pids) throws SQLException {
     for (String pid : pids) {
       try {
@@ -280,7 +286,7 @@ final class SiteServer {
     }
   }
 
-  /** Makes all earlier commits durable, by one that writes and waits. */
+  /** Makes all earlier commits durable, with one synchronous commit that writes. */
   void flush() throws SQLException {
     session.execute("SET synchronous_commit = on");
     session.execute("UPDATE tidemark.promotion SET place = place");

@@ -10,7 +10,7 @@ import tidemark.node.command.promote.convert.ConversionPhase;
 
 /** Runs the steps that are stored in one server, each in the transaction that marks it as done. */
 final class StepRunner {
-  /** SQLSTATEs that say something about the moment, and not about the statement. */
+  /** SQLSTATEs of temporary failures, which say nothing about the statement itself. */
   private static final String PASSING = "(08|40|53|57|XX)...|58030|25006";
 
   private static final String ALREADY_THERE = "42710";
@@ -35,8 +35,8 @@ final class StepRunner {
   }
 
   /**
-   * Tries all that is not done, again and again while that helps: a view may be listed before the
-   * one that it reads.
+   * Tries all unfinished steps, and repeats as long as that makes progress: a view may be listed
+   * before the one that it reads.
    */
   void run(ConversionPhase phase, boolean urgent) throws SQLException, InterruptedException {
     session.execute("SET synchronous_commit = off");
@@ -85,7 +85,8 @@ final class StepRunner {
   private void attempt(Step step, boolean urgent) throws SQLException {
     long started = System.nanoTime();
     if (step.clear().isEmpty()) {
-      // Whoever wants the table queues up behind us, so we let them pass from time to time.
+      // Other sessions that want the table queue behind our lock request, so a timeout lets them
+      // pass from time to time.
       session.execute(
           "BEGIN; SET LOCAL lock_timeout = '%s';\n%s"
               .formatted(urgent ? "0" : "500ms", step.sql()));

@@ -1,16 +1,15 @@
 /**
  * Turns a replica into an ordinary writable database.
  *
- * <p>A promotion first lets the replicator finish what it can ({@link
+ * <p>A promotion first lets the replicator apply what it can ({@link
  * tidemark.node.command.promote.ReplicationDrain}). From then on it needs only the site's own
- * servers: it fences them, decides on the final LSN from what they hold, takes back what lies
- * above, and writes into each a list of SQL steps, which it then runs. Every one of these stages
- * leaves its result in the servers, in the transaction that makes it, so a promotion that is
- * repeated goes on where the last one stopped. Start with {@link
- * tidemark.node.command.promote.Promotion}.
+ * servers: it fences them, chooses the final LSN from what they hold, undoes the changes above it,
+ * and stores in each server a list of SQL steps, which it then runs. Each of these stages records
+ * its result in the servers, in the transaction that produces it, so a repeated promotion resumes
+ * where the last one stopped. Start with {@link tidemark.node.command.promote.Promotion}.
  *
- * <p>What the log does not carry has to be on the replica beforehand. {@link
+ * <p>What logical decoding does not carry has to be on the replica beforehand. {@link
  * tidemark.node.io.definitions.DefinitionWatch} keeps readings of the source's definitions there,
- * and {@link tidemark.node.io.sequence.SequenceWatch} one of its sequences.
+ * and {@link tidemark.node.io.sequence.SequenceWatch} a reading of its sequences.
  */
 package tidemark.node.command.promote;

@@ -132,7 +132,7 @@ final class AlignedSnapshots {
     return absences;
   }
 
-  /** Whether a copy or a head is absent that a later LSN may well suit. */
+  /** Whether a copy or a head is missing for a reason that a later LSN may well resolve. */
   boolean isUnlucky() {
     return !headFailures.isEmpty()
         || failures.values().stream().anyMatch(failure -> "40001".equals(failure.getSQLState()));
@@ -157,7 +157,7 @@ final class AlignedSnapshots {
     return Database.replica(copy.uri());
   }
 
-  /** Side by side. A copy that fails is left out from then on. */
+  /** Runs the step on all copies in parallel. A copy that fails is left out from then on. */
   private void forEachCopy(Step step) throws Exception {
     List<Task> tasks =
         wanted.stream()

@@ -14,8 +14,8 @@ import tidemark.node.base.postgres.Sql;
  * What is compared of a table's rows, as SQL that is the same on all sides.
  *
  * @param all every column that a reader sees, generated ones too
- * @param key those that name a row; all that the log carries if the table has no key
- * @param lsns those that hold a {@code pg_lsn}, at any depth
+ * @param key the columns that identify a row; all that the WAL carries if the table has no key
+ * @param lsns the columns that hold a {@code pg_lsn}, at any depth
  */
 record ComparedColumns(List<String> all, List<String> key, List<String> lsns, RowHash hash) {
   /** The OIDs of {@code pg_lsn} and its array. */

@@ -25,7 +25,7 @@ import tidemark.node.io.source.SnapshotWatchdog;
  * stays locked for longer than one piece of it takes.
  */
 final class ComparedDatabase {
-  /** A piece takes far less, unless it waits behind a long lock. */
+  /** The network timeout. Reading a piece takes far less, unless it waits behind a long lock. */
   static final Duration SILENCE = Duration.ofMinutes(10);
 
   private static final String PLANS =

@@ -7,7 +7,9 @@ import java.util.stream.Collectors;
 record HashBuckets(int bits, List<Long> numbers) {
   static final HashBuckets ALL = new HashBuckets(0, List.of(0L));
 
-  /** So many at first that a bucket's rows can mostly be fetched without another step. */
+  /**
+   * Enough buckets in the first step that a bucket's rows can usually be fetched without another.
+   */
   private static final int FIRST_BITS = 12;
 
   private static final int MORE_BITS = 8;

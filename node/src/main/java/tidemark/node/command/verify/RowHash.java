@@ -18,7 +18,7 @@ enum RowHash {
     this.template = template;
   }
 
-  /** The fast one, unless the servers differ in their encoding or byte order. */
+  /** PostgreSQL's hash for partitioning, which no release may change. It hashes the raw bytes. */
   static RowHash commonTo(List<ComparedDatabase> sides) throws SQLException {
     Set<String> answers = new HashSet<>();
     String trial = "SELECT current_setting('server_encoding') || " + FAST.of("'a trial of bytes'");

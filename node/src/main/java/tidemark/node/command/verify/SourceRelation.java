@@ -46,7 +46,7 @@ record SourceRelation(
     return columns.stream().map(Attribute::name).toList();
   }
 
-  /** In what the replica's catalog at the same LSN says otherwise. */
+  /** The ways in which the replica's catalog at the same LSN differs. */
   List<String> mismatchesWith(Catalog catalog) {
     Optional<Table> table = catalog.table(id);
     Optional<ParentTable> parent = parentIn(catalog);

@@ -20,7 +20,7 @@ import tidemark.node.command.verify.VerifyReport.Kind;
 
 /** One table of the source against one copy of each shard, which together should be the same. */
 final class TableComparison {
-  /** For the rows of one side that are looked at one by one. */
+  /** The memory for one side's rows that are compared individually. */
   private static final long ROWS_BYTES = 32 << 20;
 
   /** {@code more}: the search was cut short. */
@@ -86,7 +86,7 @@ final class TableComparison {
     return new Found(named.stream().limit(limit).toList(), more || named.size() > limit);
   }
 
-  /** The buckets whose sums differ, each with the rows on its fuller side. */
+  /** The buckets whose sums differ, each with the row count of the side that has more rows. */
   private Map<Long, Long> differing(Map<TableScan, Map<Long, Sum>> sums) {
     Map<Long, Sum> ours = sums.get(source);
     Map<Long, Sum> theirs = new HashMap<>();

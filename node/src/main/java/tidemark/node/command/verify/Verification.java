@@ -17,7 +17,7 @@ import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.task.Scope;
 import tidemark.node.base.terminal.ProgressBar;
 
-/** One pass for all tables, and a few more for those that changed under it. */
+/** Runs one pass over all tables, and a few more over those that were altered during a pass. */
 public final class Verification {
   private static final int PASSES = 4;
   private static final long PAUSE_MILLIS = 1000;
@@ -33,7 +33,7 @@ public final class Verification {
   /** The ids of the tables without a final outcome; not known until a catalog has been read. */
   private Optional<Set<Integer>> pending = Optional.empty();
 
-  /** {@code progress} hears what is being done. */
+  /** {@code progress} receives messages about what is being done. */
   public Verification(Config config, VerifyRequest request, Consumer<String> progress) {
     this.config = config;
     this.request = request;

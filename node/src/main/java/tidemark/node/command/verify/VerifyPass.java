@@ -41,7 +41,7 @@ final class VerifyPass {
   private final RowHash hash;
   private final List<String> absences;
 
-  /** Each has one copy of every shard of a site. Together they have every copy. */
+  /** Each team has one copy of every shard of a site. Together the teams include every copy. */
   private final List<List<Frozen>> teams = new ArrayList<>();
 
   private final List<ViewCheck> viewChecks = new ArrayList<>();

@@ -13,7 +13,7 @@ import java.util.Map;
  */
 public record VerifyReport(
     Verdict verdict, List<String> copies, List<Outcome> tables, long millis) {
-  /** In the order of their weight. */
+  /** In order of increasing severity. */
   public enum Verdict {
     SAME,
     /** Only of a table: it refuses readers, so there is nothing to compare. */

@@ -17,13 +17,16 @@ import tidemark.node.base.config.Site;
  * @param tables as {@code schema.table}, or without the schema; all if there are none
  * @param copies names of copies or of sites; all if there are none
  * @param jobs how many queries run at once on each server
- * @param limit how many rows of a table are named for each copy
- * @param patience how long a copy may stand still short of the LSN
+ * @param limit how many rows of a table are reported for each copy
+ * @param patience how long a copy that is below the LSN may make no progress
  */
 public record VerifyRequest(
     List<String> tables, List<String> copies, int jobs, int limit, Duration patience) {
 
-  /** Rows can only be told missing from a whole site, so every shard gets at least one copy. */
+  /**
+   * Only a whole site can show that rows are missing, so at least one copy of every shard is
+   * chosen.
+   */
   List<Copy> copiesIn(Config config) {
     List<Copy> chosen = new ArrayList<>(copies.isEmpty() ? config.copies() : List.of());
     for (String name : copies) {

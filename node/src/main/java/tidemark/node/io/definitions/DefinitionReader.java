@@ -107,7 +107,8 @@ public final class DefinitionReader {
             .put("sql", Json.read(UnconvertedText.readJson(source, asJson), String.class));
       }
       if (statement.path("sql").asText().indexOf(Table.SUBSTITUTE) >= 0) {
-        // It has a byte without a UTF-8 form, so it is listed as left out and not made wrongly.
+        // The statement has a byte with no UTF-8 form, so it is reported as left out rather than
+        // run with wrong text.
         ((ObjectNode) statement).put("stage", "UNSUPPORTED").put("sql", "");
       }
     }

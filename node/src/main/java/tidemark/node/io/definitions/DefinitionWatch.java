@@ -20,7 +20,10 @@ public final class DefinitionWatch {
   private static final long POLL_MILLIS = 10;
   private static final Duration SILENCE = Duration.ofMinutes(2);
 
-  /** A look at a large schema takes longer, and is repeated less often. */
+  /**
+   * The pause is this multiple of the time that a check took, so a large schema is checked less
+   * often.
+   */
   private static final int REST_PER_WORK = 40;
 
   private static final long LONGEST_REST_MILLIS = 5000;

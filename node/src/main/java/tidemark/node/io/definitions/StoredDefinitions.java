@@ -9,8 +9,8 @@ import tidemark.node.base.postgres.Sql;
 /** The readings of the source's definitions that one copy keeps. */
 public final class StoredDefinitions {
   /**
-   * A copy can be promoted at any LSN from the one that it has collected up to. While it lags it
-   * keeps the first few readings from there on, and the last few.
+   * A copy can be promoted at any LSN for which it has not yet removed old row versions. While it
+   * lags, it keeps the first few readings from that point on, and the last few.
    */
   private static final String PRUNE =
       """

@@ -60,7 +60,7 @@ public final class SequenceReader {
     this.source = source;
   }
 
-  /** A sequence that is being altered keeps its value from the reading before. */
+  /** Takes a reading. A sequence that is being altered keeps its value from the previous one. */
   public SequenceReading next() throws SQLException {
     Lsn now = source.lsn("SELECT pg_current_wal_lsn()::text");
     List<Listed> all =

@@ -13,7 +13,9 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 
-/** Keeps a recent reading of the source's sequences on every copy, since the log has none. */
+/**
+ * Keeps a recent reading of the source's sequences on every copy, since logical decoding has none.
+ */
 public final class SequenceWatch {
   private static final Logger LOG = LoggerFactory.getLogger(SequenceWatch.class);
   private static final long READ_MILLIS = 1000;

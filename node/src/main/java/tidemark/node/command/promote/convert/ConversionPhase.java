@@ -1,6 +1,9 @@
 package tidemark.node.command.promote.convert;
 
-/** The order in which steps are run. Only those after {@link #OPEN} take longer for more rows. */
+/**
+ * The order in which steps are run. Only for those after {@link #OPEN} does the time depend on the
+ * number of rows.
+ */
 public enum ConversionPhase {
   CONVERT("turning the views into tables"),
   OPEN("opening the tables for writing"),
@@ -23,7 +26,10 @@ public enum ConversionPhase {
     return activity;
   }
 
-  /** Whether a session that holds it up is ended. Later ones wait, since writers are at work. */
+  /**
+   * Whether a session that blocks this phase is terminated. Later phases wait, since writers are
+   * active by then.
+   */
   public boolean isUrgent() {
     return compareTo(OPEN) <= 0;
   }

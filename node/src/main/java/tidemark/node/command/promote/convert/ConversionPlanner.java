@@ -18,8 +18,8 @@ import tidemark.node.command.promote.convert.Definitions.Statement;
 import tidemark.node.io.replica.layout.SafeDrop;
 
 /**
- * Plans the steps that give one server the source's definitions. A lone server gets them all. With
- * shards, those get what is about their own rows, and the head gets what clients see.
+ * Plans the steps that give one server the source's definitions. A single server gets them all.
+ * With shards, each shard gets those that concern its own rows, and the head gets what clients see.
  */
 public final class ConversionPlanner {
   private static final int VIRTUAL_COLUMNS_SINCE = 18;
@@ -105,8 +105,9 @@ public final class ConversionPlanner {
   }
 
   /**
-   * Opens each family as soon as its indexes are there. Returns those that have to wait longer: at
-   * either end of a foreign key that cannot be added before such an index.
+   * Opens each family of tables for writing as soon as its indexes exist. Returns the families that
+   * have to wait longer: those at either end of a foreign key that needs an index which is built
+   * late.
    */
   private List<List<Relation>> addIndexes(List<List<Relation>> families) {
     Set<Integer> awaitingKeys = indexes.endsOfLateKeys(foreignKeys());
@@ -181,7 +182,10 @@ public final class ConversionPlanner {
     };
   }
 
-  /** What a shard has gets its owner there too, as whom its indexes are built. */
+  /**
+   * The objects that a shard has. They get their owner there too, since indexes are built as the
+   * owner.
+   */
   private Set<Integer> foundationsAndRows() {
     return promotedTables.all(Statement.class).stream()
         .filter(
@@ -239,7 +243,7 @@ public final class ConversionPlanner {
                 .anyMatch(Relation::isPartitionedByExpression))) {
       steps.leaveOut(key.subject(), why);
     } else if (partitioned) {
-      // It takes over the keys of the partitions, once they are valid.
+      // A partitioned table's foreign key adopts those of its partitions, once they are valid.
       steps.add(
           ConversionPhase.REFRESH,
           key.subject(),

@@ -12,7 +12,8 @@ public final class ConversionSteps {
   /**
    * A step.
    *
-   * @param clear if not empty, the step cannot run in a transaction, and this undoes half of it
+   * @param clear if not empty, the step cannot run in a transaction, and this SQL cleans up after a
+   *     partial run
    * @param essential whether the promotion stops if it fails, or else reports it as left out
    */
   private record Step(

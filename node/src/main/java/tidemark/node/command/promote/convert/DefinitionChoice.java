@@ -33,8 +33,8 @@ public record DefinitionChoice(
   }
 
   /**
-   * Takes the reading that is proven for the final LSN. If none is, takes the one whose tables are
-   * most like the catalog's, and of two that are equally so, the later, unless they say the same.
+   * Chooses the reading that is proven for the final LSN. If none is, chooses the one whose tables
+   * best match the catalog's. On a tie it takes the later one, unless both have the same contents.
    *
    * @param readings those next to the final LSN, in order
    * @param catalogSince the commit that made the catalog of the final LSN

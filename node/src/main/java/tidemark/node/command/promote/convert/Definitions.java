@@ -20,10 +20,10 @@ public record Definitions(List<Item> items) {
   }
 
   /**
-   * A role that has less rights on the source than Tidemark, and whose code an object may run.
+   * A role that has fewer privileges on the source than Tidemark, and whose code an object may run.
    *
    * @param role not quoted
-   * @param name the object's, without a function's arguments
+   * @param name the object's name, without a function's arguments
    * @param owns false if the object is another role's, and only uses this one's code
    * @param target in that case, what follows {@code ALTER} to name the object
    * @param owningRole the object's owner
@@ -143,7 +143,10 @@ public record Definitions(List<Item> items) {
           .formatted(targetKind(), target, Sql.name(name), definition);
     }
 
-    /** One that the source has not validated says so itself. */
+    /**
+     * If the source has not validated the constraint, its definition already says {@code NOT
+     * VALID}.
+     */
     String addUnchecked() {
       return valid ? add() + " NOT VALID" : add();
     }

@@ -84,7 +84,8 @@ final class ForeignTables implements TableConversion {
   }
 
   /**
-   * A row is routed before its generated columns are worked out, so such a one cannot be generated.
+   * Whether the column decides a row's shard. A row is routed before its generated columns are
+   * computed, so such a column cannot be generated.
    */
   private boolean routesRows(Column column, Table table) {
     return tableShards.onlyShard(table).isEmpty()

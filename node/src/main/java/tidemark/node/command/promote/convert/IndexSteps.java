@@ -17,8 +17,8 @@ import tidemark.node.command.promote.convert.Definitions.Relation;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /**
- * The steps that give tables their indexes. Most are there and only need their names. But the
- * replica has kept nothing unique except the key, so the other unique ones have to be built.
+ * The steps that give tables their indexes. Most already exist and only need renaming. But the
+ * replica enforces uniqueness only for the key, so the other unique indexes have to be built.
  */
 final class IndexSteps {
   /** An index of the table of current rows, under the name that it has once the table has moved. */
@@ -75,7 +75,9 @@ final class IndexSteps {
     }
   }
 
-  /** Returns whether the family has to stay closed for some of them. */
+  /**
+   * Returns whether the family of tables has to refuse writes until some of its indexes are built.
+   */
   boolean addFor(List<Relation> family) {
     boolean closed = false;
     for (Relation relation : family) {
@@ -87,7 +89,7 @@ final class IndexSteps {
       indexes.forEach(this::provide);
       boolean builds = indexes.stream().anyMatch(index -> isLate(index.qualifiedName()));
       for (Existing index : spare.getOrDefault(relation.owner(), List.of())) {
-        // Readers use it until its successor is there.
+        // Readers use the old index until its replacement exists.
         steps.add(
             builds ? ConversionPhase.UNIQUE_INDEXES : ConversionPhase.OTHER_INDEXES,
             "dropping " + index.name(),

@@ -57,7 +57,10 @@ record LocalTables(Session session, TableShards spread) implements TableConversi
     return String.join(";\n", sql);
   }
 
-  /** A widening above the final LSN is not taken back, since that would take a scan. */
+  /**
+   * Reports a type that was widened above the final LSN. That is not undone, since it would take a
+   * scan.
+   */
   private void noteWidening(
       Relation relation, Column column, Optional<Stored> stored, ConversionSteps steps)
       throws SQLException {

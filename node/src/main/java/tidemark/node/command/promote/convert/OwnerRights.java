@@ -42,7 +42,7 @@ final class OwnerRights {
             "SELECT rolname FROM pg_roles WHERE pg_has_role(oid, current_user, 'USAGE')"));
   }
 
-  /** The object's owner if she is not trusted, or else a role whose code it uses. */
+  /** The object's owner if that role is not trusted, or else a role whose code the object uses. */
   private Optional<Author> author(int object) {
     return authors.getOrDefault(object, List.of()).stream().findFirst();
   }
@@ -82,7 +82,7 @@ final class OwnerRights {
     return authorOf(object, promotedTables.withDescendants(object)).isPresent();
   }
 
-  /** For a statement that can do no harm as long as no other role's code exists. */
+  /** Wraps a statement that can do no harm as long as no other role's code exists. */
   String alter(int object, String sql) {
     return wrap(object, promotedTables.withDescendants(object), sql, "")
         .map(wrapped -> lend(object) + wrapped + takeBack(object))
@@ -90,27 +90,28 @@ final class OwnerRights {
   }
 
   /**
-   * For one that makes code which would run with its maker's rights. It is never run as Tidemark.
+   * Wraps a statement that creates code which would run with its creator's privileges. It is never
+   * run as Tidemark.
    */
   String define(int object, String sql) {
     return lend(object) + defineNew(object, sql);
   }
 
-  /** The same for one that creates the view or function. */
+  /** Like {@link #define}, for a statement that creates the view or function. */
   String defineNew(int object, String sql) {
     return wrap(object, promotedTables.withDescendants(object), sql, ", code => true")
         .map(wrapped -> wrapped + takeBack(object))
         .orElse("SELECT tidemark.run(" + Sql.literal(sql) + ")");
   }
 
-  /** For one that needs to own both tables, and may create something beside the first. */
+  /** Wraps a statement that needs to own both tables, and may create something beside the first. */
   String link(int parent, int child, String sql) {
     List<Relation> both =
         Stream.of(parent, child).flatMap(id -> promotedTables.relation(id).stream()).toList();
     return wrap(parent, both, sql, "").orElse(sql);
   }
 
-  /** For one that adds a foreign key. */
+  /** Wraps a statement that adds a foreign key. */
   String refer(int table, int referenced, String sql) {
     String target =
         promotedTables.relation(referenced).map(Relation::name).map(Sql::literal).orElse("NULL");
@@ -119,7 +120,8 @@ final class OwnerRights {
   }
 
   /**
-   * For one that creates the table. It is Tidemark's afterwards, as the others are at that point.
+   * Wraps a statement that creates the table. Tidemark owns it afterwards, like all other tables at
+   * that point.
    */
   String create(Relation table, String sql) {
     return author(table.owner())
@@ -183,7 +185,10 @@ final class OwnerRights {
         .findFirst();
   }
 
-  /** PostgreSQL evaluates their partition keys when it works on the table. */
+  /**
+   * The partitioned ancestors, whose partition keys PostgreSQL evaluates when it works on the
+   * table.
+   */
   private Stream<Integer> partitionedAbove(int table) {
     return promotedTables.relation(table).stream()
         .flatMap(relation -> promotedTables.parents(relation).stream())

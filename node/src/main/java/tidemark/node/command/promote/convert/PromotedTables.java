@@ -89,7 +89,7 @@ public final class PromotedTables {
   }
 
   /**
-   * The catalog has the last word on names, columns and parents: the definitions may be older,
+   * The catalog takes precedence on names, columns and parents: the definitions may be older,
    * newer, or absent.
    */
   private boolean keep(int id, String name, List<Column> columns) {
@@ -168,7 +168,7 @@ public final class PromotedTables {
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  /** The definitions of one kind, but for those of tables that are left out. */
+  /** The definitions of one kind, except those of tables that are left out. */
   public <T extends Item> List<T> all(Class<T> kind) {
     return definitions.all(kind).stream().filter(i -> !leftOut.containsKey(i.owner())).toList();
   }
@@ -177,7 +177,7 @@ public final class PromotedTables {
     return leftOut.values().stream().filter(each -> !catalog.isClosed(each.owner())).toList();
   }
 
-  /** The tables that were being copied again, so that their rows are not those of the final LSN. */
+  /** The closed tables, which were being resynced, so their rows are not those of the final LSN. */
   List<Table> incomplete() {
     return catalog.tables().stream().filter(table -> catalog.isClosed(table.id())).toList();
   }
@@ -227,8 +227,9 @@ public final class PromotedTables {
   }
 
   /**
-   * Tables that belong together by partitioning or inheritance; most are alone. Parents come before
-   * their children, and a default partition after its siblings, whose arrival would scan it.
+   * The families: tables related by partitioning or inheritance. Most have one table. Parents come
+   * before their children, and a default partition after its siblings, since attaching a sibling
+   * later would scan it.
    */
   List<List<Relation>> families() {
     List<List<Relation>> families = new ArrayList<>();

@@ -22,7 +22,9 @@ public record TableShards(RoutingPlan plan, Shard shard) {
         : Optional.empty();
   }
 
-  /** Whether the index is on the table's key, so that rows which it finds alike share a shard. */
+  /**
+   * Whether the index is on the table's key, so that rows with equal index keys are on one shard.
+   */
   static boolean isByKey(Table table, Definitions.Index index) {
     String key =
         table.key().stream()
@@ -36,8 +38,9 @@ public record TableShards(RoutingPlan plan, Shard shard) {
   }
 
   /**
-   * An update through a head does not move a row to another shard, where look-ups would then miss
-   * it. So the shard refuses it, by the hash of an empty table that is partitioned as the head's.
+   * An update through a head does not move a row to another shard, so look-ups would miss a row
+   * whose key has changed. The shard therefore refuses such an update, with a check that uses the
+   * hash of an empty table partitioned like the head's.
    */
   Optional<String> keepRowsOnShard(Table table) {
     return onlyShard(table).isPresent()

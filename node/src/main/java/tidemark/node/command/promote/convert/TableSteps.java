@@ -60,7 +60,10 @@ record TableSteps(
     }
   }
 
-  /** No table is better than one that lacks rows, under a name that its users trust. */
+  /**
+   * Sets incomplete tables aside: a missing table is better than one that lacks rows under a name
+   * that its users trust.
+   */
   void setAsideIncomplete() {
     for (String parent : outline.incompleteParents()) {
       steps.require(ConversionPhase.CONVERT, "view " + parent, call("withdraw_view", parent));
@@ -121,8 +124,8 @@ record TableSteps(
   }
 
   /**
-   * PostgreSQL scans a table before it believes a statement about its rows, unless a valid check
-   * implies it. So we add such a check, {@code _tm_given}, and vouch for it if we may.
+   * PostgreSQL scans a table to validate a constraint, unless a valid check implies it. So we add
+   * such a check, {@code _tm_given}, and mark it as valid without a scan if we are allowed to.
    */
   private String withoutScan(
       Relation relation, String addCheck, String statement, UnaryOperator<String> asOwner) {

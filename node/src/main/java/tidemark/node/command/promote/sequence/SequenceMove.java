@@ -13,12 +13,12 @@ import tidemark.node.command.promote.convert.Definitions.Sequence;
 import tidemark.node.io.sequence.SequenceReading;
 
 /**
- * Where to put a sequence whose source is lost.
+ * Computes the value at which to restart a sequence after the source is lost.
  *
- * @param recorded the last reading of it
- * @param unreadBytes how much log lies between that reading and the final LSN
+ * @param recorded the last reading of the sequence
+ * @param unreadBytes how much WAL lies between that reading and the final LSN
  * @param used the furthest value that was found in its columns
- * @param allSeen whether it has columns, and all could be looked at
+ * @param allSeen whether it has columns, and all of them could be examined
  */
 record SequenceMove(
     Sequence sequence,
@@ -26,12 +26,15 @@ record SequenceMove(
     long unreadBytes,
     Optional<Long> used,
     boolean allSeen) {
-  /** For values that lost transactions took, and that the world may have seen. */
+  /** A margin for values that lost transactions took, and that clients may have seen. */
   private static final long MARGIN_STEPS = 1000;
 
   private static final int MARGIN_READINGS = 10;
 
-  /** A sequence writes a record of at least this size to the log for so many values and a cache. */
+  /**
+   * A sequence writes a WAL record of at least this size for every {@link #VALUES_PER_RECORD}
+   * values plus its cache size.
+   */
   private static final long RECORD_BYTES = 96;
 
   private static final long VALUES_PER_RECORD = 32;
@@ -68,7 +71,10 @@ record SequenceMove(
         : anchor.add(steps.multiply(increment()));
   }
 
-  /** A row at the very end of the range that the sequence cannot have made would use it up. */
+  /**
+   * Whether a row has a value at the very end of the range that the sequence cannot have produced.
+   * Skipping past it would exhaust the sequence.
+   */
   private boolean isOutlier() {
     return used.isPresent()
         && recorded.isPresent()
@@ -112,7 +118,9 @@ record SequenceMove(
     return stepsFrom(base());
   }
 
-  /** To the end of its range, or of its columns' if that is nearer. */
+  /**
+   * The steps left to the end of the sequence's range, or of its columns' types if that is nearer.
+   */
   private BigInteger stepsFrom(BigInteger value) {
     BigInteger limit =
         Stream.concat(
