@@ -1,7 +1,7 @@
 # The first whole bank day, and what it showed
 
-`./tidemark bench --day --json` at `34f4b8a`, seed 582745963, on 24 of the machine's 32 cores. The other eight ran builds and tests, and the
-replica was watched with `perf` and a few queries. No answer was wrong or refused, of 3.5 million. **Lag and undo did not stay flat.**
+We ran `./tidemark bench --day --json` at `34f4b8a`, seed 582745963, on 24 of the machine's 32 cores. The other eight ran builds and tests, and we watched the
+replica with `perf` and a few queries. Of 3.5 million reads, none was wrong or refused. **But lag and the size of the undo tables did not stay flat.**
 
 Lag p50 / p99 / worst was 173 ms / 19.6 s / 23.3 s, with 382 s above 1 s. The replica took 18.5 cores.
 
@@ -12,31 +12,31 @@ Lag p50 / p99 / worst was 173 ms / 19.6 s / 23.3 s, with 382 s above 1 s. The re
 | Undo, GB | 1.1 | 1.9 | 3.0 | 3.5 | 4.1 | 3.9 | 3.4 | 3.4 | 3.3 | 3.3 | 3.3 | 3.3 |
 | Tidemark's peak memory, GB | 1.58 | 1.88 | 1.88 | 1.90 | 1.92 | 1.92 | 1.92 | 1.93 | 1.93 | 1.94 | 1.94 | 1.94 |
 
-The two old snapshots ended at second 600, and **the replica never recovered**: 195 of the later seconds saw a lag above 1 s, the stall's among them.
-A sum took 5.3 s on average. Look-ups in the snapshots took 9.1 times as long as on plain tables, and their sums 2.06; all else was within twice.
+The two long-running snapshots ended at second 600, but **the replica never recovered**: 195 of the later seconds had a lag above 1 s, including those of the run's deliberate stall.
+A sum took 5.3 s on average. Look-ups in the old snapshots took 9.1 times as long as on plain tables, and their sums 2.06 times; all other queries took at most twice as long.
 
 ## Three plans that went wrong
 All three come from a table with few live rows and a large index, which the planner cannot price.
 
 | What was seen | Cause | Now |
 |---|---|---|
-| Lag rose to 21 s, with apply on 10 cores, most of it walking an index | `advance()` found its row by place, but also compared `commits`. Believing in five rows, the planner read the channels' whole index for that | The comparison is hidden from the index |
-| In a later, short day, every analyst hung for minutes in a join of 100 rows | Vacuum had found undo empty. A scan of its whole index then costs as much as a probe, and was done for each row, while undo filled again. Reproduced by `EXPLAIN` on 15 and 18 | `seem_filled()` tells the planner of one row to a page |
+| Lag rose to 21 s, with apply on 10 cores, most of it walking an index | `advance()` found its progress row by `ctid`, but also compared `commits`. Estimating five rows, the planner read the channels' whole index for that | The comparison is written so that it cannot use the index |
+| In a later, short day, every analytical reader hung for minutes in a join of 100 rows | Vacuum had found the undo table empty. The planner then prices a scan of its whole index like a probe, and did one for each row while the table filled again. Reproduced by `EXPLAIN` on 15 and 18 | `seem_filled()` sets the statistics to one row for each page |
 | The hottest row, in an old snapshot | It fetched every newer version, to find that it could not see it | See [old snapshots](old-snapshots.md#the-holders-own-look-ups) |
 
-Before PostgreSQL 18, `seem_filled()` needs a superuser, and otherwise does nothing. After an autovacuum it comes up to a round late. An undo table
+Before PostgreSQL 18, `seem_filled()` needs a superuser, and otherwise does nothing. After an autovacuum it runs up to one clean-up round late. An undo table
 that has no pages at all is still scanned for each row of a join, which matters only if it is first filled during that join.
 
 ## Why it never recovered
-A million accounts, which need 100 MB, lay in 1.9 GB, and their undo in 3.2 GB. So the analysts' queries took seconds and overlapped without
-a gap, and `Compaction` waited for a gap. The collector's first round took over two minutes, and it would then rest as long.
-Under the snapshots it had also read the batch's emptied undo again in every round, for up to 6 s. It now rests 5 s at most, and leaves such a table alone.
+A million accounts, which need 100 MB, occupied 1.9 GB, and their undo table 3.2 GB. So the analytical queries took seconds and overlapped without
+a gap, while `Compaction` waited for a gap. The first round of removing old versions took over two minutes, and the task then paused for as long again.
+While the old snapshots lasted, it had also re-read the emptied undo table of the large batch in every round, for up to 6 s. It now pauses for 5 s at most, and leaves such a table alone.
 
 | Option | |
 |---|---|
-| Wait for a gap, as before | No stall of our own, and no recovery under enough analysts. Still there: `apply.compact-within = "0s"` |
-| **Queue for the lock, and rewrite both tables** | Holds up that table's readers, and the consistent LSN, for seconds. Chosen, for much waste and little to copy |
-| Move rows to the front in slices, while only writers wait | The empty end still needs the lock to be cut off, and sums read it until then. Not built |
+| Wait for a gap, as before | Causes no stall, but never recovers under enough analytical queries. Still available: `apply.compact-within = "0s"` |
+| **Queue for the lock, and rewrite both tables** | Holds up that table's readers, and the consistent LSN, for seconds. Chosen, when there is much bloat and little live data to copy |
+| Move rows to the start of the file in slices, while only writers wait | Truncating the empty end still needs the lock, and sums read it until then. Not built |
 | Undo in generations that are truncated | A reader locks every child that it plans, so the old snapshot keeps them all. It would take range partitions, and does nothing for current rows. Not built |
 
 One run each, on 16 cores of a machine with a load average of 90 to 200, so only large differences mean anything. No answer was wrong.
@@ -55,13 +55,13 @@ One run each, on 16 cores of a machine with a load average of 90 to 200, so only
 | Locked for, s | | | 3.4, 3.9 and 0.7 |
 
 Both had `--set-replica max_wal_size=4GB`. **In these short runs, queueing made the worst lag worse.** In the second, the old code found its gap
-after a minute, and had no need of it. It was chosen for the long day, where one stall is set against twenty minutes of slow answers and spikes,
-and that has to be judged by [the whole day](../docs/performance.md#readers). The lock of 3.9 s copied the backlog of the one just before it,
-so there are now 10 s between two; that was not measured again.
+after a minute, and did not need to queue. We chose queueing for the long day, where one stall is set against twenty minutes of slow answers and spikes,
+and that has to be judged by [the whole day](../docs/performance.md#readers). The rewrite that held its lock for 3.9 s had to copy the backlog from the one just before it,
+so there are now 10 s between two rewrites; that was not measured again.
 
 The first short day (`--time 0.5 --seconds 330 --hold 150`, with the batch) was the worst run: lag reached 52 s, the joins hung as above and had
-to be cancelled, and look-ups in the snapshots averaged 150 ms, which is not explained. It also had a `CLUSTER` run for 10 s, because two million
-rows that were dead, but not yet to every snapshot, had not been counted. They are now.
+to be cancelled, and look-ups in the snapshots averaged 150 ms, which is not explained. Also, a `CLUSTER` ran for 10 s, because the estimate of its work left out two million
+dead rows that some snapshot could still see. They are now counted.
 
 ## The second whole day
 At `2fe6e39`, with all 32 cores and not 24, so not all of the gain is the code's: lag p50 / p99 / worst was 22 ms / 6.5 s / 18.4 s, with 105 s above 1 s.

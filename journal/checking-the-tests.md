@@ -8,11 +8,11 @@ and a rewrite that is followed as a cast fails three.
 
 **Two exemptions hid real bugs.**
 - A plan that was pinned to PostgreSQL 18 hid [worse plans on older replicas](postgresql-versions.md).
-- The fuzzer excuses any lock that the trigger takes before `SET EXPRESSION`, since it cannot know the table's children. Under that, `ALTER TABLE ONLY` waited for readers of children that
-  it leaves alone. The same pattern read the name `only_child` as `ONLY _child`, so the command failed with 0A000. The exemption stays, and `SourceInterferenceTest` now judges those locks.
+- The fuzzer allows any lock that the trigger takes before `SET EXPRESSION`, since it cannot know the table's children. That hid a defect: `ALTER TABLE ONLY` waited for readers of children that
+  it does not alter. The trigger's pattern also read the name `only_child` as `ONLY _child`, so the command failed with 0A000. The exemption stays, and `SourceInterferenceTest` now checks those locks.
 
-**Tightened.** `QuarantineTest` retried a read after any error, 42P01 too; now only after 40001 and 40P01, except for the two views that the test itself drops. It also looked for a closed table in the
-log before the spare copies had reached the change. `ObstaclesTest` had lost the change to `bigint` under a reader's row type when that change became a new copy.
+**Tightened.** `QuarantineTest` retried a read after any error, even 42P01. It now retries only after 40001 and 40P01, except for the two views that the test itself drops. It also looked for a closed table in Tidemark's
+log before the spare copies had reached the change. `ObstaclesTest` had lost its case of a change to `bigint` under a reader's row type, when that change began to cause a resync.
 
 **Left as it is.** `messages-1.txt` changed without a new version, as `FormatsTest` allows until the first release. `CheckAndPlanTest` leaves out temporary slots: the decoders of a backlog
 make them, also just after a first start on a busy server, and they end with their session.

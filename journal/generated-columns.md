@@ -1,13 +1,13 @@
 # Generated columns
 
 ## Stored values before PostgreSQL 18
-The WAL as `pgoutput` gives it has no generated values, so the replica computes them. Three things made that differ from the source, unnoticed:
-a replaced function, a function that is only declared `IMMUTABLE`, and `ALTER COLUMN ... TYPE`, which converts the stored values
+`pgoutput` sends no generated values, so the replica computes them. Three things made its values differ from the source's, unnoticed:
+a replaced function, a function that is declared `IMMUTABLE` but is not, and `ALTER COLUMN ... TYPE`, which converts the stored values
 (`0.3` becomes `0.300`, where the expression gives `0.333`).
 
-Old rows are now checked on the source whenever the table is copied. New rows are right if both servers compute the same function. Only a parsed
-SQL body can show that, so other functions of a user close the table. That includes PL/pgSQL functions that are truly immutable, which worked before.
-Refusing all users' functions would have been less code, but leaves no fix as simple as rewriting one with `RETURN`.
+Existing rows are now checked on the source whenever the table is synced. New rows are right if both servers compute the same function. Only a parsed
+SQL body can show that, so any other user-defined function closes the table. That includes PL/pgSQL functions that are truly immutable, which worked before.
+Refusing all user-defined functions would have been less code, but would leave users no fix as simple as rewriting the function with `RETURN`.
 
 A wrong guess: the first advice was `UPDATE t SET g = DEFAULT`. On 15 the table stayed closed after it. Assigning an input column to itself works.
 
@@ -30,6 +30,6 @@ What remains is a trigger of Tidemark's on the user's table, which would run ins
 Tidemark observes. So these tables stay closed until they get a key. Decoding the physical WAL would need no publication.
 
 ## `SET EXPRESSION` of a virtual column
-PostgreSQL refuses it for a published table, so the table is unpublished when the command starts, and that used to cost a copy. Now it is published again
+PostgreSQL refuses this command for a published table, so the table is unpublished when the command starts, and that used to cost a resync. Now it is published again
 when the same command ends. The exclusive lock keeps other sessions out, and the transaction's own counters of written rows prove that no function
-in the command wrote to the table. Without that proof, or with `track_counts` off, the table is copied.
+in the command wrote to the table. Without that proof, or with `track_counts` off, the table is resynced.

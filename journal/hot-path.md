@@ -36,7 +36,7 @@ depends only on the number of busy channels. In the simulation, proposals are re
 The progress rows' key is now (channel, applied LSN, commits). That rules out HOT updates, but the index finds the newest version of a row at once,
 however many versions an old snapshot keeps. With (channel, commits) alone, the publisher read a whole index page for each channel, which took 40% of its CPU time.
 
-## 3. Cuts and turns follow the load
+## 3. Flush intervals and batch sizes follow the load
 After a flush, capture waits 0.12 ms for each frame that it flushed, and at least 3 ms, before the next one. The size of a turn is measured in *effort*, where an insert counts as one and a replaced row
 as three. Each apply connection takes its share of all the work that is waiting, and all the connections that are needed for it are woken at once.
 
@@ -56,7 +56,7 @@ Less lag costs more CPU, and both goals are met only in a narrow range: we chose
 12 kB gave a p99 of 1,974 ms, turns of 48 kB gave 191 ms, and turns that follow the load gave 133 ms. At 175,000 the replica's 16 apply connections fell behind.
 At 1,000 tx/s, a minimum of 1 ms between flushes gave a p50 / p99 of 6.6 / 14.2 ms on 2.7 cores, and a minimum of 3 ms gave 7.1 / 14.5 on 1.9.
 
-## 4. New log files are not filled with zeros
+## 4. New WAL segments are not filled with zeros
 Until a checkpoint lets it recycle WAL segments, PostgreSQL fills each new one with 16 MB of zeros while all commits wait. Here that happened twice a second.
 Tidemark's sessions turn `wal_init_zero` off if they have the privilege. The p99 time to publish fell from 11.8 and 15.4 ms to 5.4 and 5.9, its median rose by 0.2 ms,
 and the p99 of lag fell from 29.0 and 30.8 to 28.3 and 26.4. On a server that already recycles its segments, the setting makes no difference.

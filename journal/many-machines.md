@@ -23,7 +23,7 @@ With 420 ledgers placed at random on 16 bookies, the gate stalled for 0.2 s or m
 almost any two bookies share some ledger. Ledgers are now assigned in turn to fixed groups of bookies: with 15 bookies, 15 pairs matter, not 105. In the next run whose gate was not overloaded,
 such a stall happened in 2 seconds of 40. Other things changed between those runs too, so the cause is likely, not proved.
 
-## The gate's work was copies times cuts
+## The gate's work grew with copies times flushes
 Each time that the gate raises the apply limit, it gets a progress report back, and then has to commit on a copy to publish it. With 60 copies the gate used 1.8 of its two cores, and everything waited for it. Counting
 packets showed 61 reports and about 50 commits a second for each copy, for 24 new limits: workers reported every intermediate step.
 
@@ -76,7 +76,7 @@ When a bookie's registration lapsed, each capture rolled all its ledgers over, a
 server was lost in the same second, one capture stalled for 3 s; judging by how far its reading fell behind, it was short of CPU. Now 12 ledgers, or an eighth, roll over at a time. Losing a ZooKeeper
 server has since cost 0.31 and 0.45 s.
 
-## Placement moved everything
+## Losing one apply node would have moved most copies
 Copies were assigned by index to the apply nodes that were present, so losing one node would have moved most of them. `ApplyNodeRoster` assigns them to the nodes in the cluster file, and
 moves a copy only if all of its apply nodes are down. Likewise each bookie read every ledger's metadata every 2 s; all together now read about 500 records a second. Both were
 found by reading, not by measuring.

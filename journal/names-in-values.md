@@ -1,22 +1,22 @@
 # Values that print a name
 
-`regclass`, its kin and `aclitem` store an OID. `pgoutput` and `COPY` give the name, so the replica has text that goes stale without any
+`regclass`, the other `reg*` types and `aclitem` store an OID. `pgoutput` and `COPY` give the name, so the replica has text that goes stale without any
 change to the row. With two tables swapping names and a `regclass` key, the source had `north|2, south|3` and the replica `north|1, south|3`,
-and stayed open. `SchemaTrackingTest` has that case.
+and the table stayed open. `SchemaTrackingTest` has that case.
 
 | Option | Why not |
 |---|---|
 | Store the OID, and a table of names on the replica | Only binary decoding gives the OID, and that is for all columns or none |
 | Let the trigger search the tables for the OID | It would lock and read users' tables inside their DDL, and miss rows that commit later |
 | Keep every object's name in the catalog, to tell a rename from another `ALTER` | The catalog would grow with all indexes, functions and views |
-| **Close by kind of object** | Chosen. It copies some tables without need, and never for a `CREATE` or an ordinary `ALTER TABLE` |
+| **Close the tables whose values name that kind of object** | Chosen. It resyncs some tables needlessly, but never for a `CREATE` or an ordinary `ALTER TABLE` |
 
-The trigger reports the kinds that a command dropped or altered. Capture adds a barrier at the commit only if some table prints that kind,
-so other sources get none. For tables and schemas the catalog knows the former name, and only a real rename counts.
+The trigger reports the kinds of object that a command dropped or altered. Capture adds a barrier at the commit only if some table has values that name that kind,
+so other sources get no barrier. For tables and schemas, Tidemark's catalog knows the former name, and only a real rename counts.
 
-**What fires no trigger** is found by a hash of the names of each kind in use. It covers the OIDs up to the highest one that was seen last, so that a
-new object does not change it. A change that the trigger saw removes the hash, or the table would be copied twice, and the start of the copy records a new one.
-After the OID counter has wrapped around, a `CREATE` does change the hash, and costs a copy.
+**Changes that fire no event trigger** are found by periodically comparing a hash of the names of each kind of object in use. The hash covers the OIDs up to the highest one that was seen last, so that a
+new object does not change it. A change that the trigger saw discards the hash, or the table would be resynced twice, and the start of the resync records a new one.
+After the OID counter has wrapped around, a `CREATE` does change the hash, and costs a resync.
 
 That left one likely case: a role that is created, written into a row and renamed between two comparisons. Closing at every `CREATE ROLE` would
 cover it, but some sites create roles all day. So the comparison searches the role columns for the new roles' names.

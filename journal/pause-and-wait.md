@@ -19,7 +19,7 @@ out what the queues hold.
 on heads, a function would not even see the LSN move. A procedure can commit between checks, holds no snapshot that would keep dead rows from being vacuumed, and
 cannot be put into a query.
 
-## The end of an idle log
+## The end of an idle WAL
 A walsender sends only WAL that has been flushed, so a wait for an LSN near the end of an idle WAL can take long. An open transaction's last record is not flushed until the background writer logs its own record, every 15 s or so.
 And at the start of a page, `pg_current_wal_insert_lsn()` lies past the page header, where no record ends. Rounding the LSN down would need the server's page and
 segment sizes, and a wrong guess would give a wrong answer. So capture, which checks the source once a second anyway, commits an empty logical message if the WAL has not

@@ -1,7 +1,7 @@
 # Rebuilding a copy from the source
 
 ## The problem
-Some copies have no peer to be rebuilt from: a single-server replica, a shard's last copy, or a site with a different number of shards. If one came back empty or too old, it was lost permanently,
+Some copies have no peer to be rebuilt from: a single-server replica, a shard's last copy, or a site with a different layout of shards. If one came back empty or too old, it was lost permanently,
 and the queues kept retaining frames for it. Starting the whole replicator again would take the other shards and sites down too.
 
 ## The choice

@@ -50,7 +50,7 @@ Each line is a single run. The whole command was then run twice on one machine, 
 | First | 36.4 | 19.8 | 61.7 | 82.7 | 1.34 |
 | Second | 17.9 | 10.0 | 31.6 | 86.9 | 2.75 |
 
-**The goal of twice the subscription's speed is met in only one of three pairs** (1.51, 1.34, 2.75). Both times, the first copy on a machine
+**The goal of twice the subscription's speed is met in only one of three pairs** (1.51, 1.34, 2.75). Both times, the first sync on a machine
 that had just started took twice as long as the next. The fast run here also followed the writing of its source, so that is not the
 cause. It is probably [the virtual machine's untouched memory](../docs/performance.md#the-first-copy). Tidemark always runs first, so the subscription has never been timed on a fresh machine.
 Two more runs, on another machine that had been up for hours, took 39.3 and 35.1 s for rows, indexes and analysis. A time limit cut off the

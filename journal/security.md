@@ -4,7 +4,7 @@
 the libraries' TLS looked like enough. Reading their accept paths showed that it is not.
 
 ## What the libraries leave open
-Each row was confirmed by taking the fix out and seeing a test in `lab/.../security` fail.
+Each row was confirmed by taking the fix out and seeing a test in `it/.../security` fail.
 
 | Without the fix | Fix |
 |---|---|

@@ -10,7 +10,7 @@ more threads would only make each test slower, and flakier. `perf` on those core
 |---|---|
 | PostgreSQL | 50% |
 | of which backends that used 0.1 s or less, 200 of them a second | 21% |
-| Java's quick compiler | 9% |
+| The JVM's first-tier JIT compiler | 9% |
 
 Much of the rest is the tests' own load and audits, which are what they are about.
 

@@ -16,12 +16,12 @@ These were reasoned through; nothing was measured.
 | A hash of the configuration | It changes when a copy is added, which nodes learn one restart at a time |
 | **The addresses of the copies and heads; one in common is enough** | Chosen. A database belongs to one replicator. The source would not do: several may share it |
 
-Every link opens with hashes of those addresses, in the same packet as its first request, so it costs no round trip. The called node acts on nothing from a stranger.
+Every connection to a node opens with hashes of those addresses, in the same packet as its first request, so the check costs no round trip. The node ignores requests whose hashes belong to another replicator.
 
 ## Ports
 `run` and the lab now claim blocks in the same way (`PortBlock`): by listening on the block's lowest port for as long as the process lives. So no Tidemark
 process can pick another's port between the choice and the bind, or while its ZooKeeper or bookie restarts. A command that runs a stopped `run` claims a new block.
 
 ## What is left
-ZooKeeper's and BookKeeper's own protocols carry no such identity. With TLS each cluster has its own authority. Without, `PeerAddressCheck` catches two cluster
-files with the same ports when the second one starts, but not a stranger that takes a single stopped node's ports while the others keep running.
+ZooKeeper's and BookKeeper's own protocols carry no such identity. With TLS, each cluster has its own certificate authority. Without TLS, `PeerAddressCheck` catches two cluster
+files with the same ports when the second cluster starts, but not another replicator that takes a single stopped node's ports while the other nodes keep running.

@@ -5,12 +5,12 @@ and a head with another locale than its shards, gave wrong answers. `OwnTypesTes
 
 ## A stand-in under the type's own name
 
-Rewriting every use of such a type to `text` needs a recursive walk for each column, inside users' DDL. And only the replica knows whether
+If the replica cannot create a type, its values are kept as text. Rewriting every use of such a type to `text` would need a recursive walk for each column, inside users' DDL. And only the replica knows whether
 it can install an extension. So the type keeps its name and is a domain over `text` on the replica: columns, arrays, domains and composites
-that use it need no change. Only row types, whose names belong to the views, and built-in types such as `regclass` are spelled `text`.
+that use it need no change. Only row types, whose names belong to the views, and built-in types such as `regclass` are declared as `text`.
 
-A domain takes no modifier, which would have left out `vector(3)` and `geometry(Point, 4326)`. Telling the source which extensions the
-replicas have was rejected: the answer differs between servers and over time. A superuser makes a base type from `text`'s own functions instead.
+A domain takes no type modifier, which would have left out `vector(3)` and `geometry(Point, 4326)`. We decided against telling the source which extensions the
+replicas have: the answer differs between servers and over time. Instead, if Tidemark is a superuser, it creates a base type from `text`'s own functions.
 
 One mistake: a transaction with an old snapshot can see two versions of a catalog row, so a scalar subquery on `pg_class` failed in the
 event trigger. `SchemaChangeTest` found it. All such subqueries have `LIMIT 1`.
@@ -24,10 +24,10 @@ are on a short list: a wrong refusal has a message and a fix, and a wrong value 
 
 ## Capture converts text
 
-The walsender converted text to the client's encoding, and ended the stream at a byte that has no UTF-8 form. It could be in any row, or in the
-prefix of any user's logical message. Decoding sessions now ask for no conversion. Java's charsets are not defined by PostgreSQL's tables,
-and the first copy is converted by the server, so the two could disagree about a key. Capture therefore asks the source for its whole table when
-it connects. A source in UTF8 takes none of these steps.
+The walsender converted text to the client's encoding, and ended the stream at a byte that has no UTF-8 form. Such a byte could be in any row, or in the
+prefix of any user's logical message. Decoding sessions now ask for no conversion, and capture converts. Java's charsets are not defined by PostgreSQL's tables,
+and the initial sync is converted by the server, so the two could disagree about a key. Capture therefore asks the source for its whole conversion table when
+it connects. A source in UTF8 needs none of these steps.
 
 The first version converted each value into a buffer of its own and then copied the row, so a large row was in memory several times. Now one pass measures,
 a second writes into an array of the exact size, and a change whose copy would not fit closes its table like any row that is too large.

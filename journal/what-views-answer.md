@@ -14,12 +14,12 @@ look-up), in one run on a busy machine. In an earlier run of 7 each, two conditi
 | One condition of two operators | 0.18 | 120 | 51 | 0.56 | right | fails |
 | **Two conditions of one operator each** | 0.14 | 99 | 59 | 0.46 | right | right |
 
-A barrier keeps a join from probing the index, so it is out. Two conditions are chosen: a selective scan pays for testing the LSNs first,
-and no built-in function is cheap enough to get ahead of them. A reader's own function with a `COST` below 1 still is, so this is no security boundary.
+`security_barrier` keeps a join from probing the index, so it is ruled out. We chose two conditions. A selective scan pays for testing the LSNs first,
+but no built-in function is cheap enough to be evaluated before them. A reader's own function with a `COST` below 1 still is, so this is not a security boundary.
 
 ## `SELECT ... FOR SHARE` lost rows
-A row lock follows a row to its newest version. If a worker had just written that, it lay above the consistent LSN, and the row was skipped.
-The locks also held up the workers. No view can answer that rightly, so it is refused, as on a standby. Only a superuser, or a role with `UPDATE` on the view, could ask.
+A row lock follows a row to its newest version. If a worker had just written that version, it lay above the consistent LSN, and the row was skipped.
+The locks also held up the workers. No view can answer such a query correctly, so it is refused, as on a standby. Only a superuser, or a role with `UPDATE` on the view, could run one.
 
 | Option | Verdict |
 |---|---|
@@ -29,7 +29,7 @@ The locks also held up the workers. No view can answer that rightly, so it is re
 | **The view's owner lacks `UPDATE` on the storage** | Chosen. It leaves every plan as it is. A plain role revokes the privilege from itself; a superuser gives the views to the role `tidemark_views` |
 
 ## A user's own view stopped the replica
-PostgreSQL can neither drop nor retype a view's column, nor drop a view with dependents. So widening a column that the user's view never mentioned held every table.
+PostgreSQL can neither drop nor retype a view's column, nor drop a view that others depend on. So if a user had created a view on one of Tidemark's, widening even a column that the user's view never mentioned held up every table.
 
 | Option | Verdict |
 |---|---|
@@ -39,11 +39,11 @@ PostgreSQL can neither drop nor retype a view's column, nor drop a view with dep
 The former view keeps its privileges, so it checks that the owners of views on it may still read the table. A widened column is not cast back, since that could cut its values short.
 
 ## Readers starved a schema change
-Blockers were ended *between* two tries, by a guess at what they had locked. New readers took their place before the next try, and one that held
-only the view was never found. Now a second connection ends whoever `pg_blocking_pids` names *during* the try, while new readers queue behind it.
+Sessions that blocked a schema change were terminated *between* two tries, by a guess at what they had locked. New readers took their place before the next try, and one that had locked
+only the view was never found. Now a second connection terminates the sessions that `pg_blocking_pids` names *during* the try, while new readers queue behind the schema change.
 
 ## A table was denied while it existed
-An outside check got 42P01 for a table that existed at the published LSN, 52 times. Its records are gone; by reading, there are two ways.
+A black-box fault test got 42P01 (undefined table), 52 times, for a table that existed at the published LSN. The test's records are gone; reading the code shows two possible causes.
 - **A head dropped the name too early.** The active head made the change first, and then waited up to 3 s for a silent spare. A spare dropped
   it while the active head was still held up. Now all heads first take the new catalog *with* the dropped tables (`CatalogSteps.keepingDropped`).
   The active head drops them once the spares are ready, just before it publishes, and the spares afterwards (`KnownTablesTest`).
@@ -51,5 +51,5 @@ An outside check got 42P01 for a table that existed at the published LSN, 52 tim
   code of ours runs, and closing the head to readers would itself be a write. The only cure is to hold the whole site for a broken spare.
 
 ## A table of 600 columns without a key
-Its index's expression named every column, and did not fit into a row of `pg_index`. The index only narrows the search, since the whole row's text is
+The expression of such a table's index named every column, and did not fit into a row of `pg_index`. The index only narrows the search, since the whole row's text is
 compared afterwards. So it now covers the first 100 columns.

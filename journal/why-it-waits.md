@@ -84,7 +84,7 @@ arrive late". And after a long wait for the decoder, a queue was blamed for any 
 
 Each stage now has a `StageDelay`: how long, by the gate's own clock, the stage has held the oldest WAL that it received. A stage is not blamed for under 0.4 s.
 With 4,000 transactions queued behind a replica that was made slow, 751 of 769 status answers said that the source's commits arrive late. After the change, 740 of 762 named apply,
-and the rest dated from the restart and from reading the WAL at the start (one run each). We did not reproduce the false blame of the queues; `PipelineDelaysTest` covers its pattern.
+and the rest were from the restart and the first reading (one run each). We did not reproduce the false blame of the queues; `PipelineDelaysTest` covers its pattern.
 We also considered following the oldest unpublished commit through the stages, but after a downtime that blames the source for as long as the backlog lasts.
 
 ## Two loose figures
