@@ -25,7 +25,7 @@ import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.security.AtomicFileWriter;
 import tidemark.node.base.task.Scope;
 
-/** A node's folder, held by one process at a time. */
+/** A node's data directory, held by one process at a time. */
 public final class DataDir implements AutoCloseable {
   public static final String DEFAULT = "tidemark-data";
   private static final String LOCK = "lock";
@@ -46,7 +46,7 @@ public final class DataDir implements AutoCloseable {
   private final Path path;
   private final FileChannel lock;
 
-  /** Creates the folder if need be, for its owner's eyes only, and locks it. */
+  /** Creates the directory if necessary, accessible only to its owner, and locks it. */
   public DataDir(Path path) {
     this.path = path;
     try {
@@ -73,7 +73,9 @@ public final class DataDir implements AutoCloseable {
     }
   }
 
-  /** False if it does not say: it is new, or a crash came just after it was made. */
+  /**
+   * False if no format is recorded: the directory is new, or a crash came just after it was made.
+   */
   private static boolean hasReadableFormat(Path path) throws IOException {
     Path file = path.resolve(FORMAT);
     String version = Files.exists(file) ? Files.readString(file).strip() : "";
@@ -90,7 +92,7 @@ public final class DataDir implements AutoCloseable {
     return Files.exists(path.resolve(RUN));
   }
 
-  /** The lone member that {@code run} is. */
+  /** The single node that {@code run} is. */
   public static NodeConfig member(Path path, int port) {
     return new NodeConfig(
         "tidemark",
@@ -103,8 +105,8 @@ public final class DataDir implements AutoCloseable {
   }
 
   /**
-   * Gives a {@code run} in this folder ports that stay its own until the scope ends, and records
-   * them for the other commands. Its last ones may belong to anyone by now.
+   * Gives a {@code run} in this directory ports that stay its own until the scope ends, and records
+   * them for the other commands. Its previous ports may be in use by now.
    */
   public Config assignPorts(Scope scope, Config given) throws IOException {
     Config config = given.withMembers(List.of(member(path, scope.own(PortBlock.claim()).first())));

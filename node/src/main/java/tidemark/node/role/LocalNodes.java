@@ -28,8 +28,8 @@ public final class LocalNodes {
   private LocalNodes() {}
 
   /**
-   * False only if no queue node has left a folder here, and none listens anywhere. What listens on
-   * the last port of a {@code run} says nothing.
+   * False only if no bookie has left a directory here, and none listens anywhere. Whatever listens
+   * on the previous port of a {@code run} proves nothing.
    */
   public static boolean mayHaveQueues(Config config) {
     return config.membersWith(NodeConfig.Role.QUEUE).parallelStream()

@@ -30,7 +30,7 @@ import tidemark.node.status.StatusServer;
 public final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
-  /** Nothing is lost by a sudden end, so a stop never waits long for a server that is away. */
+  /** Nothing is lost by a sudden end, so a stop never waits long for a server that is down. */
   private static final long STOP_MILLIS = 3000;
 
   private Node() {}

@@ -65,7 +65,7 @@ final class PeerAddressCheck {
               e.getMessage() + ".",
               "Stop that one, or give the two clusters different ports. If it is this cluster's node, restart it with this cluster file."));
     } catch (IOException | VersionException ownOrAway) {
-      // Its links will report a peer that stays away, or is of another release.
+      // The node's links will report a peer that stays down, or runs another release.
     }
   }
 }

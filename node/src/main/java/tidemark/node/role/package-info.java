@@ -1,5 +1,5 @@
 /**
  * One running process: a {@code Node} wires its roles together by hand, and a {@code DataDir} is
- * the folder that it holds meanwhile.
+ * the directory that it holds meanwhile.
  */
 package tidemark.node.role;

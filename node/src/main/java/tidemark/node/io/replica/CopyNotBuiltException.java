@@ -3,7 +3,7 @@ package tidemark.node.io.replica;
 import java.io.IOException;
 import tidemark.node.base.config.Copy;
 
-/** A copy's database does not hold what these queues feed: it is new, emptied, or half built. */
+/** A copy's database cannot be applied to from these queues: it is new, emptied, or half built. */
 public final class CopyNotBuiltException extends IOException {
   CopyNotBuiltException(Copy copy) {
     super("copy " + copy.name() + " at " + copy.uri() + " has to be built");

@@ -24,7 +24,8 @@ public final class Installation {
   /**
    * An object that a copy has only while it has its tables. A head's connections name it in a
    * setting, so the server refuses them while it is missing. To readers, a shard that has come back
-   * empty is then one that is still down, which they retry, and not one that lacks their table.
+   * empty then looks like one that is still down, so they retry, rather than like one that lacks
+   * their table.
    */
   public static final String DOOR = "tidemark_data.door";
 
@@ -34,12 +35,13 @@ public final class Installation {
   /**
    * The replica's record.
    *
-   * @param attempt counts those who have begun to prepare it; only the latest may go on
-   * @param setup present once the first copy is whole
+   * @param attempt a fencing token that counts the attempts to prepare it; only the latest may
+   *     continue
+   * @param setup present once the initial sync is complete
    */
   public record Stored(String id, int attempt, Optional<String> setup) {}
 
-  /** About five seconds. */
+  /** The number of polls to wait for readers: about five seconds. */
   private static final int GRACE_LOOKS = 250;
 
   private final Session session;
@@ -66,7 +68,10 @@ public final class Installation {
     return session.has("tidemark_data.setup");
   }
 
-  /** {@code record} is the table that says whose the database is: a copy's, or a head's. */
+  /**
+   * Fails unless this release can read the database's format. {@code record} is the table that
+   * records who owns the database; copies and heads have different ones.
+   */
   public static void requireReadable(Session session, String record) throws SQLException {
     Optional<Problem> refusal =
         session
@@ -98,10 +103,11 @@ public final class Installation {
   }
 
   /**
-   * Installs the schemas if need be, and starts a new attempt, which fences all earlier ones. What
-   * the database held stops counting, for its readers too.
+   * Installs the schemas if necessary, and starts a new attempt, which fences all earlier ones.
+   * What the database held becomes invalid, for its readers too.
    *
-   * @param found what {@link #stored} said when it was decided to copy; it must still be so
+   * @param found what {@link #stored} returned when it was decided to fill the database; it must
+   *     not have changed
    */
   public Stored beginCopy(String id, Copy copy, Optional<Stored> found) throws SQLException {
     return beginCopy(id, copy, found, 1);
@@ -163,8 +169,8 @@ public final class Installation {
   }
 
   /**
-   * Records the set-up, and points every channel at the start of its queues. After a first copy
-   * that makes the first consistent state; later, the channels keep their positions.
+   * Records the setup, and points every channel at the start of its queue. After an initial sync
+   * this creates the first consistent state; later, the channels keep their positions.
    */
   public void attach(Stored expected, String setup, long queues, List<Integer> channels, Lsn start)
       throws SQLException {
@@ -184,10 +190,10 @@ public final class Installation {
   }
 
   /**
-   * The same for a copy that was filled from the source while the queues were running. It shows
-   * nothing below {@code floor}, and its consistent LSN gets there only as the gate does.
+   * Like {@link #attach}, for a copy that was filled from the source while the queues were running.
+   * It shows nothing below {@code floor}, and its consistent LSN gets there only as the gate does.
    *
-   * @param positions all with one reach, at or below the gate
+   * @param positions all with the same resolved LSN, at or below the gate
    */
   public void attachAt(
       Stored expected, String setup, long queues, List<ChannelPosition> positions, Lsn floor)
@@ -243,7 +249,8 @@ public final class Installation {
   }
 
   /**
-   * The lowest LSN that the copy's rows can show. After a build from the source, that lies ahead.
+   * The lowest LSN that the copy's rows can show. After a build from the source, it is above the
+   * consistent LSN at first.
    */
   public Lsn floor() throws SQLException {
     return new Lsn(session.number("SELECT collected FROM tidemark_data.shard"));

@@ -7,7 +7,7 @@ import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.DatabaseUri;
 import tidemark.node.base.postgres.Session;
 
-/** How the rest of Tidemark learns that a database is no longer its own. */
+/** Detects that a database has been promoted, and so no longer belongs to Tidemark. */
 public final class PromotedCheck {
   private PromotedCheck() {}
 
@@ -27,7 +27,10 @@ public final class PromotedCheck {
                     + " destroy\", or take the site out of the configuration."));
   }
 
-  /** Ends the process if this is the only site. Others go on being fed. */
+  /**
+   * Fails if the database has been promoted. That ends the process if this is the only site;
+   * otherwise replication to the other sites continues.
+   */
   public static void refuse(Session session, DatabaseUri uri, boolean onlySite)
       throws SQLException {
     Optional<Problem> problem = problem(session, uri);

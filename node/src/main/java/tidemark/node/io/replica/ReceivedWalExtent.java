@@ -8,9 +8,10 @@ import tidemark.core.log.TimedLsn;
 import tidemark.node.base.postgres.Session;
 
 /**
- * How much of the source's log a copy has seen, whether published or not.
+ * How much of the source's WAL a copy has received, whether published or not.
  *
- * @param lastCommit the latest that any channel has applied; zero if it has only been copied
+ * @param lastCommit the latest commit that any channel has applied; zero if the copy has only been
+ *     loaded
  */
 public record ReceivedWalExtent(TimedLsn lastCommit, Lsn furthest) {
   private static final String QUERY =
@@ -23,7 +24,7 @@ public record ReceivedWalExtent(TimedLsn lastCommit, Lsn furthest) {
       WHERE id = ? AND setup IS NOT NULL
       """;
 
-  /** Empty unless the database is a whole copy of this replicator's. */
+  /** Empty unless the database is a completely loaded copy of this replicator. */
   public static Optional<ReceivedWalExtent> read(Session session, String replicator)
       throws SQLException {
     return !Installation.exists(session.withNetworkTimeout(Duration.ofSeconds(10)))

@@ -9,7 +9,7 @@ import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 
-/** One copy's database, as part of one set-up. */
+/** One copy's database, as it belongs to one set of queues. */
 public final class Replica {
   private static final Duration SILENCE = Duration.ofMinutes(2);
 
@@ -23,8 +23,9 @@ public final class Replica {
       """;
 
   /**
-   * While the server's log still grows, whoever begins a file of it fills that with zeros first,
-   * and all commits wait. Files that are reused are not affected.
+   * While the server's WAL is still growing, the backend that begins a new WAL segment fills it
+   * with zeros first, and all commits wait. This turns that off. Recycled segments are not
+   * affected.
    */
   private static final String SPARSE_LOG =
       "SELECT set_config('wal_init_zero', 'off', false) WHERE has_parameter_privilege('wal_init_zero', 'SET')";

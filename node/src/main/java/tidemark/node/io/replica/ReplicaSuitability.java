@@ -18,9 +18,12 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.GeneratedColumnCheck;
 import tidemark.node.io.replica.layout.StandInTypes;
 
-/** Whether a database can become a copy or a head. Looking changes nothing in it. */
+/** Checks whether a database can become a copy or a head, without changing anything in it. */
 public record ReplicaSuitability(Session session) {
-  /** The connections beside those of apply: publishing, collecting, watching, and some slack. */
+  /**
+   * The connections beside those of apply: for publishing, removing old row versions and
+   * monitoring, plus some slack.
+   */
   private static final int OTHER_CONNECTIONS = 8;
 
   private static final int NAMES_SHOWN = 5;
@@ -91,7 +94,7 @@ public record ReplicaSuitability(Session session) {
     return new TypeTrial(problems, warnings);
   }
 
-  /** Only {@link GeneratedColumnCheck} gives this state together with a hint. */
+  /** Only {@link GeneratedColumnCheck} raises this SQLSTATE together with a hint. */
   private static String hint(SQLException failure) {
     return Optional.of(failure)
         .filter(each -> each instanceof PSQLException && "0A000".equals(each.getSQLState()))

@@ -19,10 +19,10 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.base.task.Scope;
 
 /**
- * All databases of a site must have one locale. A head has its shards filter and sort text, and
- * merges their rows as if they had done so in its own order.
+ * All databases of a site must have the same locale. A head has its shards filter and sort text,
+ * and merges their rows as if they had done so in its own order.
  *
- * <p>A server that does not answer is passed over. It is checked when it joins the site.
+ * <p>A server that does not answer is skipped. It is checked when it joins the site.
  */
 public record SiteLocaleCheck(Site site) {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -40,7 +40,7 @@ public record SiteLocaleCheck(Site site) {
     return problems;
   }
 
-  /** For a database that is about to become a head or a copy. Fails if its locale is another. */
+  /** Checks a database that is about to become a head or a copy. Fails if its locale differs. */
   public void admit(DatabaseUri uri, Session session) throws SQLException {
     Server newcomer = new Server(uri, DatabaseLocale.of(session), false);
     Optional<Problem> problem =

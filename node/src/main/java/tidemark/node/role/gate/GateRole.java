@@ -125,8 +125,9 @@ public final class GateRole {
   }
 
   /**
-   * Starting a thread waits until that has had a processor. So the copies' keepers begin together,
-   * once all are there: the first ones at work would hold up the last by a second.
+   * Starting a thread waits until that thread has had a CPU. So the copies' publishers begin
+   * together, once all threads exist: otherwise the first ones at work would delay the last by a
+   * second.
    */
   private static void startKeepers(Scope scope, LeaderTerm term) {
     ChannelAssigner assigner = term.hub().placer();
@@ -145,8 +146,9 @@ public final class GateRole {
   }
 
   /**
-   * Most of what a takeover costs a fresh JVM is loading and compiling the code for these steps,
-   * which it takes for every copy at once. The more copies, the more of that is worth doing now.
+   * Warms up a spare gate. Most of what a takeover costs a fresh JVM is loading and compiling the
+   * code for these steps, which it runs for every copy at once. The more copies, the more of that
+   * is worth doing now.
    */
   private void rehearse(Scope scope) throws Exception {
     zooKeeper.awaitConnection();

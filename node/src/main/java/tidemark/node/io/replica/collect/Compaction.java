@@ -13,13 +13,14 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 
 /**
- * Cuts back a table that a stall, a batch or an old snapshot has stretched: readers scan its empty
- * pages too, and each vacuum its whole index.
+ * Shrinks a table that a stall, a batch or an old snapshot has bloated: readers scan its empty
+ * pages too, and each vacuum scans its whole index.
  *
- * <p>Vacuum's own truncation never gets its lock from a busy table. So the live rows are copied to
- * a new file, which old snapshots cannot tell. Everyone waits meanwhile. For a little waste that is
- * done only in a gap between readers. But much waste makes readers so slow that they leave no gap,
- * and then it <em>insists</em>: new readers queue until those in front have finished.
+ * <p>Vacuum's own truncation never gets its lock on a busy table. So the live rows are copied to a
+ * new file, in a way that old snapshots do not notice. All readers and workers wait meanwhile. With
+ * little bloat, this is done only in a gap between readers. But much bloat makes readers so slow
+ * that they leave no gap, and then the compaction <em>insists</em>: new readers queue until those
+ * in front have finished.
  */
 final class Compaction {
   private static final Logger LOG = LoggerFactory.getLogger(Compaction.class);
@@ -30,7 +31,7 @@ final class Compaction {
   private static final long BYTES_READ_IN_A_SECOND = 256 << 20;
   private static final int PAGES_FOR_EACH_USED = 4;
 
-  /** Current rows are left as they lie until their readers have paid for it so many times. */
+  /** A table of current rows is not compacted until it has been scanned this many times. */
   private static final int SCANS_THAT_PAY = 20;
 
   private static final long POLL_MILLIS = 20;
@@ -66,7 +67,10 @@ final class Compaction {
   private final Map<String, Long> restUntilNanos = new HashMap<>();
   private Duration pauseAfterFailure = Duration.ofMinutes(1);
 
-  /** By then the workers should have made up for the last one. Until then undo is full. */
+  /**
+   * The time by which the workers should have caught up after the last compaction. Until then the
+   * undo tables are full.
+   */
   private long caughtUpNanos = System.nanoTime();
 
   /** With a {@code limit} of zero it never insists. */
@@ -123,7 +127,7 @@ final class Compaction {
   }
 
   private void insist(String table, String statement) throws SQLException, InterruptedException {
-    // Has an autovacuum give way, which would otherwise count as a long reader.
+    // Makes an autovacuum cancel itself, which would otherwise count as a long reader.
     session.execute(
         "DO $$ BEGIN SET LOCAL lock_timeout = '2s'; LOCK %s IN SHARE UPDATE EXCLUSIVE MODE; END $$"
             .formatted(table));
@@ -141,8 +145,8 @@ final class Compaction {
     }
     long started = System.nanoTime();
     try {
-      // CLUSTER is to go by the index, however the planner would price it: a scan would read the
-      // empty pages.
+      // Makes CLUSTER use the index, whatever the planner would estimate: a sequential scan would
+      // read the empty pages.
       session.execute(
           "SET lock_timeout = %d; SET statement_timeout = %d; SET seq_page_cost = 1000"
               .formatted(manner.lockWait().toMillis(), manner.limit().toMillis()));
@@ -162,7 +166,10 @@ final class Compaction {
     }
   }
 
-  /** Everyone has waited in vain. That must become rare, whatever the reason. */
+  /**
+   * Pauses longer after each failed compaction. It blocked everyone for nothing, which must become
+   * rare, whatever the reason.
+   */
   private void backOff(String table) {
     rest(table, pauseAfterFailure);
     if (pauseAfterFailure.toHours() < 4) {

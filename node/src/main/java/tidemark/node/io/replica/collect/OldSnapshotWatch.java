@@ -6,11 +6,12 @@ import java.util.Optional;
 import tidemark.node.base.postgres.Session;
 
 /**
- * Watches for a reader's old snapshot, which keeps every version of every row from being removed.
+ * Watches for a reader's old snapshot, which keeps vacuum from removing any version of any row.
  *
- * <p>An update that finds no room on its page takes a new entry in the key's index, and the test
- * for uniqueness then visits all the earlier ones. That cost grows with the square of the moves, so
- * while a pin lasts, rows that move are given room to stay: the more, the more they have needed.
+ * <p>An update that finds no room on its page adds an entry to the key's index, and the uniqueness
+ * check then visits all the earlier entries. That cost grows with the square of such moves. So
+ * while the snapshot lasts, tables whose rows move get a lower fillfactor: the more room they have
+ * needed, the lower.
  */
 final class OldSnapshotWatch {
   /** As in table.sql. */
@@ -19,7 +20,10 @@ final class OldSnapshotWatch {
   private static final int ROUNDS_UNTIL_LONG = 3;
   private static final long LEAST_UPDATES = 10_000;
 
-  /** Inserted rows would get the same room, and have no use for it. */
+  /**
+   * Inserted rows would get the same free space and not use it, so updates must dominate by this
+   * ratio.
+   */
   private static final int UPDATES_FOR_EACH_INSERT = 4;
 
   private static final String OLDEST_SNAPSHOT =
@@ -33,7 +37,7 @@ final class OldSnapshotWatch {
   private Map<String, TableStatistics> atStart = Map.of();
   private int rounds;
 
-  /** Once in each of the {@link OldVersionCollector}'s rounds. */
+  /** Call once in each pass of the {@link OldVersionCollector}. */
   void look(Session session, Map<String, TableStatistics> statistics) throws SQLException {
     Optional<String> before = horizon;
     horizon = session.first(OLDEST_SNAPSHOT, row -> row.getString(1));
@@ -41,12 +45,18 @@ final class OldSnapshotWatch {
     atStart = rounds == 0 ? statistics : atStart;
   }
 
-  /** Whether the oldest snapshot is that of the last round, so that a vacuum would free nothing. */
+  /**
+   * Whether the oldest snapshot is the same as in the last pass, so that a vacuum would free
+   * nothing.
+   */
   boolean holds() {
     return rounds > 0;
   }
 
-  /** The room that it leaves empty is never much more than the dead versions have taken already. */
+  /**
+   * The fillfactor for the table. The space that it leaves empty is never much more than the dead
+   * versions have taken already.
+   */
   int fillfactor(String table, TableStatistics now) {
     TableStatistics then = atStart.getOrDefault(table, now);
     long updates = now.updates() - then.updates();

@@ -24,10 +24,11 @@ import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /**
- * Removes what lies at or below the consistent LSN, and keeps the planner's statistics fresh.
+ * Removes the row versions that were replaced at or below the consistent LSN, and keeps the
+ * planner's statistics fresh.
  *
- * <p>It needs no grace period: a snapshot that sees its delete also sees that LSN. Only shards keep
- * versions longer, for heads that read at an earlier LSN.
+ * <p>No grace period is needed: a snapshot that sees the delete also sees that LSN. Only shards
+ * keep versions longer, for heads that read at an earlier LSN.
  */
 public final class OldVersionCollector {
   private static final long PAUSE_MILLIS = 1000;
@@ -44,7 +45,10 @@ public final class OldVersionCollector {
 
   private static final String FIRST_ROW = "(0,0)";
 
-  /** How far each may be collected, beside the copy's own consistent LSN. */
+  /**
+   * Further limits, beside the copy's own consistent LSN, on removing old row versions and moved
+   * rows (those passed to another channel by a key update).
+   */
   public record Bounds(Lsn versions, Lsn handovers) {}
 
   private final Session session;
@@ -74,7 +78,7 @@ public final class OldVersionCollector {
 
   public void run(Supplier<Bounds> allowed) throws SQLException, InterruptedException {
     CatalogVersions.Entry revision = catalogVersions.latest();
-    // A snapshot may have begun to wait before this collector's first round.
+    // A PastSnapshot may have begun to wait before this collector's first pass.
     recent.add(new Installation(session).floor());
     for (List<?> last = List.of(); ; ) {
       long started = System.nanoTime();
@@ -100,8 +104,8 @@ public final class OldVersionCollector {
       for (Table table : revision.catalog().tables()) {
         tend(new TableLayout(table), versions);
       }
-      // About half a core at most. But a long round means that it is behind, and a rest would add
-      // to that.
+      // Use about half a core at most. But a long pass means that the collector is behind, and a
+      // long pause would add to that.
       long worked = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - started);
       Thread.sleep(Math.min(LONGEST_PAUSE_MILLIS, Math.max(PAUSE_MILLIS, worked)));
     }
@@ -134,7 +138,10 @@ public final class OldVersionCollector {
     }
   }
 
-  /** Stays back while a {@link PastSnapshot} waits for its LSN, but never far. */
+  /**
+   * The LSN up to which versions may be removed. It stays back while a {@link PastSnapshot} waits
+   * for its LSN, but never far.
+   */
   private Lsn unwanted(Lsn consistent) throws SQLException {
     recent.addLast(consistent);
     if (recent.size() > ROUNDS_HELD_BACK) {
@@ -144,8 +151,8 @@ public final class OldVersionCollector {
   }
 
   /**
-   * Comes before the deletes, so that a snapshot which misses a version also refuses the readers
-   * who need it.
+   * Runs before the deletes, so that a snapshot in which a version is missing also refuses the
+   * readers who need that version.
    */
   private void raiseFloor(Lsn floor) throws SQLException {
     session.call("UPDATE tidemark_data.shard SET collected = greatest(collected, ?)", floor.bits());
@@ -187,11 +194,11 @@ public final class OldVersionCollector {
     }
     Optional<String> left = firstRow(rest);
     firstLive.put(name, left.orElse(from));
-    // What is left lies above the bound: -1 has it wait for a change.
+    // The remaining rows are above the bound. With -1, the table does not count as empty.
     emptyAt.put(name, left.isEmpty() ? now.inserts() : -1);
   }
 
-  /** To follow whatever counts an undo table's rows for the planner. See install.sql. */
+  /** Call after anything that updates the planner's row count of an undo table. See install.sql. */
   private void seemFilled(String undo) throws SQLException {
     tolerateLock("SELECT tidemark_data.seem_filled('" + undo + "')");
   }
@@ -216,7 +223,10 @@ public final class OldVersionCollector {
     }
   }
 
-  /** The wait is long enough for an autovacuum to give way, and holds up no reader or worker. */
+  /**
+   * Sets the fillfactor. The lock wait is long enough for an autovacuum to cancel itself, and
+   * blocks no reader or worker.
+   */
   private void leaveRoom(TableLayout layout) throws SQLException {
     TableStatistics now = statistics.get(layout.name("current"));
     int wanted = snapshotWatch.fillfactor(layout.name("current"), now);
@@ -227,7 +237,9 @@ public final class OldVersionCollector {
     }
   }
 
-  /** Autovacuum never analyzes an inheritance parent, and that is what readers' plans rest on. */
+  /**
+   * Autovacuum never analyzes an inheritance parent, and readers' plans depend on its statistics.
+   */
   private void analyze(TableLayout layout) throws SQLException {
     TableStatistics now = statistics.get(layout.name("current"));
     TableStatistics then = analyzedAt.computeIfAbsent(layout.name("current"), name -> now);
@@ -239,8 +251,8 @@ public final class OldVersionCollector {
   }
 
   /**
-   * One table that is locked, or that a barrier has just retired, must not keep the others from
-   * being collected.
+   * One table that is locked, or that a barrier has just retired, must not prevent the cleanup of
+   * the others.
    */
   private void tolerateLock(String statement) throws SQLException {
     try {

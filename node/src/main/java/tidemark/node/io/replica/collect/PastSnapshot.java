@@ -15,16 +15,16 @@ import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /**
- * A snapshot of a copy in which its rows can be read as they were at a given LSN. That takes a
- * moment when the copy has published the LSN and not yet collected past it. On one server that
- * moment is over within a second, so a lock asks the {@link OldVersionCollector} to stay back
- * meanwhile.
+ * A snapshot of a copy in which its rows can be read as they were at a given LSN. It must be taken
+ * when the copy has published the LSN but not yet removed the row versions for it. On a single
+ * server that window lasts under a second, so an advisory lock asks the {@link OldVersionCollector}
+ * to stay back meanwhile.
  */
 public final class PastSnapshot {
   /** "tm past" in ASCII. */
   private static final long LOCK = 0x746d2070617374L;
 
-  /** Held for as long as rows are read by their places. */
+  /** Held for as long as rows are read by their physical position. */
   private static final long PLACES_LOCK = LOCK + 1;
 
   private static final long POLL_MILLIS = 10;
@@ -49,7 +49,10 @@ public final class PastSnapshot {
     holder.call("SELECT pg_advisory_lock_shared(?), pg_advisory_lock_shared(?)", LOCK, PLACES_LOCK);
   }
 
-  /** Whether rows may be moved: there is none, and none begins until the session unlocks all. */
+  /**
+   * Whether compaction may move rows: true if no such snapshot exists. None can then begin until
+   * the session releases its advisory locks.
+   */
   static boolean keepOut(Session collector) throws SQLException {
     return collector.holds("SELECT pg_try_advisory_lock(?)", PLACES_LOCK);
   }

@@ -19,15 +19,15 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 
 /**
- * How catalogs are written to {@code tidemark_data.catalog} and read back, at a cost that follows
- * the size of the change and not the number of tables.
+ * Writes catalogs to {@code tidemark_data.catalog} and reads them back, at a cost that depends on
+ * the size of the change and not on the number of tables.
  *
- * <p>Most rows hold only the revision that led to them, which a reader applies again. Each row has
- * a stamp that stands for its content, so the process can keep the catalogs that it has worked out
- * whatever is rolled back, and share them between copies.
+ * <p>Most rows hold only the schema change that led to them, which is applied again on reading.
+ * Each row has a stamp that identifies its content, so the process can cache the catalogs that it
+ * has computed, whatever is rolled back, and share them between copies.
  */
 final class CatalogStore {
-  /** A reader that knows no catalog yet applies at most this many revisions. */
+  /** A process with no cached catalog applies at most this many schema changes to read one. */
   private static final int LONGEST_CHAIN = 100;
 
   /** Successive catalogs share their unchanged tables, so each adds some bytes for a table. */
@@ -88,7 +88,7 @@ final class CatalogStore {
         held, whole.source().isEmpty() ? held : Json.read(whole.source(), Catalog.class));
   }
 
-  /** For an entry that does not follow from the one before it by a revision alone. */
+  /** For an entry that does not follow from the previous one by a schema change alone. */
   static Columns whole(CatalogVersions.Entry entry) {
     String catalog = Json.write(entry.catalog());
     String source = entry.source().equals(entry.catalog()) ? "" : Json.write(entry.source());
@@ -113,7 +113,9 @@ final class CatalogStore {
     return all;
   }
 
-  /** For an entry whose catalog is what the revision makes of the one with that stamp. */
+  /**
+   * For an entry whose catalog results from applying the schema change to the one with that stamp.
+   */
   private static Columns following(
       long previousStamp, CatalogVersions.Entry entry, SchemaChange schemaChange) {
     String text = SourceMessageCodec.CODEC.write(schemaChange);

@@ -26,8 +26,8 @@ import tidemark.node.io.replica.quarantine.QuarantineTable;
  */
 public final class CatalogVersions {
   /**
-   * Keeps barriers, sweeping and going back out of each other's way. Any reader could hold an
-   * advisory lock.
+   * The lock that serializes barriers, sweeping and reverting. It is a row lock because any reader
+   * could hold an advisory lock.
    */
   static final String EXCLUSIVELY = "SELECT FROM tidemark_data.setup FOR NO KEY UPDATE";
 
@@ -51,9 +51,9 @@ public final class CatalogVersions {
   /**
    * An entry that is to be appended.
    *
-   * @param revision present if it alone leads from the entry before to this one
+   * @param revision present if this schema change alone leads from the previous entry to this one
    * @param advanced see {@link #tablesAdvanced}
-   * @param revert the script that takes the storage back
+   * @param revert the script that reverts the storage
    */
   record Addition(
       Entry entry,
@@ -86,18 +86,21 @@ public final class CatalogVersions {
         .orElseThrow();
   }
 
-  /** The same as readers find it: with the relations that were in quarantine closed too. */
+  /**
+   * The catalog as readers find it: the relations that were closed on this server are closed in it
+   * too.
+   */
   public Catalog readableAt(Lsn lsn) throws SQLException {
     return new QuarantineTable(session).closeIn(at(lsn).source(), lsn);
   }
 
-  /** The last moment up to this one at which no table was closed; zero if there was none. */
+  /** The last LSN up to this one at which no table was closed; zero if there was none. */
   public TimedLsn lastWhole(TimedLsn reached) throws SQLException {
     return QuarantinedRelation.lastWhole(
         reached, new QuarantineTable(session).all(), lsn -> at(lsn).source());
   }
 
-  /** The tables of this entry that a later revision has closed, emptied or described otherwise. */
+  /** The tables of this entry that a later schema change has closed, emptied or redefined. */
   public Set<Integer> touchedSince(Entry entry) throws SQLException {
     Set<Integer> touched = new HashSet<>();
     for (Entry later : all("number > " + entry.number())) {
@@ -130,7 +133,7 @@ public final class CatalogVersions {
   }
 
   /**
-   * How many tables the unfinished revision of this commit has changed so far; 0 if there is none.
+   * How many tables this commit's unfinished schema change has changed so far; 0 if there is none.
    */
   int tablesAdvanced(Lsn commit) throws SQLException {
     return (int)
@@ -139,7 +142,7 @@ public final class CatalogVersions {
             commit.bits());
   }
 
-  /** The entry from which the unfinished revision set out. */
+  /** The entry from which the unfinished schema change started. */
   Entry latestFinished() throws SQLException {
     return store.first("WHERE advanced = 0 ORDER BY number DESC").orElseThrow();
   }
@@ -213,8 +216,9 @@ public final class CatalogVersions {
   }
 
   /**
-   * Takes back the revisions above an LSN that is at least the consistent one, within the caller's
-   * transaction. The rows above it are still there, in the storage that was theirs at that LSN.
+   * Reverts the schema changes above an LSN that is at least the consistent one, within the
+   * caller's transaction. The rows above it are still there, in the storage that was theirs at that
+   * LSN.
    */
   public Catalog revertTo(Lsn lsn, boolean behindHead) throws SQLException {
     session.execute(EXCLUSIVELY);
@@ -259,9 +263,9 @@ public final class CatalogVersions {
   }
 
   /**
-   * Destroys what the revisions at or below {@code retired} set aside, and forgets the catalogs
-   * that were replaced at or below {@code forgotten}. Those are needed to rebuild lost queues. The
-   * oldest that stays is one that is stored whole.
+   * Drops what the schema changes at or below {@code retired} set aside, and deletes the catalogs
+   * that were replaced at or below {@code forgotten}. Until then they are needed to rebuild lost
+   * queues. The oldest catalog that stays is one that is stored whole.
    */
   public void sweep(Lsn retired, Lsn forgotten) throws SQLException {
     String due = "revert <> '' AND lsn <= " + retired.bits();
@@ -282,7 +286,7 @@ public final class CatalogVersions {
   }
 
   private RetiredObjects.Left sweepSome(Lsn retired, String afterTheLast) throws SQLException {
-    // Readers queue behind a wait for a table's lock, so there is hardly any.
+    // Readers queue behind a wait for a table's lock, so the timeout is very short.
     session.execute("BEGIN; SET LOCAL lock_timeout = '20ms'");
     try {
       session.execute(EXCLUSIVELY);

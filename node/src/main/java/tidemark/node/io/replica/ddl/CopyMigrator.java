@@ -27,8 +27,8 @@ import tidemark.node.io.replica.view.ReaderViews;
 import tidemark.node.io.replica.view.ShardView;
 
 /**
- * Makes one revision on a copy, in the caller's transaction. A relation for which that fails is put
- * in quarantine, and one that gets new storage is taken out of it.
+ * Applies one schema change to a copy, in the caller's transaction. A relation for which that fails
+ * is quarantined (closed on this server only), and one that gets new storage leaves quarantine.
  */
 public final class CopyMigrator {
   private final Session session;
@@ -60,7 +60,7 @@ public final class CopyMigrator {
   /**
    * How one transaction's change is recorded.
    *
-   * @param whole the revision, if this is all of it
+   * @param whole the schema change, if this transaction makes all of it
    * @param advanced how many tables it will have changed so far; 0 once it is finished
    */
   private record Step(Optional<SchemaChange> whole, int advanced) {}
@@ -143,8 +143,8 @@ public final class CopyMigrator {
   }
 
   /**
-   * Makes the revision, or as much more of it as fits into one transaction. Returns whether it is
-   * finished; if not, it is to be called again in the next.
+   * Applies the schema change, or as much more of it as fits into one transaction. Returns whether
+   * it is finished; if not, call this again in the next transaction.
    */
   boolean follow(SchemaChange schemaChange, Lsn commit) throws SQLException {
     int done = catalogVersions.tablesAdvanced(commit);
@@ -189,7 +189,10 @@ public final class CopyMigrator {
     discardDeferredChanges(outcome);
   }
 
-  /** A table needs new rows. A parent has none, so any request for a new copy will do for it. */
+  /**
+   * The relations that leave quarantine. A table needs new rows for that. A parent has none, so any
+   * request for a resync will do for it.
+   */
   private Set<Integer> released(SchemaChange schemaChange, SchemaChange.Outcome outcome) {
     if (quarantined.isEmpty()) {
       return Set.of();
@@ -207,8 +210,8 @@ public final class CopyMigrator {
   }
 
   /**
-   * This goes by the source's catalog: a quarantined table keeps its deferred changes, since other
-   * shards may wait for the rows that they hand over.
+   * This uses the source's catalog: a quarantined table keeps its deferred changes, since other
+   * shards may wait for the rows that their key updates move to another channel.
    */
   private void discardDeferredChanges(SchemaChange.Outcome outcome) throws SQLException {
     long[] streams =

@@ -21,11 +21,11 @@ import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 
 /**
- * Makes a {@link RevisionGroup} on a copy, in the caller's transaction.
+ * Applies a group of consecutive schema changes to a copy, in the caller's transaction.
  *
- * <p>The copy ends up as if {@link CopyMigrator} had made each revision: every one has its own
- * catalog and its own way back, so the consistent LSN may land between any two. But a table's view,
- * functions and indexes are made only once, for its last state.
+ * <p>The copy ends up as if {@link CopyMigrator} had applied each change: every one has its own
+ * catalog and its own revert script, so the consistent LSN may land between any two. But a table's
+ * view, functions and indexes are created only once, for its last state.
  */
 final class GroupMigrator {
   private static final Logger LOG = LoggerFactory.getLogger(GroupMigrator.class);
@@ -49,7 +49,7 @@ final class GroupMigrator {
     latest = catalogVersions.latest();
   }
 
-  /** The first revisions of the run that can be made together. There may be none. */
+  /** The first schema changes of the run that can be applied together. There may be none. */
   List<RevisionGroup.Member> groupFrom(List<StagedChanges.Barrier> run) throws SQLException {
     ViewDeferral deferral = new ViewDeferral(session, behindHead);
     if (!latest.catalog().equals(latest.source())
@@ -115,7 +115,8 @@ final class GroupMigrator {
   private void changeStorage(List<RevisionGroup.Member> members) throws SQLException {
     Catalog shown = catalogVersions.shown().catalog();
     Catalog last = members.get(members.size() - 1).outcome().catalog();
-    // Readers' locks are taken first, so that it waits for no reader while others wait for it.
+    // The locks that conflict with readers are taken first, so that this never waits for a reader
+    // while others wait for it.
     Set<Integer> suspended =
         new HashSet<>(new CatalogDiff(latest.catalog(), last, Set.of()).views());
     migration(members.get(0).commit(), 0).suspendViews(shown, suspended);

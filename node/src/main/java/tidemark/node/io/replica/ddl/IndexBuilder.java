@@ -80,8 +80,8 @@ public final class IndexBuilder {
         due.add(table.id());
       }
     }
-    // An index that was created and dropped between two looks leaves its table as it was.
-    // It has to go all the same: its expression may fail on the rows that follow.
+    // An index that was created and dropped between two polls leaves its table's definition as it
+    // was. It has to be dropped all the same: its expression may fail on later rows.
     Map<String, Integer> indexes = SecondaryIndexes.tablesByIndexName(session);
     due.addAll(Maps.filterKeys(indexes, name -> !seenIndexes.contains(name)).values());
     seenIndexes = indexes.keySet();

@@ -18,12 +18,14 @@ import tidemark.node.base.task.Scope;
 import tidemark.node.io.replica.layout.CatalogDiff;
 
 /**
- * Gets DDL past the readers of a table. It waits for its locks in short spells, so that new readers
- * do not queue behind it for long, and so that it always gives way before a deadlock is noticed.
+ * Gets DDL past the readers of a table. The DDL waits for its locks with a short timeout and
+ * retries, so that new readers do not queue behind it for long, and so that it always gives way
+ * before a deadlock is detected.
  *
- * <p>After the limit, a second connection ends whoever the DDL is waiting for, as on a hot standby.
- * That happens <em>while</em> the DDL waits, so new readers queue behind it and cannot take the
- * place of those that were ended. The server names them, so it does not matter what they lock.
+ * <p>After the limit, a second connection terminates the sessions that the DDL is waiting for, as
+ * on a hot standby. That happens <em>while</em> the DDL waits, so new readers queue behind it and
+ * cannot take the place of those that were terminated. The server names the blockers, so it does
+ * not matter what they lock.
  */
 public final class ReaderEviction {
   private static final Logger LOG = LoggerFactory.getLogger(ReaderEviction.class);
@@ -41,7 +43,9 @@ public final class ReaderEviction {
     this.limit = limit;
   }
 
-  /** The source's whole transaction has been followed, so the next one's readers get new time. */
+  /**
+   * Call when the source's whole transaction has been applied. The limit starts again for the next.
+   */
   public synchronized void succeeded() {
     blockedNanos = OptionalLong.empty();
   }
@@ -75,7 +79,10 @@ public final class ReaderEviction {
     }
   }
 
-  /** A try has given up on a lock, and has been rolled back. An autovacuum is made to give way. */
+  /**
+   * Call when an attempt has timed out on a lock and been rolled back. This makes an autovacuum
+   * give way.
+   */
   public synchronized void blocked(Session session, CatalogDiff diff) throws SQLException {
     blockedNanos = OptionalLong.of(blockedNanos.orElse(System.nanoTime()));
     Set<Integer> tables = new HashSet<>(diff.tables());

@@ -21,10 +21,11 @@ import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.layout.TableLayout;
 
 /**
- * Sets aside what a revision has no more use for, under names that say from which LSN on. Nothing
- * is destroyed before that LSN is published: until then, a promotion may have to go back.
+ * Sets aside the objects that a schema change no longer needs, under names that contain its LSN.
+ * Nothing is dropped before that LSN is published: until then, a promotion may have to revert the
+ * change.
  *
- * @param number tells the revisions of one transaction apart
+ * @param number distinguishes the schema changes of one transaction
  */
 public record RetiredObjects(Lsn since, long number) {
   private static final String IS_IN_USE =
@@ -73,8 +74,9 @@ public record RetiredObjects(Lsn since, long number) {
     NOTHING,
     MORE,
     /**
-     * They have only now been taken out of their tables' functions. A worker that is already in one
-     * would fail if they went at once, so they have to wait for a later sweep.
+     * Dropped columns have only now been removed from their tables' functions. A worker that is
+     * already running such a function would fail if they were dropped at once, so they wait for a
+     * later sweep.
      */
     COLUMNS_IN_USE
   }

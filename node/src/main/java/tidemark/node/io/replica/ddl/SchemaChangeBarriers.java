@@ -34,8 +34,8 @@ import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 
 /**
- * One node's dealings with a copy's barriers. All channels of the copy are between the same two
- * barriers at any time, so its lanes share one catalog.
+ * Handles one copy's barriers on one node. All channels of the copy are between the same two
+ * barriers at any time, so its apply connections share one catalog.
  */
 public final class SchemaChangeBarriers {
   private static final Logger LOG = LoggerFactory.getLogger(SchemaChangeBarriers.class);
@@ -65,7 +65,7 @@ public final class SchemaChangeBarriers {
       Map<Integer, Table> tables,
       Map<Integer, String> applyFunctions,
       Map<Integer, Lsn> quarantined) {
-    /** Worked out when it is first needed: most tables are not written between two revisions. */
+    /** Computed when first needed: most tables are not written between two schema changes. */
     public String applyFunction(Table table) {
       return applyFunctions.computeIfAbsent(
           table.id(), id -> new TableLayout(tables.get(id)).routines().apply());
@@ -76,21 +76,23 @@ public final class SchemaChangeBarriers {
   private final ReaderEviction eviction;
   private volatile Current current = new Current(-1, Catalog.EMPTY, Map.of(), Map.of(), Map.of());
 
-  /** The barriers that the last known meeting has ended. */
+  /**
+   * The barriers that were completed when the channels last met at one, as far as this node knows.
+   */
   private volatile Set<Long> passed = Set.of();
 
   /**
-   * How many revisions to try in one transaction. After a failure it starts again from one, and
-   * doubles with each success, so that little work is repeated on the way to the cause.
+   * How many schema changes to try in one transaction. After a failure it starts again from one,
+   * and doubles with each success, so that little work is repeated on the way to the cause.
    */
   private final AtomicInteger groupLimit = new AtomicInteger(Integer.MAX_VALUE);
 
-  /** The barrier whose revision one of this node's lanes is making right now; 0 if none. */
+  /** The barrier whose schema change this node is applying right now; 0 if none. */
   private volatile long inProgress;
 
   /**
-   * What the status calls the revision that is being made. The end of a transaction keeps the name
-   * of the one before it.
+   * The status's name for the schema change being applied. The end of a transaction keeps the name
+   * of the change before it.
    */
   private volatile String named = "the end of its transaction";
 
@@ -105,12 +107,12 @@ public final class SchemaChangeBarriers {
     return current;
   }
 
-  /** The revision that this node has begun, and not yet got through. */
+  /** The schema change that this node has begun and not yet finished. */
   public Optional<String> making() {
     return making;
   }
 
-  /** Called whenever a channel may have come to stand beyond a barrier that we have not seen. */
+  /** Called whenever a channel may have passed a barrier that this node has not seen. */
   public synchronized void refresh(Session session) throws SQLException {
     Optional<CatalogVersions.Entry> newer =
         new CatalogVersions(session).latestAfter(current.number());
@@ -169,7 +171,7 @@ public final class SchemaChangeBarriers {
         .orElseThrow();
   }
 
-  /** Runs in the transaction of a worker that has proved that it is no zombie. */
+  /** Runs in the transaction of a worker that has proved that it has not been replaced. */
   public void revise(Session session, StagedChanges.Revise step) throws SQLException {
     session.execute(
         ReaderEviction.SHORT_SPELL
@@ -199,7 +201,8 @@ public final class SchemaChangeBarriers {
         session.withNetworkTimeout(Duration.ofMillis(silence));
       }
     }
-    // If none is finished the meeting goes on, and the worker asks for the revision again.
+    // If none is finished, the channels stay at the barrier, and the worker asks for the schema
+    // change again.
     if (made > 0) {
       session.call(
           END_MEETING,
@@ -235,7 +238,7 @@ public final class SchemaChangeBarriers {
     return (schemaChange.command() + " " + String.join(", ", tables)).strip();
   }
 
-  /** Returns how many of the revisions it has finished. */
+  /** Returns how many of the schema changes it has finished. */
   private int migrate(Session session, List<StagedChanges.Barrier> run) throws SQLException {
     int made = run.size() > 1 ? migrateTogether(session, run) : 0;
     if (made > 0) {
@@ -244,7 +247,10 @@ public final class SchemaChangeBarriers {
     return migrateAlone(session, read(run.get(0)), run.get(0).commit()) ? 1 : 0;
   }
 
-  /** What fails here is taken back. Making it alone then finds the cause, and deals with it. */
+  /**
+   * What fails here is rolled back. Applying the change alone then finds the cause, and deals with
+   * it.
+   */
   private int migrateTogether(Session session, List<StagedChanges.Barrier> run)
       throws SQLException {
     GroupMigrator migrator = new GroupMigrator(session, behindHead);

@@ -87,7 +87,7 @@ final class StorageMigration {
     derived.create(session, diff.after());
   }
 
-  /** On a lone server, the views that rest on storage that is to change refuse from now on. */
+  /** On a single server, makes the views over storage that is about to change refuse readers. */
   void suspendViews(Catalog shown, Set<Integer> relations) throws SQLException {
     if (changesViews && !behindHead && !relations.isEmpty()) {
       ReaderViews.suspend(session, shown, relations);
@@ -117,7 +117,7 @@ final class StorageMigration {
     return steps.backward();
   }
 
-  /** Gives a lone server's readers the new names and columns. On shards, the head does that. */
+  /** Gives a single server's readers the new names and columns. With shards, the head does that. */
   void show(CatalogDiff diff) throws SQLException {
     show(diff, Map.of());
   }

@@ -19,11 +19,11 @@ import tidemark.node.io.replica.view.ShardView;
 /**
  * Keeps a site that waits for closed tables readable, by leaving its views as they are.
  *
- * <p>Storage that a revision replaces is only set aside until that LSN is published, and a view
- * follows its tables and columns through every move and rename. So the old views stay right for the
- * last whole LSN while the copy applies far beyond it. They would be wrong for any later LSN. A
- * waiting site publishes none until a transaction ends with every table open, which ends the
- * deferral, and {@code publish.sql} refuses a gate that does not wait.
+ * <p>Storage that a schema change replaces is only set aside until that LSN is published, and a
+ * view follows its tables and columns through every move and rename. So the old views stay right
+ * for the last LSN with no table closed, while the copy applies far beyond it. They would be wrong
+ * for any later LSN. But a waiting site publishes none until a transaction ends with every table
+ * open, which ends the deferral, and {@code publish.sql} refuses a gate that does not wait.
  *
  * <p>Whether a transaction closes a table is known only at its end, so every one begins deferred.
  * All methods run in the caller's transaction, which holds {@link CatalogVersions#EXCLUSIVELY}.
@@ -52,8 +52,8 @@ final class ViewDeferral {
   }
 
   /**
-   * Whether the next revision may leave the views alone. Not if an earlier one of its transaction
-   * did not, or if {@link #end} would need too many locks.
+   * Whether the next schema change may leave the views alone. It may not if an earlier one of its
+   * transaction did not, or if {@link #end} would need too many locks.
    */
   boolean isPossible() throws SQLException {
     if (!siteWaits()) {
@@ -101,8 +101,8 @@ final class ViewDeferral {
   }
 
   /**
-   * Brings the views to where they would be had nothing been deferred: a shard has new ones, and
-   * those of a lone server refuse readers until they are shown.
+   * Brings the views to where they would be had nothing been deferred: a shard gets new ones, and
+   * those of a single server refuse readers until they are shown.
    *
    * @param latest what the storage holds now
    */

@@ -3,8 +3,9 @@
  *
  * <p>The workers meet at a barrier ({@code SchemaChangeBarriers}), and one of them runs a {@code
  * StorageMigration}, for which readers may have to make way ({@code ReaderEviction}). That happens
- * before the change is published, so nothing is destroyed yet: {@code RetiredObjects} sets aside
- * what is no longer needed, and {@code CatalogVersions} keeps each catalog with the script that
- * takes it back. Consecutive revisions share a meeting and a transaction ({@code GroupMigrator}).
+ * before the change is published, so nothing is dropped yet: {@code RetiredObjects} sets aside what
+ * is no longer needed, and {@code CatalogVersions} keeps each catalog with the script that reverts
+ * it. Consecutive schema changes share one stop of the workers and one transaction ({@code
+ * GroupMigrator}).
  */
 package tidemark.node.io.replica.ddl;

@@ -14,7 +14,7 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.Installation;
 
-/** One of a head's ways to a copy: a server of {@code postgres_fdw}, with its user mapping. */
+/** A head's connection to one copy: a {@code postgres_fdw} server, with its user mapping. */
 public record ForeignServer(Session session, String name) {
   public static final List<String> SERVER_KEYWORDS =
       List.of("host", "port", "dbname", "sslmode", "sslrootcert", "sslcert", "sslkey");
@@ -37,9 +37,9 @@ public record ForeignServer(Session session, String name) {
           + " -c tcp_user_timeout=60000";
 
   /**
-   * How long a copy may leave packets unacknowledged, which Linux counts from the second time that
-   * it repeats them, after 0.4 s. Nothing else frees a reader in the middle of a statement, so it
-   * is short where there is another copy to try.
+   * How long a copy may leave packets unacknowledged, which Linux counts from the second
+   * retransmission, after 0.4 s. Nothing else frees a reader in the middle of a statement, so the
+   * timeout is short where there is another copy to try.
    */
   private static final int UNACKNOWLEDGED_MILLIS = 3000;
 
@@ -53,7 +53,7 @@ public record ForeignServer(Session session, String name) {
   /** Call it in a transaction: the address and the login must change together. */
   void pointAt(Copy copy) throws SQLException {
     Map<String, String> options = optionsLike(session, name).getOrDefault(name, Map.of());
-    // Any change, even to the same, makes every reader connect and plan again.
+    // Any ALTER, even to the same values, makes every reader reconnect and plan again.
     if (!pointsAt(copy, options)) {
       Map<String, String> wanted = copy.uri().keywordsWithPassword();
       // The mapping is changed in place: a reader that has just looked it up would miss a new one.
@@ -66,7 +66,7 @@ public record ForeignServer(Session session, String name) {
     }
   }
 
-  /** Has new connections refused by a copy that lacks the marker. Readers connect again. */
+  /** Makes a copy that lacks the marker refuse new connections. Readers reconnect. */
   void require(SchemaMarker marker) throws SQLException {
     String settings = REMOTE_SETTINGS.formatted(marker.name());
     if (!settings.equals(optionsLike(session, name).getOrDefault(name, Map.of()).get("options"))) {

@@ -131,7 +131,8 @@ public record HeadLayout(
   }
 
   /**
-   * A sliced table is partitioned by the hash that routed its rows, so a key leads to one shard.
+   * A table that is split over channels is partitioned by the hash that routed its rows, so a key
+   * leads to one shard.
    */
   private String table(TableLayout layout) {
     Table table = layout.table();

@@ -18,8 +18,8 @@ import tidemark.node.io.replica.quarantine.ContainedChange;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
 
 /**
- * Takes a head to a catalog, in the caller's transaction, and quarantines the relations that the
- * head cannot create.
+ * Takes a head to a catalog, in the caller's transaction, and quarantines (closes on this head
+ * only) the relations that the head cannot create.
  */
 final class HeadMigrator {
   /** How far a head has got with a catalog, in ascending order. */

@@ -50,7 +50,7 @@ public final class HeadSession {
   /** A head holds no rows, so it opens a quarantined table as soon as it can create it. */
   private ExponentialBackoff retries = newRetries();
 
-  /** What the head knows this session's gate by, once it has begun or resumed a turn. */
+  /** The fencing token by which the head knows this gate, once it has begun or resumed a lease. */
   private long keeper;
 
   /** Connects, and installs the head if its database is empty. */
@@ -84,7 +84,7 @@ public final class HeadSession {
           "Give it a new database.");
     }
     Installation.requireReadable(session, "head");
-    // Queues that were rebuilt come with a new count of turns, as on the shards.
+    // Rebuilt queues restart the fencing tokens of leases, as on the shards.
     session.call(
         "WITH rebuilt AS (UPDATE tidemark_data.head SET queues = ? WHERE queues <> ? RETURNING 1)"
             + " UPDATE tidemark.consistent SET epoch = 0, keeper = 0 FROM rebuilt",
@@ -92,7 +92,10 @@ public final class HeadSession {
         layout.queues());
   }
 
-  /** Begins a turn as the active head, not yet serving. It shuts out the gates of earlier turns. */
+  /**
+   * Begins a lease as the active head, not yet serving readers. This fences the gates of earlier
+   * leases.
+   */
   public TimedLsn activate(long epoch) throws SQLException {
     keeper = epoch;
     session.execute("BEGIN");
@@ -109,8 +112,8 @@ public final class HeadSession {
   }
 
   /**
-   * Takes a turn over from earlier gates without a break for its readers. It is possible if the
-   * head has served in that turn, and has not been restarted since.
+   * Takes over a lease from earlier gates without interrupting readers. That is possible if the
+   * head has served under that lease, and has not been restarted since.
    */
   public Optional<TimedLsn> resume(long turn, long epoch) throws SQLException {
     keeper = epoch;
@@ -291,7 +294,7 @@ public final class HeadSession {
     session.call("SELECT tidemark_data.serve(?, 'Infinity')", keeper);
   }
 
-  /** Refuses new snapshots until it is told to serve again. The turn goes on. */
+  /** Refuses new snapshots until told to serve again. This head remains the active one. */
   public void refuseReaders() throws SQLException {
     session.call("SELECT tidemark_data.serve(?, '-Infinity')", keeper);
   }

@@ -8,7 +8,8 @@ import tidemark.node.base.postgres.Session;
 import tidemark.node.base.task.Scope;
 
 /**
- * Asks a copy through a head, so by the way that readers take and the gate otherwise never does.
+ * Queries a copy through a head, and so by the path that readers use and the gate otherwise never
+ * does.
  */
 public final class ProbeSession {
   private final Session session;
@@ -19,7 +20,7 @@ public final class ProbeSession {
     String name = "tidemark_probe_" + number;
     question = "SELECT fence FROM tidemark_data." + name;
     session = new Database("head", head).open(scope, "probe");
-    // A question that hangs would hold a snapshot, and the head's one busy row would bloat.
+    // A query that hangs would hold a snapshot, and the head's one busy row would bloat.
     session.execute(
         "SET client_min_messages = error; SET statement_timeout = '5s'; BEGIN; "
             + ForeignServer.create(name, false)

@@ -61,8 +61,9 @@ public record ApplyFunctions(TableLayout layout) {
   }
 
   /**
-   * Takes the handover's name, its commit LSN, and the old key as a write. A row that is missing is
-   * handed over without columns, so that the new key's channel does not wait for ever.
+   * SQL that passes on a row which a key update moves to another channel. It takes the move's name,
+   * its commit LSN, and the old key as a write. A missing row is passed on without columns, so that
+   * the new key's channel does not wait forever.
    */
   public String handOver() {
     return ("INSERT INTO tidemark_data.handover SELECT h.name, h.until, CASE WHEN s._tm_from IS NULL THEN '{}' ELSE ARRAY[%s]::text[] END"
@@ -71,7 +72,10 @@ public record ApplyFunctions(TableLayout layout) {
             layout.each(this::setAside), writeType(), layout.current(), layout.keyMatch().same());
   }
 
-  /** By the type's output function. A cast is not the same: it drops a char value's last blanks. */
+  /**
+   * Uses the type's output function. A cast is not the same: it drops a char value's trailing
+   * blanks.
+   */
   private String setAside(int position) {
     return "CASE WHEN num_nulls(s.%1$s) = 0 THEN tidemark_data.set_aside(concat(s.%1$s), h.name || '.%2$d', h.until) END"
         .formatted(layout.column(position), position);
@@ -127,7 +131,7 @@ public record ApplyFunctions(TableLayout layout) {
         .collect(Collectors.joining());
   }
 
-  /** The source leaves a long value out of an update that does not change it. */
+  /** The source leaves a TOASTed value out of an update that does not change it. */
   private String newOrKept(int position, String stored) {
     String fresh = "n." + layout.column(position);
     return layout.table().isKeyless()

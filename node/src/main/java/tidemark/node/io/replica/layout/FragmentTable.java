@@ -12,7 +12,7 @@ public final class FragmentTable {
 
   public static final String DELETE = "DELETE FROM tidemark_data.fragment WHERE name = ?";
 
-  /** For when no table is being copied again: the rows of a copy that was given up never come. */
+  /** For when no table is being resynced: the rows of an abandoned resync never arrive. */
   public static final String DELETE_UNSPENT =
       "DELETE FROM tidemark_data.fragment WHERE _tm_to = " + Lsn.MAX.bits();
 

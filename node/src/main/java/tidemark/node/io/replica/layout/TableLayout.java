@@ -78,7 +78,7 @@ public record TableLayout(Table table) {
     return stored(c -> Sql.name(c.name()) + " " + c.type());
   }
 
-  /** The columns that the log carries, which are all but the generated ones. */
+  /** The columns that the WAL carries, which are all but the generated ones. */
   String carriedDefinitions() {
     return each(i -> column(i) + " " + table.columns().get(i).type());
   }

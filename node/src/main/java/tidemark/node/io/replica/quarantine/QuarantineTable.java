@@ -15,7 +15,10 @@ import tidemark.core.schema.Catalog;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.base.postgres.Sql;
 
-/** Reads and writes {@code tidemark_data.quarantine}, in the caller's transaction. */
+/**
+ * Reads and writes {@code tidemark_data.quarantine}, the tables that are closed on this server
+ * only, in the caller's transaction.
+ */
 public record QuarantineTable(Session session) {
   private static final Logger LOG = LoggerFactory.getLogger(QuarantineTable.class);
   private static final String IN_FORCE = "_tm_to = " + Lsn.MAX.bits();
@@ -40,7 +43,10 @@ public record QuarantineTable(Session session) {
     return QuarantinedRelation.closeIn(catalog, lsn, all());
   }
 
-  /** Also those that have ended, as long as the server could go back to before that. */
+  /**
+   * All entries, including those that have ended, as long as the server could revert to before
+   * their end.
+   */
   public List<QuarantinedRelation> all() throws SQLException {
     return where("true");
   }

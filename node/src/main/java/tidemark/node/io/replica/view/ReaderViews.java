@@ -24,9 +24,9 @@ import tidemark.node.base.postgres.Sql;
 import tidemark.node.io.replica.layout.CatalogDiff;
 
 /**
- * The views that readers use, on a lone server or a head, across one change of catalog. Those that
- * only gain or rename columns are changed in place. The others are made anew, with the privileges
- * that they had, and {@link FormerViews} keeps alive what users have built on them.
+ * The views that readers use, on a single server or a head, across one change of catalog. Those
+ * that only gain or rename columns are changed in place. The others are recreated, with the
+ * privileges that they had, and {@link FormerViews} keeps alive what users have built on them.
  */
 public final class ReaderViews {
   /** What a view is set aside under if its table is gone, and was known only by its name. */
@@ -102,9 +102,9 @@ public final class ReaderViews {
   }
 
   /**
-   * For a database that is filled anew, where a view is known only by its name. Statements that
-   * have the views whose names return refuse their readers until {@link #replace}, and remove the
-   * others.
+   * For a database that is refilled, where a view is known only by its name. Returns statements
+   * that make the views whose names will be used again refuse readers until {@link #replace}, and
+   * that remove the others.
    */
   public List<String> clear(Session session) throws SQLException {
     List<String> script = new ArrayList<>();
@@ -243,7 +243,7 @@ public final class ReaderViews {
   /**
    * Each view refuses a snapshot from before {@code since}, and any while it is closed.
    *
-   * @param shardGuard a head's condition for its shards; empty on a lone server
+   * @param shardGuard a head's condition for its shards; empty on a single server
    */
   public List<String> create(Lsn since, String shardGuard) {
     return create(id -> since, shardGuard);
@@ -293,7 +293,10 @@ public final class ReaderViews {
         .formatted(Sql.literal(view.schema() + "." + view.name()), id);
   }
 
-  /** Behind a head, the shards' views see to this. */
+  /**
+   * The condition that the relation is not closed on this server. Behind a head, the shards' views
+   * check this.
+   */
   private String unquarantined(int id, View view) {
     Set<Integer> relations = new TreeSet<>(Set.of(id));
     diff.after().parents().stream()
@@ -314,7 +317,7 @@ public final class ReaderViews {
                         && !brokenTypes.contains(old.columns().get(i).typeOid()));
   }
 
-  /** In two steps, since a head may skip revisions, and so see two names swapped. */
+  /** In two steps, since a head may skip schema changes, and so see two names swapped. */
   private static void rename(
       int id, View old, View next, List<String> aside, List<String> inPlace) {
     String moving = "_tm_moving_" + Integer.toUnsignedString(id);

@@ -14,7 +14,7 @@ public record TableView(TableLayout layout) {
     this(new TableLayout(table));
   }
 
-  /** What readers use, on a lone server or a head. A head adds a condition for its shards. */
+  /** What readers use, on a single server or a head. A head adds a condition for its shards. */
   String create(String shardGuard) {
     Table table = layout.table();
     return view(Sql.name(table.schema()), Sql.name(table), layout.versions(), shardGuard);

@@ -25,9 +25,9 @@ import tidemark.node.status.Status;
 import tidemark.node.status.Status.Wait;
 
 /**
- * Finds what one site is waiting for. It walks the way of a transaction backward, since the cause
- * that is furthest down holds up all the others, and compares positions, not symptoms: a stage is
- * to blame only if it has been handed something that it has not passed on.
+ * Finds what one site is waiting for. It walks the pipeline backward, since the cause that is
+ * furthest downstream holds up all the others. It compares positions, not symptoms: a stage is to
+ * blame only if it has been handed something that it has not passed on.
  *
  * @param tables those of each channel
  */
@@ -66,7 +66,7 @@ record BottleneckFinder(
         : blame(SOURCE, "this gate has yet to see the replica reach the end of its log");
   }
 
-  /** Whatever else is broken is told too: it would still be so after a resume. */
+  /** Also reports whatever else is broken, since it would still be so after a resume. */
   private Optional<Wait> paused() {
     Optional<OperatorPause.Hold> held = hub.intake().held().filter(hold -> !site.isPromoted());
     if (held.isEmpty()) {
@@ -118,7 +118,7 @@ record BottleneckFinder(
     if (copy.isPublishDue() || !lag.consistent().covers(copy.consistent())) {
       return blame(REPLICA, on(copy, "it is slow to commit the consistent LSN"));
     }
-    // A worker reports any batch that is slow, so by now silence means many quick ones.
+    // A worker reports any slow batch, so by now the lack of a report means many quick ones.
     return apply(
         lag.standingMillis(upstream.nowNanos()) < TROUBLE_HEARD_MILLIS
             ? "it is still applying"
@@ -171,7 +171,10 @@ record BottleneckFinder(
         : Optional.empty();
   }
 
-  /** A large transaction moves no mark until it commits, so then no position shows the cause. */
+  /**
+   * A large transaction advances no watermark until it commits, so then no position shows the
+   * cause.
+   */
   private Optional<Wait> throttled(String why) {
     boolean full = why.equals(Message.Marks.QUEUES_FULL);
     Optional<Integer> blocked =

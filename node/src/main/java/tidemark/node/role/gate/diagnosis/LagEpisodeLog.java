@@ -10,8 +10,8 @@ import tidemark.node.status.Status;
 import tidemark.node.status.StatusText;
 
 /**
- * Leaves in the log what a site that fell far behind was waiting for, and when it caught up: the
- * status itself says nothing of last night.
+ * Logs what a site that fell far behind was waiting for, and when it caught up, since the status
+ * itself shows only the present.
  */
 final class LagEpisodeLog {
   private static final Logger LOG = LoggerFactory.getLogger(LagEpisodeLog.class);

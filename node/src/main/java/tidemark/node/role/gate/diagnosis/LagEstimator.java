@@ -11,10 +11,11 @@ import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 
 /**
- * How far one site is behind, judged from looks at it. The age of its last commit is an upper
- * bound, but grows while the source is quiet. So the lag is no more than the time since a moment
- * whose whole log the site is known to have. That age rests on two clocks, so the lag is also no
- * less than the time since the source was seen to have log that the site still lacks.
+ * Estimates one site's lag from periodic observations. The age of its last commit is an upper
+ * bound, but grows while the source is idle. So the lag is also no more than the time since the
+ * site was last known to have all of the source's WAL. The commit's age depends on two clocks, so
+ * the lag is also no less than the time since the source was seen to have WAL that the site still
+ * lacks.
  */
 final class LagEstimator {
   private static final long STUCK_NANOS = Duration.ofMillis(800).toNanos();
@@ -44,7 +45,10 @@ final class LagEstimator {
     contentNanos = nowNanos;
   }
 
-  /** Without an {@code end}, nothing vouches that the source has no more. */
+  /**
+   * Records an observation. Without an {@code end}, it is not known that the source has no more
+   * WAL.
+   */
   void look(long nowNanos, TimedLsn published, Optional<End> end) {
     if (!consistent.covers(published)) {
       contentNanos = nowNanos;
@@ -101,8 +105,8 @@ final class LagEstimator {
   }
 
   /**
-   * Otherwise {@link #millis} is no more than the time since the looks began, and it may be far
-   * more. A commit that is dated in the future has no age.
+   * Whether the lag is known. If not, {@link #millis} is at most the time since observations began,
+   * and the true lag may be far more. A commit that is dated in the future has no age.
    */
   boolean isKnown(long epochMillis) {
     return wholeNanos.isPresent()
@@ -123,7 +127,7 @@ final class LagEstimator {
     return wholeNanos.isPresent() ? Math.min(age, sinceWhole) : age;
   }
 
-  /** The lag of a channel or a copy that has come to {@code reach}, when the site has this one. */
+  /** The lag of a channel or a copy whose resolved LSN is {@code reach}, given the site's lag. */
   long millisAt(TimedLsn reach, long siteMillis) {
     if (reach.micros() == 0 || consistent.micros() == 0) {
       return reach.micros() == 0 ? siteMillis : 0;

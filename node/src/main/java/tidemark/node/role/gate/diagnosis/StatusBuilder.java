@@ -209,7 +209,7 @@ public final class StatusBuilder {
       closures = poller.captured().closuresByName();
       whole = held.get().lsn();
     }
-    // A table that is closed in the first copy has never been whole on the replica.
+    // A table that is closed in the initial sync has never been complete on the replica.
     boolean fromTheStart =
         whole.equals(Lsn.ZERO) || whole.bits() + 1 == controller.setup().start().bits();
     return ClosedTables.of(closures, Optional.of(whole).filter(unused -> !fromTheStart));

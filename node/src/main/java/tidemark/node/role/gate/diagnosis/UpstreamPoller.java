@@ -27,8 +27,9 @@ import tidemark.node.role.gate.state.WatermarkTracker;
 import tidemark.node.status.Status;
 
 /**
- * What the gate's links do not tell it: where the source's log ends, capture's notes, and which
- * nodes are up. Each is asked by a thread of its own, so the status never waits for any of them.
+ * Polls for what the gate's links do not tell it: where the source's WAL ends, capture's warnings,
+ * and which nodes are up. Each is polled by its own thread, so the status never waits for any of
+ * them.
  */
 public final class UpstreamPoller {
   private static final long NOTES_MILLIS = 500;
@@ -39,7 +40,7 @@ public final class UpstreamPoller {
   /** A "smart" shutdown of the source waits for every session, so none is kept for ever. */
   private static final int READINGS_OF_A_SESSION = 60;
 
-  /** The source's log had come this far by the time that it was asked. */
+  /** The source's WAL had come this far by the time that it was asked. */
   record Sighting(long askedNanos, WalPositionProbe.Reading reading) {}
 
   private record Roll(long atNanos, Set<String> up, Map<String, String> troubles) {}
@@ -159,9 +160,9 @@ public final class UpstreamPoller {
   }
 
   /**
-   * Every member.
+   * Every node.
    *
-   * @param captures the nodes that are reporting marks
+   * @param captures the nodes that are reporting watermarks
    * @param applying how many channels each apply node with a link has
    */
   List<Status.Node> nodes(List<String> captures, Optional<Map<String, Integer>> applying) {

@@ -12,11 +12,11 @@ import tidemark.node.io.cluster.Message;
 import tidemark.node.role.gate.state.WatermarkTracker;
 
 /**
- * One look at all that comes before the gate, which every site depends on.
+ * One observation of everything upstream of the gate, which every site depends on.
  *
- * @param reports of the captures that have been heard lately
- * @param heard that of the one that the others wait for, unless any is missing
- * @param throttle why reading has stopped, if it has lately
+ * @param reports of the captures that have reported recently
+ * @param heard the report of the capture that the others wait for, unless any is missing
+ * @param throttle why reading has stopped, if it has recently
  */
 record UpstreamState(
     long nowNanos,
@@ -57,12 +57,12 @@ record UpstreamState(
     return heard.map(report -> report.marks().read()).orElse(gate).max(gate);
   }
 
-  /** Where the source's log ends, as far as is known. */
+  /** Where the source's WAL ends, as far as is known. */
   Lsn sourceLsn() {
     return sighting.map(seen -> seen.reading().flushed()).orElse(Lsn.ZERO).max(read().lsn());
   }
 
-  /** Whether the source had log, when it was last asked, that capture has not read since. */
+  /** Whether the source had WAL, when it was last asked, that capture has not read since. */
   boolean hasUnread() {
     return !read().lsn().covers(sendable());
   }
@@ -73,9 +73,9 @@ record UpstreamState(
   }
 
   /**
-   * What a site must reach to have had everything. Capture's word is the fresher, but it cannot
-   * tell a quiet source from one that is not sending, so it counts only while the source's own has
-   * just borne it out.
+   * The LSN that a site must reach to have everything. Capture's report is more recent, but capture
+   * cannot tell an idle source from one that is not sending, so its report counts only while the
+   * source itself has just confirmed it.
    */
   Optional<LagEstimator.End> end() {
     return sighting

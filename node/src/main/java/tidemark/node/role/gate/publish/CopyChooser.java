@@ -17,11 +17,13 @@ import tidemark.node.io.replica.head.SchemaMarker;
 import tidemark.node.role.gate.state.CopyState;
 import tidemark.node.role.gate.state.SiteState;
 
-/** Picks, for one head's turn, the copy of one shard that it reads from. */
+/**
+ * Chooses which copy of one shard a head reads from, for as long as that head is the active one.
+ */
 final class CopyChooser {
   private static final Logger LOG = LoggerFactory.getLogger(CopyChooser.class);
 
-  /** At the start of a turn, copies become ready in any order. */
+  /** When a head becomes active, copies become ready in any order. */
   private static final long SETTLING_NANOS = Duration.ofMillis(500).toNanos();
 
   /** How much longer a copy that keeps moving may trail. Copies take turns to lead. */
@@ -38,9 +40,9 @@ final class CopyChooser {
   private static final long EVER_NANOS = Duration.ofDays(365).toNanos();
 
   /**
-   * How the turn began.
+   * How the head's lease began.
    *
-   * @param resumed the head has readers already, who are to stay on the copy that they have
+   * @param resumed whether the head has readers already, who should stay on the copy that they have
    * @param read the copies that the head was sending reads to
    * @param rush how long the gate may be too busy to have reached every copy
    */
@@ -89,8 +91,9 @@ final class CopyChooser {
   }
 
   /**
-   * Moves the head to another copy if that is better, and returns how far its copy can serve. One
-   * below what is {@code published} never is: it could answer nothing, and may lack whole tables.
+   * Moves the head to another copy if that is better, and returns how far its copy can serve. A
+   * copy below what is {@code published} is never better: it could answer nothing, and may lack
+   * whole tables.
    */
   TimedLsn choose(TimedLsn published) throws SQLException, IOException {
     long now = System.nanoTime();
@@ -136,8 +139,8 @@ final class CopyChooser {
   }
 
   /**
-   * Moves to the best copy if the present one is silent or unfit, or has taken too long to reach
-   * its {@code goal}: where the best stood when it last met one.
+   * Moves to the best copy if the current one is silent or unfit, or has taken too long to reach
+   * its {@code goal}: the best copy's LSN at the time when the previous goal was met.
    */
   private void weigh(CopyState best, TimedLsn published, long now) throws SQLException {
     CopyState current = site.read(shard);
@@ -173,7 +176,10 @@ final class CopyChooser {
     return copy.phase() == CopyState.Phase.FOLLOWING && copy.fence() == site.epoch();
   }
 
-  /** Another head may do better. A copy that has only just returned proves nothing. */
+  /**
+   * Whether this head reaches no copy although the gate does, so that another head may do better. A
+   * copy that has only just returned proves nothing.
+   */
   private boolean isCutOff() {
     return site.copiesOf(shard).stream().allMatch(copy -> probes.get(copy).isSilentFor(LAST_HOPE))
         && site.copiesOf(shard).stream()
@@ -181,8 +187,9 @@ final class CopyChooser {
   }
 
   /**
-   * A paused server still acknowledges packets, so no timeout of the connection would end them. A
-   * transaction that began on a copy stays there, and may come to wait for it at any later time.
+   * Terminates readers that hang on a silent copy. A paused server still acknowledges packets, so
+   * no connection timeout would end them. A transaction that began on a copy stays there, and may
+   * come to wait for it at any later time.
    */
   private void releaseHungReaders(long now) throws SQLException {
     if (probes.get(site.read(shard)).isSilentFor(LAST_HOPE)) {
@@ -192,8 +199,8 @@ final class CopyChooser {
     for (Map.Entry<CopyState, Long> left : leftNanos.entrySet()) {
       CopyHealthProbe probe = probes.get(left.getKey());
       if (probe.isSilent()) {
-        // One that is ended in the middle of its work first tries to tell the copy so. If it waits
-        // a little, its connection may fail instead, which is quicker.
+        // A reader that is terminated in the middle of its work first tries to tell the copy so. If
+        // we wait a little, its connection may fail instead, which is quicker.
         long asked = probe.askedNanos();
         head.endHungReaders(
             shard, now - asked < BROKEN_NANOS ? asked : now - EVER_NANOS, left.getValue());

@@ -21,7 +21,10 @@ final class CopyHealthProbe {
   private boolean asking;
   private boolean refused;
 
-  /** It asks more often while it is {@code urgent}, and less in a cluster with a long round. */
+  /**
+   * Probes more often while {@code urgent}, and less often in a cluster with a long report
+   * interval.
+   */
   void run(ProbeSession session, Duration round, BooleanSupplier urgent)
       throws SQLException, InterruptedException {
     long pause = Math.max(PAUSE_MILLIS, PAUSE_ROUNDS * round.toMillis());

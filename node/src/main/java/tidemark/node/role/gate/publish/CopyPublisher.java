@@ -24,7 +24,7 @@ import tidemark.node.role.gate.state.LeaderTerm;
 import tidemark.node.role.gate.state.RecoveryTarget;
 import tidemark.node.role.gate.state.SiteState;
 
-/** Looks after one copy: moves its consistent LSN, and collects behind it. */
+/** Looks after one copy: advances its consistent LSN, and removes the old row versions below it. */
 public final class CopyPublisher {
   private static final Logger LOG = LoggerFactory.getLogger(CopyPublisher.class);
   private static final long CHECKPOINT_NANOS = Duration.ofMillis(50).toNanos();
@@ -175,7 +175,10 @@ public final class CopyPublisher {
     }
   }
 
-  /** A handover may be fetched by a copy of any shard, so it stays until all have passed it. */
+  /**
+   * A row moved by a key update may be fetched by a copy of any shard, so it stays until all have
+   * passed it.
+   */
   private OldVersionCollector.Bounds collectable() {
     return new OldVersionCollector.Bounds(
         site.collectable(), controller.durable().consistent().min(site.consistent().lsn()));

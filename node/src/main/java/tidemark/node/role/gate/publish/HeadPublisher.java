@@ -34,10 +34,11 @@ import tidemark.node.role.gate.state.SiteState;
  * Keeps one of a site's heads active, and publishes there the lowest LSN of the copies it reads.
  *
  * <p>Two heads must never answer at once, or a client that moves from one to the other could see
- * the LSN go back. So a new turn first raises the fence on the copies, which then refuse the old
- * head. If some copy cannot be reached, it also waits out the old head's lease. Only then does it
- * look at the gate, and it serves once it has reached that. None of this is needed to go on with
- * the latest turn, so readers do not notice a change of gate.
+ * the LSN go back. So activating a head first raises the fencing token on the copies, which then
+ * refuse the old head. If some copy cannot be reached, the publisher also waits for the old head's
+ * lease to expire. Only then does it read the gate, and the new head serves once it has reached
+ * that LSN. None of this is needed to continue with the head that is already active, so readers do
+ * not notice a change of gate.
  */
 public final class HeadPublisher {
   private static final Logger LOG = LoggerFactory.getLogger(HeadPublisher.class);
@@ -51,7 +52,10 @@ public final class HeadPublisher {
   private static final long RENEW_NANOS = Duration.ofMillis(250).toNanos();
   private static final long POLL_NANOS = Duration.ofMillis(20).toNanos();
 
-  /** Stored before the turn begins, so no head has a later one than this. */
+  /**
+   * The active head and its fencing token. Stored before the head is activated, so no head has a
+   * later token.
+   */
   record Turn(int head, long epoch) {}
 
   private final LeaderTerm term;
@@ -177,7 +181,10 @@ public final class HeadPublisher {
     }
   }
 
-  /** A gate that is cut off with its head goes on, but the leases that it grants do not. */
+  /**
+   * Lets the head serve readers. A gate that is cut off together with its head keeps running, but
+   * the leases that it grants expire.
+   */
   private void serve(HeadSession session) throws SQLException {
     if (heads.size() > 1) {
       leasedNanos = term.leadership().assuredNanos();

@@ -48,7 +48,7 @@ public final class PublishSession {
   private Consumer<List<QuarantinedRelation>> quarantineListener = unused -> {};
   private Optional<Consumer<SchemaMarker>> markerListener = Optional.empty();
 
-  /** {@code catalogs} hears of the catalog at a consistent LSN before that LSN is returned. */
+  /** {@code catalogs} is given the catalog at a consistent LSN before that LSN is returned. */
   public PublishSession(
       Scope scope,
       Replica replica,
@@ -104,7 +104,7 @@ public final class PublishSession {
         .orElseThrow(PublishSession::unpublishable);
   }
 
-  /** {@code listener} hears of a change before an LSN that it bears on is returned. */
+  /** {@code listener} is told of a change before any LSN that it affects is returned. */
   public void watchQuarantine(Consumer<List<QuarantinedRelation>> listener) {
     quarantineListener = listener;
   }
@@ -134,8 +134,9 @@ public final class PublishSession {
   }
 
   /**
-   * Makes the copy refuse heads of earlier turns, and ends what they have left open: a frozen
-   * head's snapshots would keep old rows for ever. Returns the fence, which may be higher still.
+   * Makes the copy refuse heads with earlier fencing tokens, and terminates their open sessions: a
+   * frozen head's snapshots would keep old rows forever. Returns the copy's token, which may be
+   * higher still.
    */
   public long fence(long epoch) throws SQLException {
     session.call(

@@ -16,16 +16,19 @@ import tidemark.node.io.replica.head.HeadSession;
 import tidemark.node.role.gate.state.SiteState;
 
 /**
- * Has a site's other heads stand by, and know its tables.
+ * Keeps a site's spare heads on standby, with all its tables.
  *
  * <p>A head can refuse a query only once it has parsed it. One that lacked a published table or
- * column would deny that it exists, which no client retries. So a revision is published only when
- * every head that the gate reaches has it, and a spare drops a table only once that is published.
+ * column would report that it does not exist, which no client retries. So a schema change is
+ * published only when every head that the gate reaches has it, and a spare drops a table only once
+ * the drop is published.
  */
 final class SpareHeads {
   private static final long STAND_BY_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** For a head that freezes in the middle of a revision. Any other silence is noticed sooner. */
+  /**
+   * For a head that freezes in the middle of a schema change. Any other silence is noticed sooner.
+   */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final SiteState site;
@@ -58,12 +61,15 @@ final class SpareHeads {
     active = Optional.of(head);
   }
 
-  /** What to publish next. It stays put while they follow, or steady DDL would outrun them. */
+  /**
+   * What to publish next. It stays fixed while the spares catch up, or steady DDL would outrun
+   * them.
+   */
   TimedLsn limit(TimedLsn reached) {
     return reached.floor(ceiling);
   }
 
-  /** Whether the revision that is in force at {@code next} need wait for them no longer. */
+  /** Whether the schema change in force at {@code next} no longer has to wait for the spares. */
   boolean have(CatalogVersions.Entry revision, TimedLsn next, TimedLsn published) {
     if (!wanted.since().covers(revision.since())) {
       wanted = revision;
@@ -80,7 +86,10 @@ final class SpareHeads {
     return ready;
   }
 
-  /** Any head can become a spare, so the active one has such a keeper too, with nothing to do. */
+  /**
+   * Maintains one spare. Any head can become a spare, so the active one has such an object too,
+   * with nothing to do.
+   */
   private final class Spare {
     private final DatabaseUri uri;
     private final Signal due = new Signal();

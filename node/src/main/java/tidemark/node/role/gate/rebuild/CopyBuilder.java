@@ -18,22 +18,28 @@ import tidemark.node.role.gate.state.LeaderTerm;
 import tidemark.node.role.gate.state.SiteState;
 
 /**
- * Builds a copy anew when the queues cannot bring it up to date: from a peer, or else from the
- * source.
+ * Rebuilds a copy when the queues cannot bring it up to date: from a peer (another copy of its
+ * shard), or else from the source.
  */
 public final class CopyBuilder {
   private static final Duration SUSPICIOUS = Duration.ofSeconds(2);
   private static final long LOOK_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** How long a copy that is away is waited for as a peer, to spare the source. */
+  /** How long to wait for a peer that is down, to avoid loading the source. */
   private static final Duration PEER_PATIENCE = Duration.ofSeconds(10);
 
   /** What a copy can be missing. */
   private enum Lack {
     ROWS,
-    /** It was given up, or has come back with an old disk, and the queues have been trimmed. */
+    /**
+     * The copy was dropped from retention, or has come back with an old disk, and the queues have
+     * been trimmed.
+     */
     FRAMES,
-    /** It waits for a row from a shard that has skipped that change, or let the row go. */
+    /**
+     * The copy waits for a moved row from a shard that has skipped that key update, or already
+     * removed the row.
+     */
     HANDOVER
   }
 
@@ -114,8 +120,8 @@ public final class CopyBuilder {
 
   /**
    * The copies to fill from one snapshot of the source; none if it is better to wait. A shard that
-   * is filled at a later LSN than the others owes them the rows that it would have handed over up
-   * to there. So if such a row is missed, the whole site must start from the same LSN.
+   * is filled at a later LSN than the others never passes them the rows that key updates moved up
+   * to that LSN. So if such a row is needed, the whole site must start from the same LSN.
    */
   private List<CopyState> crew(Lack lack) {
     if (controller.othersLike(state.copy()).stream().anyMatch(CopyBuilder::maySoonBePeer)) {

@@ -43,7 +43,7 @@ import tidemark.node.io.source.Source;
 import tidemark.node.io.source.TableResyncSource;
 
 /**
- * Fills copies anew while the queues are running. The caller sees to it that they keep the frames.
+ * Rebuilds copies while the queues are running. The caller ensures that the queues keep the frames.
  */
 final class CopyRebuild {
   private static final Logger LOG = LoggerFactory.getLogger(CopyRebuild.class);
@@ -59,13 +59,16 @@ final class CopyRebuild {
 
   /** The caller's hold on the queues. */
   interface Queues {
-    /** Waits until capture has read the log up to an LSN, and lets go of whatever it queues. */
+    /**
+     * Waits until capture has read the WAL up to an LSN, without retaining the frames that it
+     * queues.
+     */
     void skipTo(Lsn lsn) throws Exception;
 
     /** Keeps every frame from the queues' present ends on. */
     Start hold() throws Exception;
 
-    /** Waits until capture has read the log up to an LSN. Fails if the queues fill up first. */
+    /** Waits until capture has read the WAL up to an LSN. Fails if the queues fill up first. */
     void keepTo(Lsn lsn) throws Exception;
   }
 
@@ -126,8 +129,8 @@ final class CopyRebuild {
   }
 
   /**
-   * Fills copies of different shards from one snapshot. Their workers then pass over the parts up
-   * to its LSN. No chunk before the cursors is missed either: the snapshot is taken after they were
+   * Fills copies of different shards from one snapshot. Their workers then skip the parts up to its
+   * LSN. No chunk before the cursors is missed either: the snapshot is taken after they were
    * chosen, and lies beyond the end of every transaction that was open by then.
    */
   void fromSource(Scope scope, List<Copy> copies, Queues queues, Consumer<CopyProgress> progress)
@@ -198,8 +201,8 @@ final class CopyRebuild {
   }
 
   /**
-   * Only the log tells which tables are closed at the snapshot. Some of their new rows may lie
-   * before the cursors, so their copying has to start over.
+   * Only the WAL tells which tables are closed at the snapshot. Some of their new rows may lie
+   * before the cursors, so their resync has to start over.
    */
   private Catalog catalogAt(Lsn snapshot, Queues queues, TableResyncSource resyncSource)
       throws Exception {

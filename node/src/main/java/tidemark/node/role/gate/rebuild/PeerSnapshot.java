@@ -64,8 +64,8 @@ final class PeerSnapshot {
     exported = holder.text("SELECT pg_export_snapshot()");
     revision = new CatalogVersions(holder).latest();
     quarantined = new QuarantineTable(holder).inForce();
-    // A snapshot hides no DDL. With these locks, a barrier has to end us before it changes
-    // anything.
+    // A snapshot hides no DDL. With these locks, a schema change has to terminate this session
+    // before it changes anything.
     for (Table table : revision.catalog().tables()) {
       holder.execute("LOCK " + new TableLayout(table).versions() + " IN ACCESS SHARE MODE");
     }
@@ -133,9 +133,9 @@ final class PeerSnapshot {
   }
 
   /**
-   * Makes the target whole. It fails if the peer has been emptied meanwhile, since that ends the
-   * connection which holds the snapshot. What the peer's last revision set aside is not copied, so
-   * the target has no state from before that.
+   * Marks the target as complete. This fails if the peer has been emptied meanwhile, since that
+   * ends the connection which holds the snapshot. What the peer's last schema change set aside is
+   * not copied, so the target has no state from before that change.
    */
   void attach(Installation target, Installation.Stored attempt) throws SQLException {
     target.attach(

@@ -32,11 +32,12 @@ import tidemark.node.role.gate.state.LeaderTerm;
 import tidemark.node.role.gate.state.SiteState;
 
 /**
- * Has the tables that any copy has quarantined copied again.
+ * Requests a resync of the tables that any copy has quarantined, that is, closed on that server
+ * only.
  *
- * <p>A new copy reads the whole table on the source, and closes it on every site. So a table that
- * could not be created is copied only when a trial shows that it now can be. Whether its rows will
- * be accepted only a new copy can tell, and the pauses between those grow.
+ * <p>A resync reads the whole table on the source, and closes it on every site. So a table that
+ * could not be created is resynced only when a trial shows that it now can be. Only a resync can
+ * tell whether its rows will be accepted, so the pauses between resyncs grow.
  */
 public final class QuarantineRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(QuarantineRecovery.class);
@@ -66,7 +67,7 @@ public final class QuarantineRecovery {
         new ExponentialBackoff(FIRST_COPY_PAUSE, LONGEST_COPY_PAUSE, System.nanoTime());
     long troubledNanos = System.nanoTime();
 
-    /** The pause begins when the new copy has ended, however long that takes. */
+    /** The pause begins when the resync has ended, however long that takes. */
     boolean underWay;
 
     long requestedNanos;
@@ -166,7 +167,7 @@ public final class QuarantineRecovery {
         .toList();
   }
 
-  /** A copy that is busy or away must not hold up the others, and its own keeper reports it. */
+  /** A copy that is busy or down must not hold up the others, and its own publisher reports it. */
   private Set<Integer> restorable(Scope scope, CopyState copy, Set<Integer> sample) {
     Replica replica = new Replica(term.config(), copy.copy(), term.hub().setup().queues());
     try {

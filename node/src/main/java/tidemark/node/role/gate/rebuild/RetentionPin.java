@@ -22,15 +22,15 @@ import tidemark.node.role.gate.state.LeaderTerm;
 import tidemark.node.role.gate.state.SiteState;
 import tidemark.node.role.gate.state.WatermarkTracker;
 
-/** Where the queues are held for copies that are to be filled from the source. */
+/** Keeps the queues from being trimmed, for copies that are to be filled from the source. */
 final class RetentionPin implements CopyRebuild.Queues {
   private static final long STANDSTILL_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long LOOK_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** More than the heartbeats of a standstill add to the queues. */
+  /** More than heartbeats add to the queues while capture makes no progress. */
   private static final long HEARTBEAT_BYTES = 128 << 10;
 
-  /** How far capture has got. A large transaction moves no mark, but fills the queues. */
+  /** How far capture has got. A large transaction advances no watermark, but fills the queues. */
   private record Captured(Lsn gate, long bytes) {
     boolean isBeyond(Captured before) {
       return !before.gate.covers(gate) || bytes - before.bytes > HEARTBEAT_BYTES;
@@ -52,7 +52,7 @@ final class RetentionPin implements CopyRebuild.Queues {
     if (gate.equals(TimedLsn.ZERO)) {
       throw new IOException("capture has not yet said where the queues end");
     }
-    // First nothing may be trimmed, so that the places which are then chosen stay.
+    // First stop all trimming, so that the offsets which are then chosen remain in the queues.
     crew.forEach(copy -> copy.hold(checkpoint(copy, gate, this::wholeQueue)));
   }
 
@@ -92,7 +92,7 @@ final class RetentionPin implements CopyRebuild.Queues {
     return gate;
   }
 
-  /** If capture stands still, as it does when the queues are full, the next try lets go of them. */
+  /** If capture makes no progress, as when the queues are full, the next attempt releases them. */
   private void awaitCapture(Lsn lsn, Task meanwhile) throws Exception {
     Captured last = captured();
     for (long since = System.nanoTime(); !last.gate().covers(lsn); ) {
@@ -109,7 +109,10 @@ final class RetentionPin implements CopyRebuild.Queues {
     }
   }
 
-  /** In step they would wait for the crew, and their frames would keep the queues full. */
+  /**
+   * In in-step mode the other shards would wait for the copies being rebuilt, so their queues would
+   * never drain.
+   */
   private void letOtherShardsOn() {
     site.closingIn(
         IntStream.range(0, site.site().shards())

@@ -13,9 +13,9 @@ import tidemark.node.base.config.NodeConfig;
 /**
  * Which apply nodes work for which copy of a site.
  *
- * <p>Every copy has its usual crew, which follows from the cluster file alone. Only one whose whole
- * crew is away borrows another node. So the loss of a node disturbs no copy but its own, and a new
- * gate comes to the placement that is running already.
+ * <p>Every copy has its usual set of nodes, its <em>crew</em>, which follows from the cluster file
+ * alone. Only a copy whose whole crew is down borrows another node. So the loss of a node disturbs
+ * no copy but its own, and a new gate arrives at the assignment that is already running.
  */
 final class ApplyNodeRoster {
   private final List<NodeConfig> nodes;

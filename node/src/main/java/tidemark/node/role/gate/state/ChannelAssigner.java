@@ -18,18 +18,22 @@ import tidemark.node.base.task.Signal;
 import tidemark.node.io.cluster.Message;
 
 /**
- * Shares the copies' channels among the apply nodes that have a link, anew whenever one comes or
- * goes. The {@link ApplyNodeRoster} says which nodes a copy gets.
+ * Divides the copies' channels among the apply nodes that have a link, and again whenever one joins
+ * or leaves. The {@link ApplyNodeRoster} says which nodes a copy gets.
  */
 public final class ChannelAssigner {
   private static final Logger LOG = LoggerFactory.getLogger(ChannelAssigner.class);
 
   /**
-   * Nodes tend to come together, as after a change of gate, and a new placement restarts a shift.
+   * Nodes tend to join together, as after a change of gate, and each new assignment restarts its
+   * workers.
    */
   private static final Duration SETTLE = Duration.ofMillis(50);
 
-  /** A new gate takes longer over many links, and so waits this many rounds for the next one. */
+  /**
+   * A new gate takes longer with many links, and so waits this many report intervals for the next
+   * one.
+   */
   private static final int ARRIVAL_ROUNDS = 10;
 
   private static final int FEWEST_CONNECTIONS = 2;
@@ -40,7 +44,7 @@ public final class ChannelAssigner {
     private final Signal changed = new Signal();
     private final Map<String, Message.Placement> planned = new HashMap<>();
 
-    /** Replaced as a whole: a node would end a shift that was missing for a moment. */
+    /** Replaced as a whole: a node would stop an assignment that was missing even for a moment. */
     private volatile Optional<List<Message.Placement>> placements = Optional.empty();
 
     private Seat(NodeConfig node) {
@@ -110,8 +114,8 @@ public final class ChannelAssigner {
   }
 
   /**
-   * Until all nodes have come, or they have stopped coming. The copies of one that is only late
-   * would be taken from it, and given back a moment later.
+   * Waits until all nodes have joined, or no more are joining. Otherwise the copies of a node that
+   * is only late would be taken from it, and given back a moment later.
    */
   private void awaitArrivals() throws InterruptedException {
     int all = config.membersWith(NodeConfig.Role.APPLY).size();
@@ -151,7 +155,10 @@ public final class ChannelAssigner {
     return wanted;
   }
 
-  /** Neighbouring channels mostly carry one table, so they are dealt round to share its bursts. */
+  /**
+   * Neighbouring channels mostly carry one table, so they are assigned round-robin to spread its
+   * bursts.
+   */
   private void place(CopyState copy, Map<CopyState, List<Seat>> wanted, long epoch) {
     List<Seat> crew = wanted.get(copy);
     List<Seat> before = crews.getOrDefault(copy, List.of());

@@ -18,7 +18,7 @@ import tidemark.node.base.task.Signal;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.cluster.Message;
 
-/** What the gate's leader knows. Its links and its keepers meet here. */
+/** What the gate's leader knows. Its links and its publishers share this state. */
 public final class ControllerState {
 
   private final Setup setup;
@@ -97,7 +97,10 @@ public final class ControllerState {
     }
   }
 
-  /** A node that comes from another gate keeps its shifts until it has been placed. */
+  /**
+   * The apply limits for a node. One that comes from another gate keeps its assignments until this
+   * gate has assigned it.
+   */
   Message clearances(ChannelAssigner.Seat seat) {
     if (!seat.isPlaced()) {
       return new Message.Wait();
@@ -110,7 +113,7 @@ public final class ControllerState {
     return watermarks.clear(placed, site.site(), site.limit(copies.get(placed.copy())));
   }
 
-  /** What was reported under another placement than the node's present ones is of no use. */
+  /** Reports under any assignment other than the node's current ones are ignored. */
   void reaches(List<Message.Placement> placements, Message.Reaches reaches) {
     for (Message.Reached reached : reaches.shifts()) {
       for (Message.Placement placed : placements) {
@@ -162,7 +165,8 @@ public final class ControllerState {
         }
       }
     }
-    // Two copies that change phase between our looks could each seem given up for the other.
+    // Two copies that change phase between our reads could each seem to be dropped from retention
+    // in favour of the other.
     return Arrays.asList(frames).contains(Long.MAX_VALUE)
         ? Message.Durable.UNKNOWN
         : new Message.Durable(consistent, List.of(frames), Arrays.stream(bytes).sum());

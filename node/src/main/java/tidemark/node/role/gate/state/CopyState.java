@@ -38,7 +38,7 @@ public final class CopyState {
   private final Signal due = new Signal();
   private final Map<Integer, String> troubles = new TreeMap<>();
 
-  /** For each placement, by its first channel, the count of commits that it last reported. */
+  /** For each assignment, by its first channel, the count of commits that it last reported. */
   private final Map<Integer, Long> commits = new HashMap<>();
 
   private Publisher publisher;
@@ -53,7 +53,8 @@ public final class CopyState {
   private boolean claimed;
 
   /**
-   * Counts its builds, so that a keeper can tell that what it has seen is from before the last one.
+   * Counts its builds, so that a publisher can tell that what it has seen is from before the last
+   * one.
    */
   private int builds;
 
@@ -84,7 +85,7 @@ public final class CopyState {
     return watchdog;
   }
 
-  /** Wakes its keeper. */
+  /** Wakes its publisher. */
   public Signal due() {
     return due;
   }
@@ -103,7 +104,10 @@ public final class CopyState {
     }
   }
 
-  /** The server may be another than before, or have lost commits, so nothing known of it counts. */
+  /**
+   * The server may have been replaced, or have lost commits, so all that was known of it is
+   * discarded.
+   */
   public synchronized void connected(int builds, Checkpoint first, Lsn floor) throws IOException {
     requireSame(builds);
     publisher = new Publisher(channels.size());
@@ -136,7 +140,7 @@ public final class CopyState {
     return phase == Phase.AWAY && System.nanoTime() - awayNanos < time.toNanos();
   }
 
-  /** From now on what its keeper and its workers have seen of it does not count. */
+  /** From now on, what its publisher and its workers have seen of it is ignored. */
   public synchronized void beginBuilding() {
     claimed = true;
     empty = false;
@@ -194,14 +198,14 @@ public final class CopyState {
   }
 
   /**
-   * Whether a channel is stuck below the LSN for want of a handover, and none for another cause.
+   * Whether a channel is stuck below the LSN waiting for a moved row, and none for another cause.
    */
   public synchronized boolean awaitsHandoverBelow(Lsn lsn) {
     return troubles.values().stream().allMatch(Message.Trouble.AWAITS_HANDOVER::equals)
         && troubles.keySet().stream().anyMatch(channel -> !reach(channel).lsn().covers(lsn));
   }
 
-  /** It knows nothing of the time before this LSN. */
+  /** The copy has no state from before this LSN. */
   Lsn floor() {
     return floor;
   }
@@ -256,7 +260,9 @@ public final class CopyState {
     return publisher.mayServe();
   }
 
-  /** Never true both ways, so two stuck copies are not given up for each other. */
+  /**
+   * Never true both ways, so two stuck copies are not each dropped from retention for the other.
+   */
   public boolean isAheadOf(CopyState other) {
     int order = consistent.lsn().compareTo(other.consistent.lsn());
     return order > 0 || (order == 0 && finishedBytes() > other.finishedBytes());
@@ -334,8 +340,9 @@ public final class CopyState {
   }
 
   /**
-   * The channel that holds the copy back. One in trouble counts before one that is further behind,
-   * since that may only be waiting for it, for a handover or to keep in step.
+   * The channel that holds the copy back. One that reports a problem counts before one that is
+   * further behind, since the latter may only be waiting for it, for a moved row or because of
+   * in-step mode.
    */
   public synchronized int laggard() {
     return troubles.keySet().stream()

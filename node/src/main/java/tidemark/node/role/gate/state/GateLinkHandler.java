@@ -40,7 +40,7 @@ public final class GateLinkHandler {
     }
   }
 
-  /** Marks come in. How far the copies are goes out, so that capture can trim the queues. */
+  /** Watermarks come in. The copies' progress goes out, so that capture can trim the queues. */
   private void withCapture(Message.CaptureHello capture, Message.Marks first) throws IOException {
     CapturePartition partition = controller.intake().shareOf(capture);
     Signal changed = controller.captureJoined(partition);
@@ -56,7 +56,7 @@ public final class GateLinkHandler {
     }
   }
 
-  /** Clearances go out, and reaches come back. */
+  /** Apply limits go out, and resolved LSNs come back. */
   private void withApplyNode(Message.ApplyHello apply) throws IOException {
     ChannelAssigner.Seat seat = scope.own(controller.placer().join(apply.node()));
     scope.spawn(

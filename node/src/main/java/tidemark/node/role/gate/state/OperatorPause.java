@@ -33,7 +33,7 @@ public final class OperatorPause {
   private final LeaderTerm term;
   private final WatermarkTracker watermarks;
 
-  /** Takes over the hold of an earlier term. That must be done before anything is cleared. */
+  /** Takes over the pause of an earlier term. That must happen before any apply limit is sent. */
   public OperatorPause(LeaderTerm term) throws Exception {
     this.term = term;
     watermarks = term.hub().intake();
@@ -55,8 +55,8 @@ public final class OperatorPause {
   }
 
   /**
-   * The gate is held before that is stored, and let go only after, so a stored hold is never below
-   * what has been cleared. If storing fails, the gate stays held.
+   * The gate is held before the pause is stored, and released only after, so a stored pause is
+   * never below an apply limit that has been sent. If storing fails, the gate stays held.
    */
   private Message.PauseAnswer begin(Scope scope) throws Exception {
     RecoveryTarget recoveryTarget = new RecoveryTarget(scope, watermarks, term.leadership());

@@ -4,11 +4,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 
-/**
- * The clocks by which one copy is judged: when it last got anywhere, and last answered the gate.
- */
+/** Tracks when one copy last made progress, and when it last answered the gate. */
 public final class ProgressWatchdog {
-  /** Its keeper asks it something four times a second at least. */
+  /** Its publisher queries it at least four times a second. */
   private static final long BREAK_NANOS = Duration.ofMillis(750).toNanos();
 
   /** When each channel last took frames, or had none to take. */
@@ -34,7 +32,7 @@ public final class ProgressWatchdog {
   }
 
   /**
-   * Taking frames is headway too, as during a large transaction. But only the slowest channel's
+   * Taking frames is progress too, as during a large transaction. But only the slowest channel
    * counts: one that is blocked fills the queues, however busy the others are.
    */
   synchronized void tookFrames(IntPredicate isContent) {
@@ -54,7 +52,10 @@ public final class ProgressWatchdog {
     return System.nanoTime() - contentNanos > time.toNanos();
   }
 
-  /** It has filled the queues to their cap, and no longer holds them unless it moves again. */
+  /**
+   * The copy has filled the queues to their cap, so they stop keeping frames for it unless it makes
+   * progress again.
+   */
   synchronized void abandon() {
     abandoned = true;
   }

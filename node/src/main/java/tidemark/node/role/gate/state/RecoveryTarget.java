@@ -12,11 +12,11 @@ import tidemark.node.io.cluster.ElectionId;
 import tidemark.node.io.cluster.Leadership;
 
 /**
- * Rule 7: finds a gate that a server must reach before it may answer readers.
+ * Finds the LSN that a server must reach before it may answer readers (rule 7 in ARCHITECTURE.md).
  *
- * <p>All that was ever published lies at or below the true gate. But the marks that we have may be
- * from a capture that has been replaced, and so be too low. ZooKeeper says which attempts are the
- * latest, and only a gate made of their marks counts.
+ * <p>All that was ever published lies at or below the true gate. But the watermarks that we have
+ * may be from a capture that has been replaced, and so be too low. ZooKeeper says which capture
+ * attempts are the latest, and only a gate computed from their watermarks counts.
  */
 public final class RecoveryTarget {
   private final WatermarkTracker watermarks;

@@ -103,7 +103,7 @@ public final class SiteState {
     read.put(copy.copy().shard().number(), copy);
   }
 
-  /** Wakes the keeper of its head. */
+  /** Wakes the publisher of its head. */
   public Signal due() {
     return due;
   }
@@ -206,7 +206,7 @@ public final class SiteState {
     return consistent.max(unshown);
   }
 
-  /** The last moment up to this one at which no table was closed; zero if there was none. */
+  /** The last LSN up to this one at which no table was closed; zero if there was none. */
   public TimedLsn lastWhole(TimedLsn reached) {
     synchronized (closureHistory) {
       return closureHistory.lastWhole(recordedWhole(reached));
@@ -242,7 +242,7 @@ public final class SiteState {
     }
   }
 
-  /** The number of the active head's turn, which every copy is to take as its fence. */
+  /** The active head's fencing token, which every copy is to adopt. */
   public long epoch() {
     return epoch;
   }
@@ -326,9 +326,9 @@ public final class SiteState {
   }
 
   /**
-   * Whether the queues need not keep frames for this copy: it has stood still for the limit, while
-   * another of its shard went on. The last copy of a shard is given up only for the sake of another
-   * site.
+   * Whether the queues need not keep frames for this copy: it has made no progress for the limit,
+   * while another of its shard went on. The last copy of a shard is dropped from retention only for
+   * the sake of another site.
    */
   public boolean isGivenUp(CopyState copy) {
     boolean overtaken =
@@ -341,7 +341,7 @@ public final class SiteState {
             && copy.headway().isStuckFor(settings.giveUp()));
   }
 
-  /** It will never want another frame. */
+  /** Marks the site as promoted, so it will never need another frame. */
   public void promoted() {
     promoted = true;
   }
@@ -350,7 +350,10 @@ public final class SiteState {
     return promoted;
   }
 
-  /** Gives up the copies that have stood still for the limit, short of what another site shows. */
+  /**
+   * Drops from retention the copies that have made no progress for the limit, and are below what
+   * another site shows.
+   */
   void abandonBehind(SiteState other) {
     for (CopyState copy : copies) {
       if (copy.phase() != CopyState.Phase.BUILDING
@@ -371,16 +374,17 @@ public final class SiteState {
   }
 
   /**
-   * Handovers below this LSN cannot be counted on: a shard that was filled from a snapshot never
-   * made them, and the others may have collected them.
+   * Rows moved by key updates below this LSN may be unavailable: a shard that was filled from a
+   * snapshot never stored them, and the others may have removed them.
    */
   public Lsn floor() {
     return copies.stream().map(CopyState::floor).reduce(consistent.lsn(), Lsn::max);
   }
 
   /**
-   * How far old versions may be collected. On one server that is all that is published. A shard
-   * takes its snapshot after the head has read the LSN, so it keeps them for the retention.
+   * How far old row versions may be removed. On a single server that is all that is published. A
+   * shard takes its snapshot after the head has read the LSN, so it keeps them for the retention
+   * time.
    */
   public synchronized Lsn collectable() {
     if (site.heads().isEmpty()) {

@@ -24,7 +24,7 @@ public final class WatermarkTracker {
   private final Gate gate;
   private final QueueEnd.Segment[] segments;
 
-  /** For each share, its latest attempt and what that has last said. */
+  /** For each capture partition, its latest attempt and that attempt's last report. */
   private final long[] attempts;
 
   private final Map<Integer, Heard> heard = new HashMap<>();
@@ -54,7 +54,8 @@ public final class WatermarkTracker {
 
   /**
    * Returns whether the workers have more to do: the gate has moved, or a queue has grown while its
-   * mark stood still, as with chunks. A deposed capture's marks are as true as any, only older.
+   * watermark stood still, as with chunks. A deposed capture's watermarks are as true as any, only
+   * older.
    */
   synchronized boolean take(Message.CaptureHello from, Message.Marks marks) throws IOException {
     CapturePartition partition = shareOf(from);
@@ -103,9 +104,10 @@ public final class WatermarkTracker {
   }
 
   /**
-   * Only the marks of each share's latest attempt are sure to cover all that was ever published.
+   * Only the watermarks of each capture partition's latest attempt are sure to cover all that was
+   * ever published.
    *
-   * @param epochs the latest of each share
+   * @param epochs the latest fencing token of each partition
    */
   synchronized Optional<TimedLsn> gateAsOf(List<Long> epochs) {
     for (int share = 0; share < attempts.length; share++) {
@@ -120,7 +122,7 @@ public final class WatermarkTracker {
     return attempts.length;
   }
 
-  /** The lowest mark or, during a pause, no more than where that began. */
+  /** The lowest watermark or, during a pause, no more than the LSN at which the pause began. */
   public synchronized TimedLsn gate() {
     return held.isPresent() ? held.get().at().min(gate.position()) : gate.position();
   }
