@@ -85,7 +85,7 @@ public record Setup(
   }
 
   /**
-   * Fails the scope once {@code resync --all} has discarded this set-up, so that it starts again.
+   * Fails the scope once {@code resync --all} has discarded this setup, so that the role restarts.
    */
   public Setup inForceFor(Scope scope, ZooKeeperSession zooKeeper) {
     scope.spawn(

@@ -19,7 +19,7 @@ import tidemark.node.base.security.ExistingTls;
 
 /** A node's ZooKeeper client. Values are compressed JSON under {@code /tidemark}. */
 public final class ZooKeeperSession implements AutoCloseable {
-  /** The session timeout when no spare node could take over. */
+  /** The session timeout for a single node, where no other could take over. */
   public static final int PATIENT_MILLIS = 20_000;
 
   /** Nothing depends on the session. This only sets how soon the client leaves a silent server. */

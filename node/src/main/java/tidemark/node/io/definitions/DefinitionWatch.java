@@ -21,8 +21,8 @@ public final class DefinitionWatch {
   private static final Duration SILENCE = Duration.ofMinutes(2);
 
   /**
-   * The pause is this multiple of the time that a check took, so a large schema is checked less
-   * often.
+   * The pause between checks is this multiple of the time that one took, within limits, so a large
+   * schema is checked less often.
    */
   private static final int REST_PER_WORK = 40;
 

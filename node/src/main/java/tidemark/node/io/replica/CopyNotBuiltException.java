@@ -3,7 +3,9 @@ package tidemark.node.io.replica;
 import java.io.IOException;
 import tidemark.node.base.config.Copy;
 
-/** A copy's database cannot be applied to from these queues: it is new, emptied, or half built. */
+/**
+ * A copy's database is not ready for the frames of these queues: it is new, emptied, or half built.
+ */
 public final class CopyNotBuiltException extends IOException {
   CopyNotBuiltException(Copy copy) {
     super("copy " + copy.name() + " at " + copy.uri() + " has to be built");

@@ -31,7 +31,10 @@ final class Compaction {
   private static final long BYTES_READ_IN_A_SECOND = 256 << 20;
   private static final int PAGES_FOR_EACH_USED = 4;
 
-  /** A table of current rows is not compacted until it has been scanned this many times. */
+  /**
+   * A table of current rows is considered for compaction only after this many scans since it last
+   * was.
+   */
   private static final int SCANS_THAT_PAY = 20;
 
   private static final long POLL_MILLIS = 20;

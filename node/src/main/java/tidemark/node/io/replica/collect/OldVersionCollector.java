@@ -194,7 +194,8 @@ public final class OldVersionCollector {
     }
     Optional<String> left = firstRow(rest);
     firstLive.put(name, left.orElse(from));
-    // The remaining rows are above the bound. With -1, the table does not count as empty.
+    // The remaining rows are above the bound. With -1, the table is skipped until something
+    // changes.
     emptyAt.put(name, left.isEmpty() ? now.inserts() : -1);
   }
 

@@ -305,14 +305,15 @@ public final class CopyState {
   }
 
   /**
-   * Its consistent LSN while the gate is connected to it, and otherwise zero: a server that is away
-   * may return with less, and one that is being built does not yet hold what it is kept at.
+   * Its consistent LSN while the gate is connected to it, and otherwise zero: a server that is down
+   * may return with less, and one that is being built does not yet hold the LSN at which the queues
+   * are kept for it.
    */
   synchronized TimedLsn confirmed() {
     return phase == Phase.FOLLOWING ? consistent : TimedLsn.ZERO;
   }
 
-  /** Nothing is known of a copy that is away, or whose build has not yet chosen where to start. */
+  /** Nothing is known of a copy that is down, or whose build has not yet chosen where to start. */
   synchronized boolean isKnownToBeBelow(Lsn lsn) {
     return phase != Phase.AWAY
         && !consistent.equals(TimedLsn.ZERO)
