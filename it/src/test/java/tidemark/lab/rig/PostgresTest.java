@@ -2,10 +2,16 @@ package tidemark.lab.rig;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -37,6 +43,24 @@ class PostgresTest {
       assertThat(shop.rows("TABLE t")).containsExactly("42");
       assertThat(server.usage().cpuSeconds()).isPositive();
     }
+  }
+
+  @Test
+  void aServerInANamespaceIsNotLocalAndLeavesNoInterfaceBehind() throws Exception {
+    assumeTrue(NetworkNamespace.isAvailable(), "network namespaces need root and iproute2");
+    String link;
+    try (Postgres server =
+        Postgres.start(Postgres.Version.DEFAULT, Postgres.Network.NAMESPACE, Map.of())) {
+      link = "tidemark" + server.port();
+      server.restart();
+      String address = server.database("postgres").value("SELECT host(inet_server_addr())");
+
+      assertThat(NetworkInterface.getByInetAddress(InetAddress.getByName(address))).isNull();
+      assertThat(NetworkInterface.getByName(link).getMTU()).isEqualTo(1500);
+    }
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !Files.exists(Path.of("/sys/class/net", link)));
   }
 
   @Test

@@ -89,7 +89,8 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Bank openBank(BenchServers servers) {
-    return servers.openBank(options.bankLoad(), options.sourceSettings, options.lagLogBytes());
+    return servers.openBank(
+        options.bankLoad(), options.sourceNetwork, options.sourceSettings, options.lagLogBytes());
   }
 
   private Result fromBank() {
@@ -160,6 +161,7 @@ public final class BenchCommand implements Callable<Integer> {
   private BenchReport.Setup setup() {
     return new BenchReport.Setup(
         options.source.name().toLowerCase(Locale.ROOT),
+        options.sourceNetwork.name().toLowerCase(Locale.ROOT),
         options.workload,
         options.keys.name().toLowerCase(Locale.ROOT),
         options.size,

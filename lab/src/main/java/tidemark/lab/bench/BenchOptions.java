@@ -39,6 +39,13 @@ final class BenchOptions {
   Source source = Source.GENERATOR;
 
   @Option(
+      names = "--source-network",
+      paramLabel = "KIND",
+      description =
+          "With postgres: loopback (default), or namespace, which is like another host and needs root.")
+  Postgres.Network sourceNetwork = Postgres.Network.LOOPBACK;
+
+  @Option(
       names = "--workload",
       paramLabel = "NAME|FILE",
       description = "The generator's workload (default: bank). PostgreSQL runs the bank only.")
@@ -208,6 +215,10 @@ final class BenchOptions {
     require(
         batch == 0 || (batch >= 100 && source == Source.POSTGRES && phases.contains(Phase.LAG)),
         "--batch needs at least 100 rows, --source postgres and the lag phase");
+    require(
+        sourceNetwork == Postgres.Network.LOOPBACK
+            || (source == Source.POSTGRES && !phases.contains(Phase.COPY)),
+        "--source-network needs --source postgres, and a phase other than copy");
     require(warmUp >= 0, "--warm-up cannot be negative");
     require(channels >= 1, "--channels must be at least 1");
     require(rate.stream().allMatch(each -> each > 0), "--rate must be above 0");

@@ -24,6 +24,7 @@ record BenchReport(
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Setup(
       String source,
+      String sourceNetwork,
       String workload,
       String keys,
       double size,

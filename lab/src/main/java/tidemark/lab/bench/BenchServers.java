@@ -62,8 +62,9 @@ final class BenchServers implements AutoCloseable {
   }
 
   /** {@code logBytes} is how much log each server should be able to write without new files. */
-  Bank openBank(BankLoad load, Map<String, String> settings, long logBytes) {
-    Postgres server = startServer(version, 1);
+  Bank openBank(
+      BankLoad load, Postgres.Network network, Map<String, String> settings, long logBytes) {
+    Postgres server = Postgres.start(version, network, serverSettings(1));
     server.configure(settings);
     server.stop();
     server.restart();
@@ -87,13 +88,15 @@ final class BenchServers implements AutoCloseable {
 
   /** The servers of a site share the memory that one would have. */
   static Postgres startServer(Postgres.Version version, int sharers) {
-    Map<String, String> settings =
-        Map.of(
-            "shared_buffers", Math.max(32, Math.min(2048, memoryMb() / 16) / sharers) + "MB",
-            "max_wal_size", "8GB",
-            // Otherwise an enabled subscription waits up to 5 s for its worker.
-            "wal_retrieve_retry_interval", "100ms");
-    return Postgres.start(version, settings);
+    return Postgres.start(version, serverSettings(sharers));
+  }
+
+  private static Map<String, String> serverSettings(int sharers) {
+    return Map.of(
+        "shared_buffers", Math.max(32, Math.min(2048, memoryMb() / 16) / sharers) + "MB",
+        "max_wal_size", "8GB",
+        // Otherwise an enabled subscription waits up to 5 s for its worker.
+        "wal_retrieve_retry_interval", "100ms");
   }
 
   static long memoryMb() {

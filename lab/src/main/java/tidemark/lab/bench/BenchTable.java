@@ -48,8 +48,14 @@ final class BenchTable {
     BenchReport.Setup setup = report.setup();
     BenchReport.Machine machine = report.machine();
     text.append(
-        "Source %s, workload %s, keys %s, size %s, seed %d%n"
-            .formatted(setup.source(), setup.workload(), setup.keys(), setup.size(), setup.seed()));
+        "Source %s (%s), workload %s, keys %s, size %s, seed %d%n"
+            .formatted(
+                setup.source(),
+                setup.sourceNetwork(),
+                setup.workload(),
+                setup.keys(),
+                setup.size(),
+                setup.seed()));
     text.append(
         "Cluster %s, %d channels%s%n"
             .formatted(

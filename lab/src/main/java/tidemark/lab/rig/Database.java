@@ -14,10 +14,16 @@ import tidemark.core.log.Lsn;
 import tidemark.node.io.source.PacedSockets;
 
 /** One database of a {@link Postgres}, reached as its superuser. */
-public record Database(int port, String name) {
+public record Database(String host, int port, String name) {
+  static final String LOOPBACK = "127.0.0.1";
+
+  public Database(int port, String name) {
+    this(LOOPBACK, port, name);
+  }
+
   /** In libpq's form, as Tidemark and {@code psql} take it. */
   public String uri() {
-    return "postgresql://postgres@127.0.0.1:%d/%s".formatted(port, name);
+    return "postgresql://postgres@%s:%d/%s".formatted(host, port, name);
   }
 
   public Connection connect() throws SQLException {
@@ -26,7 +32,7 @@ public record Database(int port, String name) {
 
   /** Connects with more of the JDBC driver's properties. */
   public Connection connect(Properties properties) throws SQLException {
-    String url = "jdbc:postgresql://127.0.0.1:%d/%s?user=postgres".formatted(port, name);
+    String url = "jdbc:postgresql://%s:%d/%s?user=postgres".formatted(host, port, name);
     return DriverManager.getConnection(url, properties);
   }
 

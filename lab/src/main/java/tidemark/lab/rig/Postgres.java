@@ -12,11 +12,12 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * A real PostgreSQL server on loopback, with fsync on and {@code wal_level = logical}. It trusts
- * every local connection, so it is for made-up data only.
+ * A real PostgreSQL server on this machine, with fsync on and {@code wal_level = logical}. It
+ * trusts every local connection, so it is for made-up data only.
  */
 public final class Postgres implements AutoCloseable {
   /** The major versions that Tidemark supports; {@code lab/pom.xml} fetches them. */
@@ -51,6 +52,13 @@ public final class Postgres implements AutoCloseable {
     }
   }
 
+  /** How clients reach a server. */
+  public enum Network {
+    LOOPBACK,
+    /** Through a veth pair, as if on another host. Needs root. */
+    NAMESPACE
+  }
+
   /** A fast shutdown, and an immediate one: unlike SIGKILL, it gives shared memory back. */
   private static final ChildProcess.Signals SIGNALS = new ChildProcess.Signals("INT", "QUIT");
 
@@ -60,21 +68,37 @@ public final class Postgres implements AutoCloseable {
 
   private final Scratch scratch;
   private final int port;
+  private final String host;
   private final Version version;
   private final Path binaries;
   private final Map<String, String> settings;
   private final ChildProcess server;
 
   private Postgres(
-      Scratch scratch, Version version, Map<String, String> settings, Consumer<Postgres> fill) {
+      Scratch scratch,
+      Version version,
+      Network network,
+      Map<String, String> settings,
+      Consumer<Postgres> fill) {
     this.scratch = scratch;
     this.version = version;
     port = scratch.reservePorts();
+    Optional<NetworkNamespace> namespace =
+        network == Network.NAMESPACE
+            ? Optional.of(NetworkNamespace.create(scratch, port))
+            : Optional.empty();
+    host = namespace.map(NetworkNamespace::address).orElse(Database.LOOPBACK);
     binaries = PostgresBinaries.of(version.artifact);
     this.settings = settings;
     fill.accept(this);
-    List<String> command = List.of(binaries + "/postgres", "-D", dataFolder().toString());
-    server = new ChildProcess(scratch, "postgres", Host.unprivileged(command), SIGNALS);
+    List<String> command =
+        Host.unprivileged(List.of(binaries + "/postgres", "-D", dataFolder().toString()));
+    server =
+        new ChildProcess(
+            scratch,
+            "postgres",
+            namespace.map(each -> each.enter(command)).orElse(command),
+            SIGNALS);
     awaitStatus("ready");
   }
 
@@ -88,7 +112,11 @@ public final class Postgres implements AutoCloseable {
 
   /** Starts a new, empty server. {@code settings} go into its {@code postgresql.conf}. */
   public static Postgres start(Version version, Map<String, String> settings) {
-    return start(version, settings, Postgres::initialize);
+    return start(version, Network.LOOPBACK, settings);
+  }
+
+  public static Postgres start(Version version, Network network, Map<String, String> settings) {
+    return start(version, network, settings, Postgres::initialize);
   }
 
   /**
@@ -98,6 +126,7 @@ public final class Postgres implements AutoCloseable {
   public Postgres startStandby(Map<String, String> settings) {
     return start(
         version,
+        Network.LOOPBACK,
         settings,
         standby -> {
           new Disk(dataFolder()).copyAsStandby(standby.dataFolder());
@@ -107,10 +136,10 @@ public final class Postgres implements AutoCloseable {
   }
 
   private static Postgres start(
-      Version version, Map<String, String> settings, Consumer<Postgres> fill) {
+      Version version, Network network, Map<String, String> settings, Consumer<Postgres> fill) {
     Scratch scratch = Scratch.create("postgres");
     try {
-      return new Postgres(scratch, version, settings, fill);
+      return new Postgres(scratch, version, network, settings, fill);
     } catch (RuntimeException e) {
       scratch.close();
       throw e;
@@ -133,12 +162,15 @@ public final class Postgres implements AutoCloseable {
         .awaitSuccess(PATIENCE);
     configure(defaults());
     configure(settings);
+    if (!host.equals(Database.LOOPBACK)) {
+      append("pg_hba.conf", List.of("host all,replication all samenet trust"));
+    }
   }
 
   private Map<String, String> defaults() {
     Map<String, String> settings = new LinkedHashMap<>();
     settings.put("port", Integer.toString(port));
-    settings.put("listen_addresses", "127.0.0.1");
+    settings.put("listen_addresses", host);
     settings.put("unix_socket_directories", "");
     settings.put("wal_level", "logical");
     settings.put("max_connections", "300");
@@ -154,8 +186,12 @@ public final class Postgres implements AutoCloseable {
         settings.entrySet().stream()
             .map(each -> "%s = '%s'".formatted(each.getKey(), each.getValue().replace("'", "''")))
             .toList();
+    append("postgresql.conf", lines);
+  }
+
+  private void append(String file, List<String> lines) {
     try {
-      Files.write(dataFolder().resolve("postgresql.conf"), lines, StandardOpenOption.APPEND);
+      Files.write(dataFolder().resolve(file), lines, StandardOpenOption.APPEND);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -171,7 +207,7 @@ public final class Postgres implements AutoCloseable {
 
   /** A database that exists already, such as {@code postgres}. */
   public Database database(String name) {
-    return new Database(port, name);
+    return new Database(host, port, name);
   }
 
   public Database createDatabase(String name) {
