@@ -55,7 +55,7 @@ machine 0 before the report.
 Errors other than 40001 and classes 08 and 57 are listed. Two kinds are right: 42P01 for `extra`, which comes and goes, and 42P01 or 3F000 from a server
 that [cannot know the name](../../../docs/cluster.md#reading); `denied while it existed` counts those for `extra`.
 
-Between the two passes a pause of 30 s and more attacks were added, and these checks were changed. Someone else then judged each change.
+Between the two passes a pause of 30 s and more attacks were added, and these checks were changed. Each change was judged afterwards.
 
 | Change | Judgement |
 |---|---|
