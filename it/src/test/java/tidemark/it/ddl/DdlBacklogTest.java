@@ -27,9 +27,19 @@ class DdlBacklogTest {
       CREATE TABLE early (id int PRIMARY KEY, m mood); INSERT INTO early VALUES (1, 'calm');
       CREATE TABLE t (id int PRIMARY KEY, a text, b varchar(5)); INSERT INTO t VALUES (1, 'a', 'b');
       CREATE TABLE emptied (id int PRIMARY KEY); INSERT INTO emptied VALUES (1);
+      CREATE TABLE pair (id int PRIMARY KEY, a text, b text); INSERT INTO pair VALUES (1, 'a', 'b');
+      CREATE TABLE blue (id int PRIMARY KEY); INSERT INTO blue VALUES (1);
+      CREATE TABLE green (id int PRIMARY KEY); INSERT INTO green VALUES (2);
+      CREATE TABLE parent (id int PRIMARY KEY) PARTITION BY LIST (id);
       CREATE TABLE large (id int PRIMARY KEY, v int, pad text);
       INSERT INTO large SELECT i, i, repeat('x', 1000) FROM generate_series(1, 9000) i
       """;
+
+  private static final String SWAP_COLUMNS =
+      "ALTER TABLE pair RENAME a TO c; ALTER TABLE pair RENAME b TO a; ALTER TABLE pair RENAME c TO b";
+
+  private static final String SWAP_TABLES =
+      "ALTER TABLE blue RENAME TO cyan; ALTER TABLE green RENAME TO blue; ALTER TABLE cyan RENAME TO green";
 
   private static final List<String> BACKLOG =
       List.of(
@@ -45,7 +55,13 @@ class DdlBacklogTest {
           "ALTER TABLE t RENAME swapping TO b",
           "ALTER TABLE t DROP c",
           "ALTER TABLE t ADD c text DEFAULT 'again'",
+          SWAP_COLUMNS,
+          SWAP_COLUMNS,
+          "ALTER TABLE parent ATTACH PARTITION blue FOR VALUES IN (1)",
+          "ALTER TABLE parent DETACH PARTITION blue",
           "TRUNCATE emptied",
+          SWAP_TABLES,
+          SWAP_TABLES,
           "CREATE TABLE brief (id int PRIMARY KEY)",
           "ALTER TABLE brief RENAME TO briefer",
           "DROP TABLE briefer",
@@ -116,6 +132,7 @@ class DdlBacklogTest {
           .isNotEmpty();
 
       Session session = new Session(holder.connection());
+      publishEachCommit(session, states);
       for (Map.Entry<Lsn, Map<String, List<String>>> state : states.entrySet()) {
         session.execute("SAVEPOINT ahead");
         new RewindToLsn(session, state.getKey()).run(false);
@@ -125,12 +142,35 @@ class DdlBacklogTest {
     }
   }
 
+  /**
+   * With the schema of the backlog's end, a name gives the table that had it at the published LSN,
+   * or is refused. A table is readable from its own last change on, and not only from its group's.
+   */
+  private static void publishEachCommit(Session session, Map<Lsn, Map<String, List<String>>> states)
+      throws SQLException {
+    for (Map.Entry<Lsn, Map<String, List<String>>> state : states.entrySet()) {
+      for (String name : List.of("early", "t", "pair", "blue", "green", "parent")) {
+        session.execute("SAVEPOINT published");
+        session.call("UPDATE tidemark.consistent SET lsn = ?", state.getKey().bits());
+        try {
+          assertThat(session.texts("SELECT to_jsonb(p)::text FROM %s p ORDER BY 1".formatted(name)))
+              .as("%s at %s", name, state.getKey())
+              .isEqualTo(state.getValue().get(name));
+        } catch (SQLException refused) {
+          assertThat(refused.getSQLState()).isEqualTo("40001");
+          assertThat(name).as("refused at %s", state.getKey()).isNotEqualTo("early");
+        }
+        session.execute("ROLLBACK TO published");
+      }
+    }
+  }
+
   /** For each table or view, its rows and the names of its columns. */
   private static Map<String, List<String>> contents(Session session) throws SQLException {
     Map<String, List<String>> contents = new TreeMap<>();
     for (String name :
         session.texts(
-            "SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'v')")) {
+            "SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'p', 'v')")) {
       contents.put(
           name, session.texts("SELECT to_jsonb(r)::text FROM %s r ORDER BY 1".formatted(name)));
       contents.put(

@@ -67,6 +67,8 @@ class KnownTablesTest {
         assertThat(refusal(active, "TABLE renamed")).isEmpty();
       }
 
+      assertASpareKeepsAnOldNameUntilTheRenameIsPublished(replication, active, spare.database());
+
       spare.postgres().halt();
       spare.wipe();
       spare.postgres().restart();
@@ -84,6 +86,23 @@ class KnownTablesTest {
 
       assertAFullHeadServesNothingBeyondATableThatItLacks(replication, active, spare.database());
     }
+  }
+
+  private static void assertASpareKeepsAnOldNameUntilTheRenameIsPublished(
+      Replication replication, Database active, Database spare) throws SQLException {
+    spare.execute("BEGIN READ WRITE; CREATE ROLE reader; COMMIT");
+    String oldName = "SET ROLE reader; SELECT k + 1 FROM renamed WHERE k = 1";
+    try (Connection reader = active.connect()) {
+      // It holds up the rename on the active head, until Tidemark ends it.
+      assertThat(state(reader, "BEGIN; LOCK renamed IN ACCESS SHARE MODE")).isEmpty();
+      replication.source().execute("ALTER TABLE renamed RENAME TO again");
+      eventually(() -> assertThat(refusal(spare, "TABLE again")).isEqualTo("40001"));
+      String denial = refusal(spare, oldName);
+      if (state(reader, "SELECT").isEmpty()) {
+        assertThat(denial).as("the reader has not been ended yet").isEqualTo("40001");
+      }
+    }
+    eventually(() -> assertThat(refusal(spare, oldName)).isEqualTo("42P01"));
   }
 
   /** It cannot help denying the name, but then it gives no LSN at which that would be wrong. */
@@ -114,6 +133,15 @@ class KnownTablesTest {
       server.wipe();
       server.postgres().restart();
       eventually(() -> assertThat(refusal(server.database(), "TABLE t")).isEqualTo("40001"));
+
+      // As if the gate had failed after it installed its own schemas, and before it made the view.
+      replication.run().kill();
+      server.database().execute("DROP VIEW t");
+      replication.run().restart();
+      eventually(
+          () ->
+              assertThat(refusal(server.database(), "SELECT k + 1 FROM t WHERE m = 'up'"))
+                  .isEqualTo("40001"));
 
       state(writer, "COMMIT");
       // The copy begins by ending the sessions that hold a snapshot.

@@ -1,5 +1,6 @@
 package tidemark.node.bootstrap.load;
 
+import com.google.common.collect.Lists;
 import java.io.OutputStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import tidemark.node.io.replica.ddl.CatalogVersions;
 import tidemark.node.io.replica.layout.SecondaryIndexes;
 import tidemark.node.io.replica.layout.TableLayout;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.view.PlaceholderViews;
 
 /** Creates and fills a copy's tables, for one attempt. Several threads may use it at once. */
 public final class CopyLoader {
@@ -37,6 +39,9 @@ public final class CopyLoader {
 
   /** The parallel workers that a server has to spare with its default settings. */
   private static final int INDEX_WORKERS = 7;
+
+  /** Each takes a few locks until its transaction ends. */
+  private static final int PLACEHOLDERS_PER_TRANSACTION = 100;
 
   /** A {@code COPY} in progress. */
   public final class Load {
@@ -174,6 +179,15 @@ public final class CopyLoader {
   /** Stores the source's definitions, so that a new copy can be promoted at once. */
   public void define(DefinitionReading reading) throws SQLException {
     execute(StoredDefinitions.insertion(reading));
+  }
+
+  /** On a single server: creates a refusing view for each table whose name is still free. */
+  public void createPlaceholders(Catalog catalog) throws SQLException {
+    List<Table> missing =
+        fenced(session -> new PlaceholderViews(session).missing(catalog, relation -> true));
+    for (List<Table> some : Lists.partition(missing, PLACEHOLDERS_PER_TRANSACTION)) {
+      execute(PlaceholderViews.script(some));
+    }
   }
 
   public FinishedPieces pieces() {

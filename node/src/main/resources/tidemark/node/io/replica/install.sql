@@ -249,12 +249,6 @@ BEGIN
   END IF;
 END $$;
 
--- What a view selects from while its storage is changing under it.
-CREATE FUNCTION tidemark_data.refusal() RETURNS SETOF record LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RAISE 'a table has been changed or truncated since this snapshot' USING ERRCODE = '40001', HINT = 'Try again, in a new transaction.';
-END $$;
-
 CREATE FUNCTION tidemark_data.missing(name text, missing int8) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE '% of the rows that the source changed are missing from table %', missing, name USING ERRCODE = 'TM002';

@@ -9,6 +9,7 @@ import tidemark.core.ddl.CatalogSteps;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ReducedCatalog;
 import tidemark.core.schema.Catalog;
+import tidemark.core.schema.Table;
 import tidemark.node.Json;
 import tidemark.node.base.postgres.Session;
 import tidemark.node.io.replica.ddl.CatalogVersions;
@@ -16,6 +17,7 @@ import tidemark.node.io.replica.ddl.LockBudget;
 import tidemark.node.io.replica.layout.CatalogDiff;
 import tidemark.node.io.replica.quarantine.ContainedChange;
 import tidemark.node.io.replica.quarantine.QuarantineTable;
+import tidemark.node.io.replica.view.PlaceholderViews;
 
 /**
  * Takes a head to a catalog, in the caller's transaction, and quarantines (closes on this head
@@ -113,6 +115,23 @@ final class HeadMigrator {
     return new CatalogDiff(revision.source(), later, Set.of()).views();
   }
 
+  /**
+   * Leaves the head with placeholders for just those names of these catalogs that it has lost by
+   * following a later one, as far as its lock table has room.
+   */
+  void keepNamesOf(List<CatalogVersions.Entry> revisions) throws SQLException {
+    PlaceholderViews placeholders = new PlaceholderViews(session);
+    placeholders.removeFromHead();
+    for (CatalogVersions.Entry revision : revisions) {
+      List<Table> lost =
+          placeholders.missing(revision.source(), mismatchedWith(revision)::contains);
+      if (!lost.isEmpty()) {
+        int most = LockBudget.tablesOnHead(session, layout.site().shards());
+        placeholders.createOnHead(lost.subList(0, Math.min(most, lost.size())));
+      }
+    }
+  }
+
   /** For a promotion, which goes ahead only if the head can have every table that is open. */
   void revertTo(Catalog catalog, Lsn lsn) throws SQLException {
     Catalog held = storedUpTo(Lsn.MAX).orElseThrow().held();
@@ -129,6 +148,7 @@ final class HeadMigrator {
   }
 
   private ReducedCatalog make(Catalog held, ReducedCatalog wanted, Lsn since) throws SQLException {
+    new PlaceholderViews(session).removeFromHead();
     ContainedChange.Ddl ddl =
         target -> {
           attempted = new CatalogDiff(held, target.held(), Set.of());

@@ -45,6 +45,12 @@ public final class HeadSession {
   /** The relations whose views do not fit the catalog that was last followed in full. */
   private Set<Integer> mismatched = Set.of();
 
+  /** The catalog in force at the site's consistent LSN. The head denies none of its names. */
+  private Optional<CatalogVersions.Entry> published = Optional.empty();
+
+  /** Whether the head's placeholders were made for an earlier {@link #published}. */
+  private boolean placeholdersOutdated;
+
   private List<QuarantinedRelation> quarantined = List.of();
 
   /** A head holds no rows, so it opens a quarantined table as soon as it can create it. */
@@ -127,6 +133,12 @@ public final class HeadSession {
         turn);
   }
 
+  /** Says which catalog the site's readers are at. It takes effect when the head next follows. */
+  public void setPublished(CatalogVersions.Entry revision) {
+    placeholdersOutdated |= published.filter(it -> it.since().equals(revision.since())).isEmpty();
+    published = Optional.of(revision);
+  }
+
   /**
    * Gives the head the tables of this catalog, unless it has a later one. They refuse readers until
    * its LSN is published. Returns false if it has to be called again, because readers were in the
@@ -162,7 +174,7 @@ public final class HeadSession {
   private boolean advance(CatalogVersions.Entry revision, Reached goal, Optional<TimedLsn> next)
       throws SQLException {
     boolean retry = !quarantined.isEmpty() && retries.isDue(System.nanoTime());
-    if (has(revision, goal) && !retry) {
+    if (has(revision, goal) && !retry && !placeholdersOutdated) {
       return true;
     }
     long started = System.nanoTime();
@@ -185,9 +197,19 @@ public final class HeadSession {
     HeadMigrator migrator = new HeadMigrator(session, layout);
     Scope evicting = eviction.clearWayFor(session);
     Reached now;
+    Optional<TimedLsn> publishing;
+    CatalogVersions.Entry current = published.orElse(revision);
     try (evicting) {
       now = migrator.follow(revision, goal, retry);
       quarantined = new QuarantineTable(session).inForce();
+      publishing = now == Reached.ALL && quarantined.isEmpty() ? next : Optional.empty();
+      if (publishing.isPresent() && revision.since().covers(current.since())) {
+        current = revision;
+      }
+      migrator.keepNamesOf(
+          current.since().equals(revision.since())
+              ? List.of(revision)
+              : List.of(current, revision));
       if (now == Reached.ALL) {
         mismatched = migrator.mismatchedWith(revision);
       }
@@ -200,10 +222,12 @@ public final class HeadSession {
       return;
     }
     session.withNetworkTimeout(silence);
-    if (now == Reached.ALL && quarantined.isEmpty() && next.isPresent()) {
-      publish(next.get());
+    if (publishing.isPresent()) {
+      publish(publishing.get());
     }
     session.execute("COMMIT");
+    published = Optional.of(current);
+    placeholdersOutdated = false;
     if (now == Reached.ALL) {
       eviction.succeeded();
     }

@@ -30,7 +30,7 @@ import tidemark.node.io.replica.layout.CatalogDiff;
  */
 public final class ReaderViews {
   /** What a view is set aside under if its table is gone, and was known only by its name. */
-  private static final int NO_RELATION = 0;
+  static final int NO_RELATION = 0;
 
   private static final String IN_PLACE_OR_ANEW =
       "BEGIN EXECUTE %s; EXCEPTION WHEN invalid_table_definition THEN EXECUTE %s; END";

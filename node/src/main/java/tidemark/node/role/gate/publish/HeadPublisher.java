@@ -203,6 +203,7 @@ public final class HeadPublisher {
     TimedLsn reached = spares.limit(publisher.lowestHint());
     TimedLsn next = site.publishable(reached);
     CatalogVersions.Entry revision = site.catalogs().at(next.lsn());
+    session.setPublished(site.catalogs().at(publisher.consistent().lsn()));
     boolean hasTables =
         session.prepareAllButLastStep(revision)
             && spares.have(revision, next, publisher.consistent())

@@ -128,6 +128,7 @@ final class SpareHeads {
         }
         CatalogVersions.Entry asked = wanted;
         CatalogVersions.Entry published = site.catalogs().at(site.consistent().lsn());
+        session.setPublished(published);
         boolean isPublished = published.since().covers(asked.since());
         CatalogVersions.Entry next = isPublished ? published : asked;
         if ((isPublished ? session.follow(next) : session.prepare(next))

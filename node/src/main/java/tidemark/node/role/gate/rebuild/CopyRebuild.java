@@ -87,23 +87,37 @@ final class CopyRebuild {
   }
 
   /**
-   * Gives an empty database the tables, without rows or an LSN. A reader that has no other copy to
-   * ask is then refused with an error to retry on, and not told that there is no such table.
+   * Gives a database that has yet to be built the names of the tables. A reader that has no other
+   * copy to ask is then refused with an error to retry on, and not told that there is no such
+   * table. A single server gets placeholders, which take little time, and a later call adds those
+   * that an interrupted one left out. A shard gets empty tables, and refuses its head's connections
+   * until it has them all.
    */
   void holdPlace(Scope scope, Copy copy) throws Exception {
     Installation target = Installation.open(scope, copy.uri(), "setup");
-    if (target.stored().isEmpty()
-        && target.fitness().copyProblems(config.apply().connections()).isEmpty()) {
+    Optional<Installation.Stored> found = target.stored();
+    if (found.isEmpty() && target.fitness().copyProblems(config.apply().connections()).isEmpty()) {
       checkLocale(copy, target);
-      Installation.Stored attempt = target.beginCopy(setup.id(), copy, Optional.empty());
-      new CopyLoader(scope, copy, attempt.attempt())
-          .create(schemaHistory.at(Lsn.MAX), Lsn.ZERO, List.of());
+      found = Optional.of(target.beginCopy(setup.id(), copy, Optional.empty()));
+      if (copy.behindHead()) {
+        new CopyLoader(scope, copy, found.get().attempt())
+            .create(schemaHistory.at(Lsn.MAX), Lsn.ZERO, List.of());
+      }
+    }
+    if (!copy.behindHead()
+        && found.filter(it -> it.id().equals(setup.id()) && it.setup().isEmpty()).isPresent()) {
+      schemaHistory.confirmCurrent(); // Otherwise the attempt may be that of a full resync.
+      new CopyLoader(scope, copy, found.get().attempt())
+          .createPlaceholders(schemaHistory.at(Lsn.MAX));
     }
   }
 
   /** The peer holds the same shard, and goes on applying. The copy gets its cursors too. */
   void fromPeer(Scope scope, Copy copy, Copy peer, Consumer<CopyProgress> progress)
       throws Exception {
+    if (!copy.behindHead()) {
+      holdPlace(scope, copy);
+    }
     PeerSnapshot snapshot = new PeerSnapshot(scope, new Replica(config, peer, setup.queues()));
     LOG.info("building copy {} from {}", copy.name(), peer.name());
     Target target = begin(scope, copy);

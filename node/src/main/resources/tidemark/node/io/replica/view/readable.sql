@@ -32,3 +32,9 @@ CREATE FUNCTION tidemark.overtaken() RETURNS boolean LANGUAGE plpgsql STABLE PAR
 BEGIN
   RAISE 'this statement was planned under a later snapshot' USING ERRCODE = '40001', HINT = 'Run DISCARD PLANS, and try again.';
 END $$;
+
+-- What a view selects from while its storage is changing under it, or while it has none.
+CREATE FUNCTION tidemark_data.refusal() RETURNS SETOF record LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RAISE 'a table has been changed or truncated since this snapshot' USING ERRCODE = '40001', HINT = 'Try again, in a new transaction.';
+END $$;

@@ -1,0 +1,98 @@
+package tidemark.node.io.replica.view;
+
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidemark.core.quarantine.ReducedCatalog;
+import tidemark.core.schema.Catalog;
+import tidemark.core.schema.ParentTable;
+import tidemark.core.schema.Table;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+
+/**
+ * Views that hold a table's name and columns on a server that cannot show the table, and raise
+ * 40001. Without one, PostgreSQL would raise 42P01, which no client retries. They need no storage
+ * and no user-defined type, so they can be created before anything else.
+ */
+public record PlaceholderViews(Session session) {
+  /** A table that even a placeholder cannot describe must not hold up the others. */
+  private static final String IF_POSSIBLE =
+      "BEGIN EXECUTE %s; EXCEPTION WHEN syntax_error_or_access_rule_violation OR program_limit_exceeded THEN END";
+
+  /** The tables and parents among these relations whose names are free on the server. */
+  public List<Table> missing(Catalog catalog, IntPredicate relations) throws SQLException {
+    Map<String, Table> byName = new HashMap<>();
+    Stream.concat(catalog.tables().stream(), catalog.parents().stream().map(ParentTable::asTable))
+        .filter(table -> relations.test(table.id()))
+        .forEach(table -> byName.put(Sql.name(table), table));
+    if (byName.isEmpty()) {
+      return List.of();
+    }
+    return session
+        .texts(
+            "SELECT name FROM unnest(?::text[]) name WHERE to_regclass(name) IS NULL AND to_regtype(name) IS NULL ORDER BY name",
+            (Object) byName.keySet().toArray(String[]::new))
+        .stream()
+        .map(byName::get)
+        .toList();
+  }
+
+  /**
+   * For a server that is about to be filled. {@link ReaderViews#replace} later puts the real views
+   * in their place and keeps their privileges, so these get no more than a new view would.
+   */
+  public static String script(List<Table> tables) {
+    return tables.stream()
+        .map(table -> ifPossible(definition(table)))
+        .collect(Collectors.joining(";\n"));
+  }
+
+  /**
+   * For a head. Any role may select from these, or it would get 42501 and not 40001. They never
+   * become real views: {@link #removeFromHead} comes before every change.
+   */
+  public void createOnHead(List<Table> tables) throws SQLException {
+    for (Table table : tables) {
+      session.execute(
+          ifPossible(definition(table) + "GRANT SELECT ON " + Sql.name(table) + " TO PUBLIC"));
+    }
+  }
+
+  /** A user's view on a placeholder is treated like one on a dropped table. */
+  public void removeFromHead() throws SQLException {
+    List<String> script =
+        session.list(
+            Sql.load(PlaceholderViews.class, "list-placeholders.sql"),
+            row ->
+                FormerViews.setAside(
+                    ReaderViews.NO_RELATION, row.getString(1), row.getString(2), List.of()));
+    if (!script.isEmpty()) {
+      session.execute(String.join(";\n", script));
+      new FormerViews(session).reattach(Set.of(ReaderViews.NO_RELATION), Map.of());
+    }
+  }
+
+  private static String definition(Table table) {
+    String columns =
+        ReducedCatalog.plain(table).columns().stream()
+            .map(column -> Sql.name(column.name()) + " " + column.type())
+            .collect(Collectors.joining(", "));
+    return Sql.template(
+        PlaceholderViews.class,
+        "placeholder.sql",
+        Map.of(
+            "schema", Sql.name(table.schema()),
+            "view", Sql.name(table),
+            "columns", columns.isEmpty() ? "_tm_refuse bool" : columns));
+  }
+
+  private static String ifPossible(String statements) {
+    return "DO " + Sql.literal(IF_POSSIBLE.formatted(Sql.literal(statements)));
+  }
+}
