@@ -47,6 +47,10 @@ class ClosedTablesTest {
     "CREATE TABLE ticks (id serial PRIMARY KEY); CREATE TABLE closings (ticks int8 PRIMARY KEY)"
   };
 
+  /** A waiting site must go on giving each name to the table that had it at the site's LSN. */
+  private static final String SWAP_NAMES =
+      "ALTER TABLE rates RENAME TO swapping; ALTER TABLE closings RENAME TO rates; ALTER TABLE swapping RENAME TO closings";
+
   /** What a site shows just before the commit that closed {@code holds}. */
   private record WholeState(String lsn, String ticks, String closings) {}
 
@@ -76,10 +80,12 @@ class ClosedTablesTest {
           WholeState first = closeHolds();
           assertNamedEverywhere(first);
           assertHeldAndReadable(first, early, standby, head);
+          source.execute(SWAP_NAMES);
           restart(lone, shards);
           assertHeldAndReadable(first, early, standby, head);
 
           source.execute(
+              SWAP_NAMES,
               "ALTER TABLE closings ADD note text DEFAULT 'later'",
               "ALTER TABLE holds DROP _tm_unfit");
           finish(cluster.command("wait", "--whole", "--site=shards"), 0);
