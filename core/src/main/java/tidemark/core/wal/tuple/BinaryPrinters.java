@@ -1,0 +1,52 @@
+package tidemark.core.wal.tuple;
+
+import static tidemark.core.wal.tuple.UndecodableWalException.malformed;
+
+import java.util.Locale;
+
+/** Prints byte and bit strings, and identifiers. */
+final class BinaryPrinters {
+  private BinaryPrinters() {}
+
+  static void bytea(DatumReader value, TextBuffer out) {
+    out.put("\\x");
+    while (value.remaining() > 0) {
+      out.hex(value.uint8());
+    }
+  }
+
+  static void uuid(DatumReader value, TextBuffer out) {
+    for (int i = 0; i < 16; i++) {
+      if (i == 4 || i == 6 || i == 8 || i == 10) {
+        out.put('-');
+      }
+      out.hex(value.uint8());
+    }
+  }
+
+  static void bits(DatumReader value, TextBuffer out) {
+    int count = value.int32();
+    if (count < 0) {
+      throw malformed("a bit string has a negative length");
+    }
+    DatumReader bytes = value.take((count + 7L) / 8);
+    for (int i = 0; i < count; i++) {
+      out.put('0' + (bytes.peek(i >> 3) >> 7 - (i & 7) & 1));
+    }
+  }
+
+  /** As before release 19: neither half has leading zeros. */
+  static void lsn(DatumReader value, TextBuffer out) {
+    int low = value.int32();
+    out.put(upperHex(value.int32())).put('/').put(upperHex(low));
+  }
+
+  private static String upperHex(int number) {
+    return Integer.toHexString(number).toUpperCase(Locale.ROOT);
+  }
+
+  static void tid(DatumReader value, TextBuffer out) {
+    long block = (long) value.uint16() << 16 | value.uint16();
+    out.put('(').decimal(block).put(',').decimal(value.uint16()).put(')');
+  }
+}

@@ -1,0 +1,81 @@
+package tidemark.core.wal.tuple;
+
+import static tidemark.core.wal.tuple.UndecodableWalException.malformed;
+
+import tidemark.core.wal.tuple.UndecodableWalException.Reason;
+
+/** Decompresses the values of one row at a time, within a budget of bytes for the whole row. */
+final class Decompressor {
+  private static final int PGLZ = 0;
+  private static final int LZ4 = 1;
+
+  /** Neither method gets more output than this from a byte of input. */
+  private static final int HIGHEST_RATIO = 255;
+
+  private final Lz4Decompressor lz4;
+  private final int limit;
+  private int used;
+
+  Decompressor(Lz4Decompressor lz4, int limit) {
+    this.lz4 = lz4;
+    this.limit = limit;
+  }
+
+  void startRow() {
+    used = 0;
+  }
+
+  /** Takes a compressed varlena after its header: the size and the method, and then the data. */
+  DatumReader decompress(DatumReader compressed) {
+    int sizeAndMethod = compressed.int32();
+    int size = sizeAndMethod & 0x3FFF_FFFF;
+    if (size > (long) compressed.remaining() * HIGHEST_RATIO) {
+      throw malformed("a compressed value claims more bytes than it can hold");
+    } else if (size > limit - used) {
+      throw new UndecodableWalException(
+          Reason.TOO_LARGE, "a row is larger than " + limit + " bytes when decompressed");
+    }
+    used += size;
+    byte[] content = new byte[size];
+    int written =
+        switch (sizeAndMethod >>> 30) {
+          case PGLZ -> pglz(compressed, content);
+          case LZ4 -> compressed.decompressRest(lz4, content);
+          default -> throw malformed("a value is compressed by an unknown method");
+        };
+    if (written != size) {
+      throw malformed("a compressed value does not have the size that it claims");
+    }
+    return DatumReader.ofContent(content);
+  }
+
+  /**
+   * PostgreSQL's own format. Each bit of a control byte, from the lowest, announces a literal byte
+   * or a repetition of earlier output: a 4-bit length, a 12-bit distance, and one more byte of
+   * length if those four bits are all set.
+   */
+  private static int pglz(DatumReader in, byte[] target) {
+    int written = 0;
+    int control = 1; // The highest set bit marks the end of the control byte.
+    while (in.remaining() > 0 && written < target.length) {
+      if (control == 1) {
+        control = in.uint8() | 0x100;
+      }
+      if ((control & 1) == 0) {
+        target[written++] = (byte) in.uint8();
+      } else {
+        int first = in.uint8();
+        int distance = (first & 0xF0) << 4 | in.uint8();
+        int length = 3 + (first & 15) + ((first & 15) == 15 ? in.uint8() : 0);
+        if (distance == 0 || distance > written || length > target.length - written) {
+          return -1;
+        }
+        for (int end = written + length; written < end; written++) {
+          target[written] = target[written - distance];
+        }
+      }
+      control >>>= 1;
+    }
+    return in.remaining() == 0 ? written : -1;
+  }
+}

@@ -1,0 +1,126 @@
+package tidemark.core.wal.tuple;
+
+import static tidemark.core.wal.tuple.UndecodableWalException.malformed;
+
+import java.util.List;
+import java.util.Optional;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.wal.tuple.UndecodableWalException.Reason;
+
+/**
+ * Prints heap tuples as {@code pgoutput}'s {@code TupleData}. Not thread-safe.
+ *
+ * <p>Each method takes a tuple as a heap record has it, starting at the five bytes of {@code
+ * xl_heap_header}. It appends the number of columns and the columns to {@code out}, or throws an
+ * {@link UndecodableWalException} and appends nothing.
+ */
+public final class RowPrinter {
+  private final Decompressor decompressor;
+  private final TextBuffer text;
+
+  /** {@code maxRowBytes} bounds both a row's text and its decompressed values. */
+  public RowPrinter(Lz4Decompressor lz4, int maxRowBytes) {
+    decompressor = new Decompressor(lz4, maxRowBytes);
+    text = new TextBuffer(maxRowBytes);
+  }
+
+  /** An inserted row, all of whose out-of-line values must be in {@code toast}. */
+  public void printInserted(
+      TableLayout table, byte[] bytes, int offset, int length, ToastValues toast, ByteWriter out) {
+    print(table, HeapTuple.read(bytes, offset, length), toast, false, out);
+  }
+
+  /** The new row of an update. An out-of-line value that is not in {@code toast} is unchanged. */
+  public void printUpdated(
+      TableLayout table, byte[] bytes, int offset, int length, ToastValues toast, ByteWriter out) {
+    print(table, HeapTuple.read(bytes, offset, length), toast, true, out);
+  }
+
+  /**
+   * The old row of an update or a delete. The server logs it with all values in line, and with
+   * nulls in the columns outside the replica identity.
+   */
+  public void printOld(TableLayout table, byte[] bytes, int offset, int length, ByteWriter out) {
+    print(table, HeapTuple.read(bytes, offset, length), ToastValues.NONE, false, out);
+  }
+
+  private void print(
+      TableLayout table,
+      HeapTuple tuple,
+      ToastValues toast,
+      boolean mayBeUnchanged,
+      ByteWriter out) {
+    try {
+      if (table.obstacle().isPresent()) {
+        throw new UndecodableWalException(Reason.UNSUPPORTED_TABLE, table.obstacle().get());
+      }
+      decompressor.startRow();
+      out.int16(printColumns(table.columns(), tuple, toast, mayBeUnchanged));
+      text.appendTo(out);
+    } catch (UndecodableWalException doubt) {
+      throw new UndecodableWalException(
+          doubt.reason(), "in table " + table.qualifiedName() + ", " + doubt.detail());
+    } finally {
+      text.clear();
+    }
+  }
+
+  /** Returns the number of columns printed. */
+  private int printColumns(
+      List<ColumnLayout> columns, HeapTuple tuple, ToastValues toast, boolean mayBeUnchanged) {
+    tuple.requireAtMost(columns.size());
+    int printed = 0;
+    for (int i = 0; i < columns.size(); i++) {
+      ColumnLayout column = columns.get(i);
+      if (!column.published()) {
+        if (tuple.stores(i)) {
+          skip(column.type(), tuple.data());
+        }
+        continue;
+      }
+      printed++;
+      if (tuple.stores(i)) {
+        printStored(column.type(), tuple.data(), toast, mayBeUnchanged);
+      } else if (tuple.predates(i) && column.missingValue().isPresent()) {
+        int start = text.put('t').beginCounted();
+        column.type().printMissingValue(column.missingValue().get(), text);
+        text.endCounted(start);
+      } else {
+        text.put('n');
+      }
+    }
+    tuple.data().expectEnd();
+    return printed;
+  }
+
+  private void printStored(
+      StoredType type, DatumReader row, ToastValues toast, boolean mayBeUnchanged) {
+    row.alignFor(type);
+    if (!row.isAtToastPointer(type)) {
+      int start = text.put('t').beginCounted();
+      type.printNext(row, decompressor, text);
+      text.endCounted(start);
+      return;
+    }
+    ToastPointer pointer = ToastPointer.read(row);
+    Optional<DatumReader> chunks = toast.find(pointer.valueId());
+    if (chunks.isPresent()) {
+      int start = text.put('t').beginCounted();
+      type.print(pointer.content(chunks.get(), decompressor), decompressor, text);
+      text.endCounted(start);
+    } else if (mayBeUnchanged) {
+      text.put('u');
+    } else {
+      throw malformed("a row points to a TOAST value that was not logged with it");
+    }
+  }
+
+  private static void skip(StoredType type, DatumReader row) {
+    row.alignFor(type);
+    if (row.isAtToastPointer(type)) {
+      ToastPointer.read(row);
+    } else {
+      row.takeValue(type);
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package tidemark.core.wal.tuple;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tidemark.core.wal.tuple.UndecodableWalException.malformed;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tidemark.core.wal.tuple.UndecodableWalException.Reason;
+
+/** How the values of a type are stored and printed. A domain is represented by its base type. */
+public final class StoredType {
+  /** The {@code typlen} of a type whose values carry their own length. */
+  public static final int VARLENA = -1;
+
+  /**
+   * What {@code pg_type} says of any type.
+   *
+   * @param alignment in bytes
+   */
+  public record Storage(int oid, String name, int length, int alignment) {}
+
+  /** Like {@link ValuePrinter}, for a type whose values may contain compressed values. */
+  @FunctionalInterface
+  interface Printer {
+    void print(DatumReader value, Decompressor decompressor, TextBuffer out);
+  }
+
+  private final Storage storage;
+  private final boolean supported;
+  private final Printer printer;
+
+  private StoredType(Storage storage, boolean supported, Printer printer) {
+    this.storage = storage;
+    this.supported = supported;
+    this.printer = printer;
+  }
+
+  /** A type whose values can be skipped, but not printed. */
+  public static StoredType unsupported(Storage storage) {
+    return new StoredType(
+        storage,
+        false,
+        (value, decompressor, out) -> {
+          throw new UndecodableWalException(
+              Reason.UNSUPPORTED_TYPE, "the type " + storage.name() + " has no printer");
+        });
+  }
+
+  /**
+   * A base type, which is supported if its output function is on the allow-list.
+   *
+   * @param outputFunction the name of that function inside the server. An extension's type may use
+   *     one too, as {@code citext} uses {@code textout}.
+   */
+  public static StoredType base(Storage storage, String outputFunction, int majorVersion) {
+    return OutputFunctions.printer(outputFunction, storage.length(), majorVersion)
+        .map(printer -> simple(storage, printer))
+        .orElseGet(() -> unsupported(storage));
+  }
+
+  /** An enum, with its labels by their OIDs in {@code pg_enum}. */
+  public static StoredType enumeration(Storage storage, Map<Integer, String> labels) {
+    Map<Integer, byte[]> encoded = new HashMap<>();
+    labels.forEach((oid, label) -> encoded.put(oid, label.getBytes(UTF_8)));
+    return simple(
+        storage,
+        (value, out) -> {
+          byte[] label = encoded.get(value.int32());
+          if (label == null) {
+            throw new UndecodableWalException(
+                Reason.STALE_LAYOUTS, "the enum " + storage.name() + " has an unknown label");
+          }
+          out.put(label, 0, label.length);
+        });
+  }
+
+  /** An array. {@code elementOid} is that of the declared element type, which may be a domain. */
+  public static StoredType array(
+      Storage storage, int elementOid, StoredType element, char delimiter) {
+    return new StoredType(
+        storage, element.supported, new ArrayPrinter(elementOid, element, delimiter));
+  }
+
+  public static StoredType range(Storage storage, StoredType subtype) {
+    return new StoredType(
+        storage, subtype.supported, new RangePrinter(storage.oid(), subtype)::printRange);
+  }
+
+  public static StoredType multirange(Storage storage, StoredType subtype) {
+    return new StoredType(
+        storage, subtype.supported, new RangePrinter(storage.oid(), subtype)::printMultirange);
+  }
+
+  public static StoredType composite(Storage storage, List<ColumnLayout> fields) {
+    boolean supported =
+        fields.stream().allMatch(field -> !field.published() || field.type().supported);
+    return new StoredType(storage, supported, new CompositePrinter(storage.oid(), fields));
+  }
+
+  private static StoredType simple(Storage storage, ValuePrinter printer) {
+    return new StoredType(storage, true, (value, decompressor, out) -> printer.print(value, out));
+  }
+
+  public String name() {
+    return storage.name();
+  }
+
+  /** Whether there is a printer for this type, and for all types that it contains. */
+  public boolean isSupported() {
+    return supported;
+  }
+
+  int length() {
+    return storage.length();
+  }
+
+  int alignment() {
+    return storage.alignment();
+  }
+
+  boolean isVarlena() {
+    return storage.length() == VARLENA;
+  }
+
+  /** Prints the value that is stored in line at the position of {@code in}, and moves past it. */
+  void printNext(DatumReader in, Decompressor decompressor, TextBuffer out) {
+    boolean compressed = in.isAtCompressed(this);
+    DatumReader value = in.takeValue(this);
+    print(compressed ? decompressor.decompress(value) : value, decompressor, out);
+  }
+
+  void print(DatumReader value, Decompressor decompressor, TextBuffer out) {
+    printer.print(value, decompressor, out);
+    if (value.remaining() > 0) {
+      throw malformed("a value of type " + name() + " has more bytes than it accounts for");
+    }
+  }
+
+  /**
+   * Prints the text that the server gave for {@code attmissingval}. For an unsupported type such as
+   * {@code regclass}, that text may have changed since.
+   */
+  void printMissingValue(String text, TextBuffer out) {
+    if (!supported) {
+      throw new UndecodableWalException(
+          Reason.UNSUPPORTED_TYPE, "the type " + name() + " has no printer");
+    }
+    byte[] encoded = text.getBytes(UTF_8);
+    out.put(encoded, 0, encoded.length);
+  }
+}

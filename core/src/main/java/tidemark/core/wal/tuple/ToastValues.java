@@ -1,0 +1,98 @@
+package tidemark.core.wal.tuple;
+
+import static tidemark.core.wal.tuple.UndecodableWalException.malformed;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import tidemark.core.wal.tuple.UndecodableWalException.Reason;
+
+/**
+ * The out-of-line values that one transaction has written for its next row. The WAL has them as
+ * inserts into the TOAST table, just before the row that points to them.
+ */
+public final class ToastValues {
+  /** For a row that no chunk has preceded. It has no room for any. */
+  public static final ToastValues NONE = new ToastValues(0);
+
+  /** Charged for each value, so that the limit also bounds a multitude of tiny ones. */
+  private static final int VALUE_OVERHEAD_BYTES = 96;
+
+  private static final StoredType CHUNK_DATA =
+      StoredType.unsupported(new StoredType.Storage(17, "bytea", StoredType.VARLENA, 4));
+
+  private static final class Value {
+    private byte[] bytes = new byte[0];
+    private int size;
+    private int chunks;
+  }
+
+  private final int maxBytes;
+  private final Map<Integer, Value> values = new HashMap<>();
+  private int heldBytes;
+
+  /** The buffers that hold {@code maxBytes} of values may be up to half as large again. */
+  public ToastValues(int maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /** Takes a row of a TOAST table, in the form that {@link RowPrinter} takes any other row. */
+  public void addChunk(byte[] bytes, int offset, int length) {
+    HeapTuple tuple = HeapTuple.read(bytes, offset, length);
+    if (tuple.attributeCount() != 3 || tuple.nullBitmap().remaining() > 0) {
+      throw malformed("a TOAST chunk does not have three columns");
+    }
+    DatumReader row = tuple.data();
+    int valueId = row.int32();
+    int sequence = row.int32();
+    if (row.isAtCompressed(CHUNK_DATA)) {
+      throw malformed("a TOAST chunk is itself compressed");
+    }
+    DatumReader chunk = row.takeValue(CHUNK_DATA);
+    row.expectEnd();
+
+    Value value = values.get(valueId);
+    if (sequence != (value == null ? 0 : value.chunks)) {
+      throw malformed("the chunks of a TOAST value are out of order");
+    }
+    int size = chunk.remaining();
+    charge(size + (value == null ? VALUE_OVERHEAD_BYTES : 0));
+    if (value == null) {
+      value = new Value();
+      values.put(valueId, value);
+    }
+    if (value.bytes.length - value.size < size) {
+      long capacity = Math.min(maxBytes, (long) value.size + size + value.size / 2);
+      value.bytes = Arrays.copyOf(value.bytes, (int) capacity);
+    }
+    chunk.copyTo(value.bytes, value.size, size);
+    value.size += size;
+    value.chunks++;
+  }
+
+  public int heldBytes() {
+    return heldBytes;
+  }
+
+  public void clear() {
+    if (heldBytes > 0) {
+      values.clear();
+      heldBytes = 0;
+    }
+  }
+
+  /** The value as it is stored, which may be compressed. */
+  Optional<DatumReader> find(int valueId) {
+    return Optional.ofNullable(values.get(valueId))
+        .map(value -> new DatumReader(value.bytes, 0, value.size, -DatumReader.VARLENA_HEADER));
+  }
+
+  private void charge(int bytes) {
+    if (bytes > maxBytes - heldBytes) {
+      throw new UndecodableWalException(
+          Reason.TOO_LARGE, "a row's TOAST values are larger than " + maxBytes + " bytes");
+    }
+    heldBytes += bytes;
+  }
+}

@@ -1,0 +1,8 @@
+package tidemark.core.wal.tuple;
+
+/** The counterpart of one of PostgreSQL's output functions, for a type that contains no others. */
+@FunctionalInterface
+interface ValuePrinter {
+  /** Prints a value that is neither compressed nor out of line, and consumes all of its bytes. */
+  void print(DatumReader value, TextBuffer out);
+}
