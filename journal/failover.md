@@ -30,6 +30,19 @@ and works out from that time when the old lease expires. This also fixes an olde
 There are two costs. With two heads, reads stop 3 s after the gate has lost contact with both ZooKeeper and a spare. And a node with the gate role
 must have that role in every node's cluster file.
 
+## A leader that does not know that it was replaced
+A black-box fault test cut the leading gate off from all nodes for 7 s. It went on answering `/status` as the leader, and 44 answers had a lower LSN than
+an earlier one. A gate in doubt only waited 0.5 s, to let its successor answer first, which does nothing for a caller who cannot reach the successor.
+
+| Option | What goes wrong |
+|---|---|
+| A lease of 1 s from the last heartbeat | A spare also takes over from a leader that has lost only ZooKeeper, so it would have to wait the lease out. And the clock of a suspended machine may not count the pause |
+| Read the term from ZooKeeper for each answer | No status while ZooKeeper is down, though replication goes on |
+| **For each answer, a heartbeat sent after the request came, which ZooKeeper or every spare acknowledges** | Chosen (`Leadership.awaitProof`). It needs no clock, and a gate without a spare needs no proof, so a starved `run` cannot flap |
+
+A spare's acknowledgement counts only if it has read this term from ZooKeeper: after a restart it acknowledges any heartbeat, though it may have led meanwhile.
+The price: a leader that has lost both ZooKeeper and a spare gives no status, and the caller gets what the databases can tell. The added round trip was not measured.
+
 ## Measured
 Seconds from `SIGSTOP`, with 40 channels, 2 shards of 2 copies and 20 transactions a second, on 4 cores of a machine at a load
 average near 80. One run each.

@@ -121,10 +121,9 @@ public final class LeaderElection {
   }
 
   private synchronized Message.Pulse heard(Message.Pulse pulse) {
-    if (pulse.term() < latestTerm) {
-      return new Message.Pulse(pulse.role(), latestTerm);
+    if (pulse.term() >= latestTerm) {
+      pulseNanos = System.nanoTime();
     }
-    pulseNanos = System.nanoTime();
-    return pulse;
+    return new Message.Pulse(pulse.role(), latestTerm);
   }
 }

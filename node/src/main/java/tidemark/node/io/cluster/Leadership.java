@@ -1,16 +1,19 @@
 package tidemark.node.io.cluster;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.CuratorFramework;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.task.Retry;
 import tidemark.node.base.task.Scope;
+import tidemark.node.base.task.Signal;
 
 /**
  * This node's term as a leader. The term lasts until another node has taken over, however long
@@ -18,9 +21,9 @@ import tidemark.node.base.task.Scope;
  */
 public final class Leadership {
   private static final int ANY_VERSION = -1;
-  private static final long BEAT_MILLIS = 200;
-  private static final long CONFIRM_MILLIS = 1000;
-  private static final long PULSE_MILLIS = 100;
+  private static final long BEAT_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long CONFIRM_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long PULSE_NANOS = Duration.ofMillis(100).toNanos();
 
   private final ZooKeeperSession zooKeeper;
   private final CuratorFramework client;
@@ -31,6 +34,15 @@ public final class Leadership {
 
   /** For each other candidate, when the last heartbeat that it has acknowledged was sent. */
   private final Map<NodeConfig, Long> confirmedNanos = new HashMap<>();
+
+  /**
+   * The same, but only while the candidate knew this term as the latest. One that has restarted,
+   * and not yet read ZooKeeper, acknowledges any heartbeat, though it may have led in the meantime.
+   */
+  private final Map<NodeConfig, Long> recognizedNanos = new HashMap<>();
+
+  /** Each wakes a thread that sends heartbeats. */
+  private final List<Signal> senders = new ArrayList<>();
 
   private long beatNanos;
   private boolean over;
@@ -47,15 +59,23 @@ public final class Leadership {
   }
 
   /** Sends heartbeats for the other candidates to see, until the scope ends. */
-  void hold(Scope scope, Config config, List<NodeConfig> rivals) {
+  synchronized void hold(Scope scope, Config config, List<NodeConfig> rivals) {
     rivals.forEach(rival -> confirmedNanos.put(rival, beatNanos));
+    recognizedNanos.putAll(confirmedNanos);
     scope.own(this::resign);
-    keep(scope, "holding the lead of " + electionId, unused -> keepBeating(!rivals.isEmpty()));
+    Signal beatDue = new Signal();
+    senders.add(beatDue);
+    keep(
+        scope,
+        "holding the lead of " + electionId,
+        unused -> keepBeating(!rivals.isEmpty(), beatDue));
     for (NodeConfig rival : rivals) {
+      Signal pulseDue = new Signal();
+      senders.add(pulseDue);
       keep(
           scope,
           "the spare %s %s".formatted(electionId, rival.name()),
-          link -> pulse(link, config, rival));
+          link -> pulse(link, config, rival, pulseDue));
     }
   }
 
@@ -76,9 +96,32 @@ public final class Leadership {
     return !over && byRivals - beatNanos > 0 ? byRivals : beatNanos;
   }
 
-  /** Whether a rival could have taken over by now. */
-  public boolean isInDoubt() {
-    return System.nanoTime() - assuredNanos() > LeaderElection.SILENCE_NANOS;
+  /**
+   * Waits for proof that no successor had begun when this was called: a heartbeat that is sent from
+   * now on, and that ZooKeeper or every other candidate acknowledges. The proof rests on no clock,
+   * so it holds for a process that has just been frozen. A node that is the only candidate needs
+   * none.
+   *
+   * @return false if there was no proof in time, or the term is over
+   */
+  public synchronized boolean awaitProof(Duration timeout) throws InterruptedException {
+    long asked = System.nanoTime();
+    if (!recognizedNanos.isEmpty()) {
+      senders.forEach(Signal::raise);
+    }
+    while (!over && !isProvenAfter(asked)) {
+      long left = asked + timeout.toNanos() - System.nanoTime();
+      if (left <= 0) {
+        return false;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, left);
+    }
+    return !over;
+  }
+
+  private boolean isProvenAfter(long nanos) {
+    return beatNanos - nanos > 0
+        || recognizedNanos.values().stream().allMatch(at -> at - nanos > 0);
   }
 
   /** No earlier leader's {@link #assuredNanos} can ever pass this time. */
@@ -171,13 +214,14 @@ public final class Leadership {
    * Writes heartbeats to ZooKeeper. If there is no other candidate to see them, it only checks that
    * ZooKeeper still has the term.
    */
-  private void keepBeating(boolean watched) throws Exception {
-    for (; ; Thread.sleep(watched ? BEAT_MILLIS : CONFIRM_MILLIS)) {
+  private void keepBeating(boolean watched, Signal due) throws Exception {
+    for (; ; due.await(watched ? BEAT_NANOS : CONFIRM_NANOS)) {
       long sentNanos = System.nanoTime();
       if (watched) {
         leaderRecord.beat(term);
         synchronized (this) {
           beatNanos = sentNanos;
+          notifyAll();
         }
       } else {
         confirm();
@@ -189,18 +233,23 @@ public final class Leadership {
    * Sends heartbeats directly to one candidate. Each waits for its answer, so a leader that can
    * send but not receive also falls silent.
    */
-  private void pulse(Scope scope, Config config, NodeConfig rival)
+  private void pulse(Scope scope, Config config, NodeConfig rival, Signal due)
       throws IOException, InterruptedException {
     NodeLink link = NodeLink.connect(scope, config, rival);
     Message.Pulse pulse = new Message.Pulse(electionId.toString(), term.number());
-    for (; ; Thread.sleep(PULSE_MILLIS)) {
+    for (; ; due.await(PULSE_NANOS)) {
       long sentNanos = System.nanoTime();
       link.send(pulse);
-      if (!link.receive(Message.Pulse.class).equals(pulse)) {
+      int latest = link.receive(Message.Pulse.class).term();
+      if (latest > term.number()) {
         throw new LeadershipLostException(electionId.toString());
       }
       synchronized (this) {
         confirmedNanos.put(rival, sentNanos);
+        if (latest == term.number()) {
+          recognizedNanos.put(rival, sentNanos);
+          notifyAll();
+        }
       }
     }
   }
@@ -208,6 +257,7 @@ public final class Leadership {
   private void resign() throws Exception {
     synchronized (this) {
       over = true;
+      notifyAll();
     }
     leaderRecord.vacate(term);
   }

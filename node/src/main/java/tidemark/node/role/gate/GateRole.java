@@ -2,6 +2,7 @@ package tidemark.node.role.gate;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -44,8 +45,13 @@ import tidemark.node.status.StatusReport;
 
 /** Waits to lead the gate, and then serves its links. Until then it keeps them waiting. */
 public final class GateRole {
-  private static final long DOUBT_MILLIS = 500;
+  /** Less than the caller's timeout, and more than it takes a rival to take over. */
+  private static final Duration PROOF_TIMEOUT = Duration.ofMillis(1500);
+
   private static final int MOST_TRIALS = 1000;
+
+  /** A term from its start, which may be long before the initial sync is over. */
+  private record Leading(Leadership leadership, UpstreamPoller poller) {}
 
   /** A term from the time when it can serve links. They end with its scope. */
   private record Open(Scope scope, LeaderTerm term, StatusBuilder diagnosis, OperatorPause pause) {}
@@ -57,7 +63,7 @@ public final class GateRole {
   private final LeaderElection election;
 
   /** Present while this node leads. */
-  private volatile Optional<UpstreamPoller> leading = Optional.empty();
+  private volatile Optional<Leading> leading = Optional.empty();
 
   private volatile Optional<Open> open = Optional.empty();
 
@@ -92,7 +98,7 @@ public final class GateRole {
     }
     Leadership leadership = election.lead(scope);
     UpstreamPoller poller = new UpstreamPoller(config, self);
-    leading = Optional.of(poller);
+    leading = Optional.of(new Leading(leadership, poller));
     try {
       poller.start(scope, zooKeeper);
       StatusPoster.startAll(scope, config, this::news);
@@ -177,44 +183,47 @@ public final class GateRole {
     }
   }
 
-  private boolean mayBeReplaced() {
-    return config.membersWith(NodeConfig.Role.GATE).size() > 1
-        && open.filter(ready -> ready.term().leadership().isInDoubt()).isPresent();
+  /**
+   * This node's term, if it can prove that it still leads. A gate that is cut off, or was frozen,
+   * does not know that it has been replaced, and would show a lower LSN than its successor has.
+   */
+  private Optional<Leading> provenLead() throws InterruptedException {
+    Optional<Leading> now = leading;
+    return now.isPresent() && now.get().leadership().awaitProof(PROOF_TIMEOUT)
+        ? now
+        : Optional.empty();
   }
 
-  /** A gate that may have been replaced lets the other answer first. */
   private void tellStatus(NodeLink link) throws IOException, InterruptedException {
-    if (mayBeReplaced()) {
-      Thread.sleep(DOUBT_MILLIS);
-    }
-    Optional<UpstreamPoller> lookout = leading;
-    if (lookout.isPresent()) {
+    Optional<Leading> proven = provenLead();
+    if (proven.isPresent()) {
       StatusReport report =
           open.map(ready -> ready.diagnosis().report())
-              .orElseGet(() -> StatusReport.of(lookout.get().preparing()));
+              .orElseGet(() -> StatusReport.of(proven.get().poller().preparing()));
       link.send(new Message.StatusAnswer(Json.write(report)));
     }
   }
 
   private void pause(Scope scope, NodeLink link, Message.PauseRequest request) throws Exception {
-    Optional<Open> ready = open;
-    if (ready.isPresent()) {
-      link.send(ready.get().pause().answer(scope, request));
-    } else if (leading.isPresent()) {
-      link.send(Message.PauseAnswer.refused("It is still starting, or making the first copy."));
+    if (provenLead().isPresent()) {
+      Optional<Open> ready = open;
+      link.send(
+          ready.isPresent()
+              ? ready.get().pause().answer(scope, request)
+              : Message.PauseAnswer.refused("It is still starting, or making the first copy."));
     }
   }
 
-  private Optional<StatusPoster.News> news(int site, boolean withChannels) {
+  private Optional<StatusPoster.News> news(int site, boolean withChannels)
+      throws InterruptedException {
+    Optional<Leading> proven = provenLead();
     Optional<Open> ready = open;
-    if (ready.isEmpty()) {
-      return leading.map(poller -> new StatusPoster.News(0, poller.preparing()));
+    if (proven.isEmpty() || ready.isEmpty()) {
+      return proven.map(now -> new StatusPoster.News(0, now.poller().preparing()));
     }
     long queues = ready.get().term().hub().setup().queues();
-    return mayBeReplaced()
-        ? Optional.empty()
-        : Optional.of(
-            new StatusPoster.News(queues, ready.get().diagnosis().status(site, withChannels)));
+    return Optional.of(
+        new StatusPoster.News(queues, ready.get().diagnosis().status(site, withChannels)));
   }
 
   private void serve(Scope scope, NodeLink link, Message hello) throws Exception {

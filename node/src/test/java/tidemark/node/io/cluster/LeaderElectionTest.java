@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,9 @@ import tidemark.node.embedded.zookeeper.EmbeddedZooKeeper;
 class LeaderElectionTest {
   /** Longer than both a session and the silence after which a rival takes over. */
   private static final long LONG_NANOS = Duration.ofMillis(3500).toNanos();
+
+  private static final Duration A_WHILE = Duration.ofMillis(500);
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private static final String CLUSTER =
       """
@@ -89,8 +93,32 @@ class LeaderElectionTest {
 
     assertThat(first.term().hasEnded()).as("it cannot know").isFalse();
     assertThat(next.number()).isGreaterThan(old.number());
-    assertThat(old.isInDoubt()).isTrue();
+    assertThat(System.nanoTime() - old.assuredNanos()).isGreaterThan(LeaderElection.SILENCE_NANOS);
+    assertThat(old.awaitProof(A_WHILE)).isFalse();
+    assertThat(next.awaitProof(PATIENCE)).isTrue();
     assertThat(next.predecessorsAssuredNanos() - old.assuredNanos()).isNotNegative();
+  }
+
+  @Test
+  void withoutZooKeeperOnlyARivalThatHasSeenTheTermProvesIt() throws Exception {
+    Leadership leader = start("a", true).lead().get();
+    Scope rival = scope.own(new Scope());
+    NodeLinkServer linkServer = new NodeLinkServer(config);
+    AtomicInteger seenTerm = new AtomicInteger(leader.number());
+    linkServer.route(
+        Message.Pulse.class::isInstance,
+        (unused, link, hello) -> {
+          for (; ; link.receive(Message.Pulse.class)) {
+            link.send(new Message.Pulse(((Message.Pulse) hello).role(), seenTerm.get()));
+          }
+        });
+    linkServer.open(rival, config.member("b"));
+    zooKeeper.close();
+    assertThat(leader.awaitProof(PATIENCE)).isTrue();
+
+    seenTerm.set(0); // As after a restart, when it may have led and forgotten that.
+
+    assertThat(leader.awaitProof(A_WHILE)).isFalse();
   }
 
   @Test

@@ -23,7 +23,7 @@ public final class StatusPoster {
   /** Gives no news while another gate may have taken over. */
   @FunctionalInterface
   public interface Informant {
-    Optional<News> ask(int site, boolean withChannels);
+    Optional<News> ask(int site, boolean withChannels) throws InterruptedException;
   }
 
   private final Informant informant;
@@ -54,7 +54,7 @@ public final class StatusPoster {
     }
   }
 
-  private void post(StatusTable board) throws SQLException {
+  private void post(StatusTable board) throws SQLException, InterruptedException {
     boolean withChannels = postsUntilChannels-- <= 0;
     Optional<News> news = informant.ask(number, withChannels);
     if (news.isEmpty()) {
