@@ -37,6 +37,29 @@ until capture has reached the current end of the source's WAL (`RetentionPin`), 
 shards count their skew from there. Moving the cursors *after* taking the snapshot would save a wait, but a frame's watermark does not tell whether its
 chunks belong to a transaction that commits after X. A try still fails if more than the cap is written while the source creates the snapshot.
 
+## A rebuild that waited for itself
+A black-box fault test emptied both copies of shard 1, with `queue.cap = 8MB` and in-step mode. The cluster never recovered, and a healthy
+second site stood still with it. The records showed a copy of shard 0 that "needs frames that have been trimmed" and yet held the queues.
+That was the first guess, and only the second half:
+
+1. Both copies of shard 0 had stopped at one LSN, over a minute before they lacked a frame. The workload changes the keys of rows with TOASTed values,
+   so we infer that they waited for a row from shard 1. The rebuild of shard 1 waited for capture, capture for room in the queues, and the queues for shard 0.
+   A missed row was recognized only below a floor, and the floor rises only when the rebuild is over. A test of just this hangs on the old code.
+2. After `give-up`, shard 0 was abandoned for the second site, and its frames were trimmed. Its two copies then took turns to be rebuilt. The one whose
+   turn it was not held the queues at its old position, and each failed rebuild restarted its `give-up` clock.
+
+| Option | What goes wrong |
+|---|---|
+| Do not restart the clock after a failed rebuild | Ends the second half after a minute. With one site, the first half stays |
+| Let capture exceed the cap during a rebuild | The queues have no bound |
+| **Decide retention and rebuilds together, from one report of every copy** | Chosen: `core.gate.RecoveryPolicy`, which lists its four rules |
+
+As a pure function it can be tested with every copy healthy, gone, empty, trimmed or waiting, in seven layouts, always at the cap (`RecoveryPolicyTest`).
+That found a further cycle in the first version: two sharded sites lose the same shard, the second waits for the first as its peer, and
+its other shard, in step, keeps the queues full. So a rebuild now lifts the in-step limit at every site that waits for one.
+The model is written by hand, and leaves out large transactions, closed tables and a change of gate.
+
+## Limits
 **One case is not rebuilt automatically:** a replica that is behind the slot while the queues are gone too. A clone of another
 Tidemark's replica looks the same, and so does a cluster that was started on the wrong data directories. In those cases a new initial sync would drop a slot that is in use.
 So capture stops, and tells the operator to restore the directories or to run `destroy`.

@@ -61,8 +61,18 @@ public final class Capture {
 
   /** Why reading has to pause. */
   public enum Throttle {
-    QUEUES_NOT_ANSWERING,
-    QUEUES_FULL
+    QUEUES_NOT_ANSWERING("the queues are not taking frames, or not fast enough"),
+    QUEUES_FULL("the queues have reached their cap");
+
+    private final String description;
+
+    Throttle(String description) {
+      this.description = description;
+    }
+
+    public String description() {
+      return description;
+    }
   }
 
   /**

@@ -54,6 +54,42 @@ class RebuildWithFullQueuesTest {
     }
   }
 
+  /**
+   * The rebuild of shard 0 waits for capture, and capture for room in the queues. Both copies of
+   * shard 1 keep those full, because they wait for rows that shard 0 will never hand over.
+   */
+  @SideBySide
+  @Test
+  void aShardIsLostWhileAnotherWaitsForItsRowsAndFillsTheQueues() {
+    Database source = Servers.newDatabase();
+    source.execute(
+        "CREATE TABLE t (k int PRIMARY KEY, v text); ALTER TABLE t ALTER v SET STORAGE EXTERNAL",
+        "INSERT INTO t SELECT k, repeat('x', 5000) FROM generate_series(1, 100) k");
+    try (Site site = Site.start(new Site.Layout(2, 2, 1, false), Site::smallServer);
+        Replication replication =
+            replicate(
+                source,
+                site,
+                cluster(source.uri(), site)
+                    .set("queue.cap", "1MB")
+                    .set("apply.skew", "256kB")
+                    .set("apply.give-up", "1h"))) {
+      replication.catchUp();
+      awaitFollowing(replication.cluster());
+      site.copiesOf(0).forEach(copy -> copy.postgres().halt());
+      source.execute("UPDATE t SET k = k + 100");
+      for (int i = 0; i < 10; i++) {
+        source.execute("UPDATE t SET v = repeat('%d', 5000)".formatted(i));
+      }
+      eventually(() -> assertThat(replication.run().log()).contains("have reached their cap"));
+
+      lose(site.copiesOf(0));
+
+      replication.assertSame();
+      awaitFollowing(replication.cluster());
+    }
+  }
+
   @SideBySide
   @Test
   void aSecondSiteThatFillsTheQueuesIsGivenUpAndFilledWhenItReturns() {

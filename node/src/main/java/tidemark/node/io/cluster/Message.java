@@ -2,6 +2,8 @@ package tidemark.node.io.cluster;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import tidemark.core.capture.Capture;
 import tidemark.core.log.Frame;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -9,14 +11,13 @@ import tidemark.core.publish.ResolvedLsn;
 
 /** What travels on a {@link NodeLink}. */
 public sealed interface Message {
-  /** Why a channel is not moving. */
-  record Trouble(int channel, String reason) {
-    public static final String AWAITS_HANDOVER = "it waits for a row from another channel";
-    public static final String SCHEMA_CHANGE = "a schema change (";
-
-    /** A schema change holds up all channels, but only the channel that makes it reports it. */
-    public static boolean isSchemaChange(String reason) {
-      return reason.startsWith(SCHEMA_CHANGE);
+  /** Why a channel is not moving. Decisions use the {@code kind}; the reason is for people. */
+  record Trouble(int channel, Kind kind, String reason) {
+    public enum Kind {
+      OTHER,
+      AWAITS_HANDOVER,
+      /** It holds up all channels, and is only reported by the one that makes the change. */
+      SCHEMA_CHANGE
     }
   }
 
@@ -42,7 +43,7 @@ public sealed interface Message {
   /** From the gate, once it leads. Of two gates, the one with the higher term is to be followed. */
   record Welcome(int term, long queues) implements Message {}
 
-  /** From a role's leader to a rival, which answers with the latest term that it knows of. */
+  /** From a role's leader to a rival, which answers with the latest term that it has seen. */
   record Pulse(String role, int term) implements Message {}
 
   /** From {@code tidemark status}; the gate answers with {@link StatusAnswer}. */
@@ -85,12 +86,10 @@ public sealed interface Message {
       TimedLsn vouched,
       List<End> ends,
       List<Trouble> troubles,
-      String throttle,
+      Optional<Capture.Throttle> throttle,
       long trimmedBytes,
       TimedLsn holdBefore)
-      implements Message {
-    public static final String QUEUES_FULL = "the queues have reached their cap";
-  }
+      implements Message {}
 
   /**
    * From the gate to capture: what the replica has durably finished.

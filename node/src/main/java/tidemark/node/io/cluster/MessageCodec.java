@@ -1,6 +1,8 @@
 package tidemark.node.io.cluster;
 
 import java.util.List;
+import java.util.Optional;
+import tidemark.core.capture.Capture;
 import tidemark.core.log.ByteReader;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Frame;
@@ -91,7 +93,9 @@ final class MessageCodec {
     marks.read().writeTo(out);
     marks.vouched().writeTo(out);
     out.list(marks.ends(), MessageCodec::write).list(marks.troubles(), MessageCodec::write);
-    out.text(marks.throttle()).varint(marks.trimmedBytes());
+    out.flag(marks.throttle().isPresent());
+    marks.throttle().ifPresent(throttle -> out.text(throttle.name()));
+    out.varint(marks.trimmedBytes());
     marks.holdBefore().writeTo(out);
   }
 
@@ -101,7 +105,7 @@ final class MessageCodec {
         TimedLsn.read(in),
         in.list(MessageCodec::end),
         troubles(in),
-        in.text(),
+        in.flag() ? Optional.of(constant(in, Capture.Throttle.class)) : Optional.empty(),
         in.varint(),
         TimedLsn.read(in));
   }
@@ -115,7 +119,7 @@ final class MessageCodec {
   }
 
   private static void write(Message.Trouble trouble, ByteWriter out) {
-    out.int16(trouble.channel()).text(trouble.reason());
+    out.int16(trouble.channel()).text(trouble.kind().name()).text(trouble.reason());
   }
 
   private static void write(Message.Cleared cleared, ByteWriter out) {
@@ -146,6 +150,18 @@ final class MessageCodec {
   }
 
   private static List<Message.Trouble> troubles(ByteReader in) {
-    return in.list(from -> new Message.Trouble(from.int16(), from.text()));
+    return in.list(
+        from ->
+            new Message.Trouble(
+                from.int16(), constant(from, Message.Trouble.Kind.class), from.text()));
+  }
+
+  private static <T extends Enum<T>> T constant(ByteReader in, Class<T> type) {
+    String name = in.text();
+    try {
+      return Enum.valueOf(type, name);
+    } catch (IllegalArgumentException e) {
+      throw in.corrupt("it names an unknown " + type.getSimpleName());
+    }
   }
 }

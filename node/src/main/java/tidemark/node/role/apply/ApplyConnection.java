@@ -20,6 +20,7 @@ import tidemark.node.base.task.Retry;
 import tidemark.node.io.cluster.Message;
 import tidemark.node.io.cluster.QueueEnd;
 import tidemark.node.io.replica.ChannelPosition;
+import tidemark.node.io.replica.ddl.SchemaChangeException;
 import tidemark.node.role.apply.write.ApplySession;
 import tidemark.node.role.apply.write.ReplicaBackends;
 
@@ -216,14 +217,19 @@ final class ApplyConnection {
     if (turn.channels().size() == 1
         && !(cause instanceof SQLException sql && Database.isLockWait(sql))) {
       AssignedChannel channel = turn.channels().get(0);
-      channel.trouble = Retry.reason(cause);
+      Message.Trouble.Kind kind =
+          cause instanceof SchemaChangeException
+              ? Message.Trouble.Kind.SCHEMA_CHANGE
+              : Message.Trouble.Kind.OTHER;
+      channel.setTrouble(kind, Retry.reason(cause));
       channel.restUntilNanos = System.nanoTime() + (channel.strikes > 1 ? FAILURE_REST_NANOS : 0);
-      warn(channel, " cannot go on: ", channel.trouble);
+      warn(channel, " cannot go on: ", kind, Retry.reason(cause));
     }
   }
 
-  private void warn(AssignedChannel channel, String verb, String trouble) {
-    boolean own = !Message.Trouble.isSchemaChange(trouble);
+  private void warn(
+      AssignedChannel channel, String verb, Message.Trouble.Kind kind, String trouble) {
+    boolean own = kind != Message.Trouble.Kind.SCHEMA_CHANGE;
     problemLog.warn(trouble, own ? "channel " + channel.id + verb + trouble : trouble);
   }
 
@@ -234,20 +240,19 @@ final class ApplyConnection {
     if (slow.isEmpty()) {
       return;
     }
-    Optional<String> known =
-        slow.get().reading() ? Optional.empty() : backends.explain(session.backendPid());
-    known
-        .filter(why -> why.contains(ReplicaBackends.BLOCKED))
-        .ifPresent(why -> warn(slow.get().channels().get(0), ": ", why));
-    String reason =
-        known.orElse(
-            slow.get().reading()
-                ? "its queue is slow to read"
-                : "the replica is slow to apply its batch");
+    boolean reading = slow.get().reading();
+    String usual = reading ? "its queue is slow to read" : "the replica is slow to apply its batch";
+    Optional<ReplicaBackends.Delay> known =
+        reading ? Optional.empty() : backends.explain(session.backendPid());
+    ReplicaBackends.Delay delay =
+        known.orElse(new ReplicaBackends.Delay(Message.Trouble.Kind.OTHER, usual, false));
+    if (delay.blocked()) {
+      warn(slow.get().channels().get(0), ": ", delay.kind(), delay.reason());
+    }
     synchronized (this) {
       if (activity.equals(slow)) {
         for (AssignedChannel channel : slow.get().channels()) {
-          channel.trouble = reason;
+          channel.setTrouble(delay.kind(), delay.reason());
         }
       }
     }

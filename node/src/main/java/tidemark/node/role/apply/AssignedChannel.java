@@ -50,7 +50,7 @@ final class AssignedChannel {
   volatile ResolvedLsn reach = ResolvedLsn.NONE;
   private volatile long finishedBytes;
   private volatile double effortPerByte = 1.0 / 64;
-  volatile String trouble = "";
+  volatile Optional<Message.Trouble> trouble = Optional.empty();
 
   boolean inLane;
 
@@ -88,7 +88,7 @@ final class AssignedChannel {
     note(stored.progress());
     strikes = 0;
     rests = 0;
-    trouble = onlyArrived ? trouble : "";
+    trouble = onlyArrived ? trouble : Optional.empty();
   }
 
   private void note(ChannelProgress stored) {
@@ -123,8 +123,12 @@ final class AssignedChannel {
     }
     restUntilNanos = System.nanoTime() + HANDOVER_REST_NANOS;
     if (rests >= LONG_WAIT_RESTS) {
-      trouble = Message.Trouble.AWAITS_HANDOVER;
+      setTrouble(Message.Trouble.Kind.AWAITS_HANDOVER, "it waits for a row from another channel");
     }
+  }
+
+  void setTrouble(Message.Trouble.Kind kind, String reason) {
+    trouble = Optional.of(new Message.Trouble(id, kind, reason));
   }
 
   /**

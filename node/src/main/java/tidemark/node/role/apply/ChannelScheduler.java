@@ -174,9 +174,7 @@ final class ChannelScheduler {
     List<Message.Trouble> troubles = new ArrayList<>();
     for (AssignedChannel channel : channels) {
       reaches.add(channel.reach);
-      if (!channel.trouble.isEmpty()) {
-        troubles.add(new Message.Trouble(channel.id, channel.trouble));
-      }
+      channel.trouble.ifPresent(troubles::add);
     }
     return new Message.Reached(placement.copy(), epoch, sofar, reaches, troubles);
   }

@@ -43,7 +43,7 @@ final class CaptureLoop {
       TimedLsn read,
       TimedLsn vouched,
       List<DurableWatermark> tails,
-      String throttle,
+      Optional<Capture.Throttle> throttle,
       TimedLsn holdBefore) {}
 
   private final Capture capture;
@@ -141,7 +141,7 @@ final class CaptureLoop {
     CapturePartition partition = capture.share();
     List<DurableWatermark> tails =
         IntStream.range(0, partition.size()).map(partition::queue).mapToObj(capture::tail).toList();
-    return new State(capture.read(), capture.vouched(), tails, throttle().orElse(""), holdBefore());
+    return new State(capture.read(), capture.vouched(), tails, throttle(), holdBefore());
   }
 
   /**
@@ -167,16 +167,8 @@ final class CaptureLoop {
     return trimmedBytes;
   }
 
-  synchronized Optional<String> throttle() {
-    return capture
-        .throttle()
-        .map(
-            reason ->
-                switch (reason) {
-                  case QUEUES_FULL -> Message.Marks.QUEUES_FULL;
-                  case QUEUES_NOT_ANSWERING ->
-                      "the queues are not taking frames, or not fast enough";
-                });
+  synchronized Optional<Capture.Throttle> throttle() {
+    return capture.throttle();
   }
 
   synchronized long unacknowledgedBytes() {

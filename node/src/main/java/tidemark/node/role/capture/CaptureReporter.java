@@ -62,7 +62,8 @@ final class CaptureReporter implements Supplier<Message> {
 
       Optional<String> trouble = writers.get(index).trouble();
       if (trouble.isPresent()) {
-        troubles.add(new Message.Trouble(partition.queue(index), trouble.get()));
+        troubles.add(
+            new Message.Trouble(partition.queue(index), Message.Trouble.Kind.OTHER, trouble.get()));
       }
     }
     first = false;

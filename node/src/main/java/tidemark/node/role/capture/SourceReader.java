@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.core.ProblemException;
+import tidemark.core.capture.Capture;
 import tidemark.core.capture.WalReleasePolicy;
 import tidemark.core.log.LargeValue;
 import tidemark.core.log.Lsn;
@@ -186,11 +187,11 @@ final class SourceReader {
 
   private void waitOutThrottle(Source.Stream stream, WalReleasePolicy walRelease)
       throws IOException, SQLException, InterruptedException {
-    for (Optional<String> why = captureLoop.throttle();
+    for (Optional<Capture.Throttle> why = captureLoop.throttle();
         why.isPresent();
         why = captureLoop.throttle()) {
       wasThrottled = true;
-      throttled.warn("capture is throttled: " + why.get());
+      throttled.warn("capture is throttled: " + why.get().description());
       Thread.sleep(THROTTLED_MILLIS);
       release(stream, walRelease, false);
     }

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tidemark.core.capture.Capture;
 import tidemark.core.log.ByteWriter;
 import tidemark.core.log.CorruptException;
 import tidemark.core.log.DurableWatermark;
@@ -30,7 +31,7 @@ class MessageFuzzTest {
               new DurableWatermark(300, 1L << 40, MOMENT), new QueueEnd.Segment(2, 9, 250)),
           QueueEnd.UNKNOWN);
   private static final List<Message.Trouble> TROUBLES =
-      List.of(new Message.Trouble(999, "its queue is slow"));
+      List.of(new Message.Trouble(999, Message.Trouble.Kind.OTHER, "its queue is slow"));
 
   static List<Message> messages() {
     return List.of(
@@ -50,7 +51,7 @@ class MessageFuzzTest {
             TimedLsn.ZERO,
             List.of(new Message.End(999, ENDS.get(0))),
             TROUBLES,
-            "the queues are full",
+            Optional.of(Capture.Throttle.QUEUES_FULL),
             1L << 40,
             MOMENT),
         new Message.Durable(MOMENT.lsn(), List.of(0L, 1L << 33), 1L << 41),

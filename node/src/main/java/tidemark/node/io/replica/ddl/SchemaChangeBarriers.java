@@ -310,6 +310,6 @@ public final class SchemaChangeBarriers {
             "a schema change (" + command + ") fails on the replica",
             Database.firstLine(failure),
             "Fix this error on the replica. Tidemark then goes on by itself.");
-    return new SQLException(problem.toString(), failure.getSQLState(), failure);
+    return new SchemaChangeException(problem, failure);
   }
 }

@@ -14,7 +14,8 @@ import tidemark.node.io.replica.ddl.SchemaChangeBarriers;
 
 /** Looks at, and ends, the replica's server processes. */
 public final class ReplicaBackends {
-  public static final String BLOCKED = "blocked by a lock held by ";
+  /** Why a batch is slow. It is {@code blocked} if it waits for a lock. */
+  public record Delay(Message.Trouble.Kind kind, String reason, boolean blocked) {}
 
   private static final String BLOCKERS = Sql.load(ReplicaBackends.class, "blockers.sql");
 
@@ -40,14 +41,16 @@ public final class ReplicaBackends {
   }
 
   /** Why one of our server processes is slow, if a lock or a schema change is the cause. */
-  public Optional<String> explain(int pid) throws SQLException {
+  public Optional<Delay> explain(int pid) throws SQLException {
     List<String> holders = session.texts(BLOCKERS, pid, pid);
-    Optional<String> change =
-        barriers.making().map(what -> Message.Trouble.SCHEMA_CHANGE + what + ") is ");
+    Optional<String> change = barriers.making().map(what -> "a schema change (" + what + ") is ");
+    Message.Trouble.Kind kind =
+        change.isPresent() ? Message.Trouble.Kind.SCHEMA_CHANGE : Message.Trouble.Kind.OTHER;
     if (holders.isEmpty()) {
-      return change.map(subject -> subject + "being made");
+      return change.map(subject -> new Delay(kind, subject + "being made", false));
     }
-    return Optional.of(change.orElse("") + BLOCKED + String.join(", ", holders));
+    String reason = change.orElse("") + "blocked by a lock held by " + String.join(", ", holders);
+    return Optional.of(new Delay(kind, reason, true));
   }
 
   /** How far the server has durably applied all its channels. */

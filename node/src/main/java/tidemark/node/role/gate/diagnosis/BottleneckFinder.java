@@ -13,6 +13,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import tidemark.core.capture.Capture;
+import tidemark.core.gate.CopyPhase;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.Quantity;
 import tidemark.node.io.cluster.Message;
@@ -106,7 +108,7 @@ record BottleneckFinder(
       return blame(REPLICA, "the head: " + site.headFailure());
     } else if (copy.failure().isEmpty()) {
       return Optional.empty();
-    } else if (copy.phase() == CopyState.Phase.BUILDING) {
+    } else if (copy.phase() == CopyPhase.BUILDING) {
       return blame(COPY, "copy " + copy.copy().name() + ": " + copy.failure());
     }
     return blame(REPLICA, on(copy, copy.failure()));
@@ -129,8 +131,10 @@ record BottleneckFinder(
     CopyState copy = slowestCopy();
     int channel = copy.laggard();
     boolean placed = hub.placer().nodesOf(copy.copy()).containsKey(channel);
-    String reason = placed ? copy.trouble(channel).orElse(usual) : "no apply node is connected";
-    return Message.Trouble.isSchemaChange(reason)
+    Optional<Message.Trouble> trouble = copy.trouble(channel).filter(unused -> placed);
+    String reason =
+        trouble.map(Message.Trouble::reason).orElse(placed ? usual : "no apply node is connected");
+    return trouble.filter(it -> it.kind() == Message.Trouble.Kind.SCHEMA_CHANGE).isPresent()
         ? blame(APPLY, on(copy, reason))
         : blame(APPLY, channel, on(copy, reason));
   }
@@ -175,15 +179,15 @@ record BottleneckFinder(
    * A large transaction advances no watermark until it commits, so then no position shows the
    * cause.
    */
-  private Optional<Wait> throttled(String why) {
-    boolean full = why.equals(Message.Marks.QUEUES_FULL);
+  private Optional<Wait> throttled(Capture.Throttle why) {
+    boolean full = why == Capture.Throttle.QUEUES_FULL;
     Optional<Integer> blocked =
         full
             ? Optional.of(slowestCopy().laggard())
                 .filter(channel -> slowestCopy().trouble(channel).isPresent())
             : upstream.queueTroubles().keySet().stream().sorted().findFirst();
     if (blocked.isEmpty()) {
-      return blame(QUEUE, "capture is throttled, because " + why);
+      return blame(QUEUE, "capture is throttled, because " + why.description());
     }
     return full
         ? apply(BACKLOG)
@@ -192,7 +196,7 @@ record BottleneckFinder(
 
   /** Everything moves, so the stage in which WAL waits the longest is to blame. */
   private Optional<Wait> slowest() {
-    Optional<String> throttle = upstream.throttle();
+    Optional<Capture.Throttle> throttle = upstream.throttle();
     Optional<Status.Cause> stage =
         throttle.isEmpty() ? delays.slowest() : delays.slowestAfterCapture();
     Optional<Wait> found;

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import tidemark.core.capture.Capture;
+import tidemark.core.gate.RecoveryPolicy;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -135,7 +137,7 @@ public final class StatusBuilder {
             .flatMap(copy -> copy.progress().stream())
             .findFirst()
             .orElse(null),
-        upstream.throttle().orElse(null),
+        upstream.throttle().map(Capture.Throttle::description).orElse(null),
         warnings(),
         poller.source(upstream.heard().map(heard -> upstream.read().lsn())),
         new Status.Queues(queuedBytes(), config.queue().capBytes()),
@@ -238,24 +240,28 @@ public final class StatusBuilder {
               nodes
                   .computeIfAbsent(copy, read -> controller.placer().nodesOf(read.copy()))
                   .get(channel),
-              queueTroubles.getOrDefault(channel, copy.trouble(channel).orElse(null))));
+              queueTroubles.getOrDefault(
+                  channel, copy.trouble(channel).map(Message.Trouble::reason).orElse(null))));
     }
     return channels;
   }
 
   private List<Status.Copy> copies(SiteState site, UpstreamState upstream) {
     long lagMillis = lagMillis(site, upstream);
+    RecoveryPolicy policy = controller.recoveryPolicy();
     List<Status.Copy> copies = new ArrayList<>();
     for (CopyState copy : site.copies()) {
       copies.add(
           new Status.Copy(
               copy.copy().name(),
-              site.isGivenUp(copy) ? "given up" : copy.phase().name().toLowerCase(Locale.ROOT),
+              policy.isGivenUp(policy.copy(copy.copy().name()))
+                  ? "given up"
+                  : copy.phase().name().toLowerCase(Locale.ROOT),
               copy.consistent().toString(),
               lags.get(site).millisAt(copy.consistent(), lagMillis),
               site.read(copy.copy().shard().number()).equals(copy),
               copy.failure().isEmpty()
-                  ? copy.trouble(copy.laggard()).orElse(null)
+                  ? copy.trouble(copy.laggard()).map(Message.Trouble::reason).orElse(null)
                   : copy.failure()));
     }
     return copies;

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tidemark.core.capture.Capture;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.node.io.cluster.CaptureWarnings;
@@ -23,7 +24,7 @@ record UpstreamState(
     TimedLsn gate,
     List<WatermarkTracker.Heard> reports,
     Optional<WatermarkTracker.Heard> heard,
-    Optional<String> throttle,
+    Optional<Capture.Throttle> throttle,
     CaptureWarnings.Page notes,
     Optional<UpstreamPoller.Sighting> sighting,
     Optional<String> sourceSilence) {
@@ -46,7 +47,7 @@ record UpstreamState(
         watermarks
             .lastThrottled()
             .filter(heard -> now - heard.atNanos() < OVERDUE_NANOS)
-            .map(heard -> heard.marks().throttle()),
+            .flatMap(heard -> heard.marks().throttle()),
         poller.notes(),
         poller.sighting(),
         poller.sourceSilence());

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.gate.CopyPhase;
 import tidemark.core.log.TimedLsn;
 import tidemark.node.base.config.Copy;
 import tidemark.node.io.replica.head.HeadSession;
@@ -173,7 +174,7 @@ final class CopyChooser {
   }
 
   private boolean isReady(CopyState copy) {
-    return copy.phase() == CopyState.Phase.FOLLOWING && copy.fence() == site.epoch();
+    return copy.phase() == CopyPhase.FOLLOWING && copy.fence() == site.epoch();
   }
 
   /**

@@ -153,10 +153,12 @@ final class CopyRebuild {
     Source source = Source.of(config);
     Optional<TableResyncSource> recopying = source.recopying(scope, setup.slot());
     if (recopying.isPresent()) {
+      // Asked first: if the source is gone, the queues have the only copy of their frames.
+      Lsn present = present(scope, source);
       checkAdmitted(scope, queues.hold());
       // Capture will have to read up to the snapshot, and its backlog may not fit into the queues.
       progress.accept(CopyProgress.before("waiting for capture to catch up"));
-      queues.skipTo(present(scope, source));
+      queues.skipTo(present);
     }
     Start start = queues.hold();
     progress.accept(CopyProgress.before("waiting for the source's open transactions to end"));

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ddl.SchemaChange;
+import tidemark.core.gate.CopyPhase;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.ExponentialBackoff;
 import tidemark.core.quarantine.QuarantinedRelation;
@@ -97,7 +98,7 @@ public final class QuarantineRecovery {
 
   private void attendTo(SiteState site, CopyState copy) throws Exception {
     Lsn applied = copy.consistent().lsn();
-    if (copy.phase() != CopyState.Phase.FOLLOWING || !applied.covers(requested)) {
+    if (copy.phase() != CopyPhase.FOLLOWING || !applied.covers(requested)) {
       return;
     }
     Catalog source = site.catalogs().at(applied).source();

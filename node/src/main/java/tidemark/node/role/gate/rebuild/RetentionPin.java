@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import tidemark.core.gate.RecoveryPolicy;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.QueueOffset;
 import tidemark.core.log.TimedLsn;
@@ -39,13 +40,11 @@ final class RetentionPin implements CopyRebuild.Queues {
 
   private final LeaderTerm term;
   private final ControllerState controller;
-  private final SiteState site;
   private final List<CopyState> crew;
   private final Map<Integer, QueueOffset> cursors = new HashMap<>();
 
-  RetentionPin(LeaderTerm term, SiteState site, List<CopyState> crew) throws IOException {
+  RetentionPin(LeaderTerm term, List<CopyState> crew) throws IOException {
     this.term = term;
-    this.site = site;
     this.crew = crew;
     controller = term.hub();
     TimedLsn gate = controller.intake().gate();
@@ -110,18 +109,24 @@ final class RetentionPin implements CopyRebuild.Queues {
   }
 
   /**
-   * In in-step mode the other shards would wait for the copies being rebuilt, so their queues would
-   * never drain.
+   * In in-step mode the other shards would wait for those that are being rebuilt, or have yet to
+   * be, so their queues would never drain.
    */
   private void letOtherShardsOn() {
-    site.closingIn(
-        IntStream.range(0, site.site().shards())
-            .mapToObj(
-                shard ->
-                    site.copiesOf(shard).stream()
-                        .map(CopyState::consistent)
-                        .reduce(TimedLsn.ZERO, TimedLsn::max))
-            .reduce(TimedLsn.MAX, TimedLsn::floor));
+    RecoveryPolicy policy = controller.recoveryPolicy();
+    for (SiteState site : controller.sites()) {
+      site.rebuildReached(
+          IntStream.range(0, site.site().shards())
+              .mapToObj(site::copiesOf)
+              .filter(shard -> !policy.shardAwaitsRebuild(policy.copy(shard.get(0).copy().name())))
+              .map(
+                  shard ->
+                      shard.stream()
+                          .map(CopyState::consistent)
+                          .reduce(TimedLsn.ZERO, TimedLsn::max))
+              .reduce(TimedLsn::floor)
+              .orElse(TimedLsn.ZERO));
+    }
     controller.placer().wakeAll();
   }
 

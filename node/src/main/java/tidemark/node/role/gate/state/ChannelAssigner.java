@@ -11,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.gate.CopyPhase;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.Copy;
 import tidemark.node.base.config.NodeConfig;
@@ -149,7 +150,7 @@ public final class ChannelAssigner {
     Map<CopyState, List<Seat>> wanted = new LinkedHashMap<>();
     for (CopyState copy : site.copies()) {
       List<NodeConfig> crew =
-          copy.phase() == CopyState.Phase.BUILDING ? List.of() : crews.get(copy.copy());
+          copy.phase() == CopyPhase.BUILDING ? List.of() : crews.get(copy.copy());
       wanted.put(copy, crew.stream().map(node -> latest.get(node.name())).toList());
     }
     return wanted;

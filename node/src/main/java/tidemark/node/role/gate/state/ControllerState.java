@@ -2,18 +2,21 @@ package tidemark.node.role.gate.state;
 
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import tidemark.core.capture.Capture;
+import tidemark.core.gate.CopyPhase;
+import tidemark.core.gate.CopyReport;
+import tidemark.core.gate.RecoveryPolicy;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.routing.CapturePartition;
+import tidemark.core.routing.Shard;
 import tidemark.node.base.config.Config;
-import tidemark.node.base.config.Copy;
 import tidemark.node.base.task.Signal;
 import tidemark.node.bootstrap.setup.Setup;
 import tidemark.node.io.cluster.Message;
@@ -80,17 +83,18 @@ public final class ControllerState {
       for (SiteState site : sites) {
         TimedLsn gate = watermarks.gateOf(site.site());
         for (CopyState copy : site.copies()) {
-          if (copy.phase() == CopyState.Phase.FOLLOWING && copy.consistent().covers(gate)) {
+          if (copy.phase() == CopyPhase.FOLLOWING && copy.consistent().covers(gate)) {
             copy.headway().recordProgress();
           }
         }
       }
     }
 
-    if (marks.throttle().equals(Message.Marks.QUEUES_FULL)) {
-      for (SiteState well : sites.stream().filter(SiteState::isFollowing).toList()) {
-        sites.stream().filter(site -> !site.equals(well)).forEach(s -> s.abandonBehind(well));
-      }
+    if (marks.throttle().equals(Optional.of(Capture.Throttle.QUEUES_FULL))) {
+      RecoveryPolicy policy = recoveryPolicy();
+      policy.copies().stream()
+          .filter(policy::shouldAbandonAtCap)
+          .forEach(copy -> stateOf(copy).headway().abandon());
     }
     if (watermarks.take(from, marks)) {
       assigner.wakeAll();
@@ -165,8 +169,7 @@ public final class ControllerState {
         }
       }
     }
-    // Two copies that change phase between our reads could each seem to be dropped from retention
-    // in favour of the other.
+    // A channel that no copy holds is kept as it is, until a rebuild chooses where to start.
     return Arrays.asList(frames).contains(Long.MAX_VALUE)
         ? Message.Durable.UNKNOWN
         : new Message.Durable(consistent, List.of(frames), Arrays.stream(bytes).sum());
@@ -177,28 +180,24 @@ public final class ControllerState {
     return durable(CapturePartition.whole(setup.channels()));
   }
 
-  /**
-   * A copy of the same shard to build this one from: the furthest on, at the same site if possible.
-   */
-  public Optional<CopyState> peerOf(Copy copy) {
-    return othersLike(copy).stream()
-        .filter(dependents()::contains)
-        .filter(other -> other.phase() == CopyState.Phase.FOLLOWING)
-        .max(
-            Comparator.comparing((CopyState other) -> other.copy().site().equals(copy.site()))
-                .thenComparing(other -> other.consistent().lsn()));
+  /** Decides on the copies as they are now. */
+  public RecoveryPolicy recoveryPolicy() {
+    return new RecoveryPolicy(sites.stream().flatMap(site -> site.reports().stream()).toList());
   }
 
-  /** The other copies of the same shard, at any site. */
-  public List<CopyState> othersLike(Copy copy) {
-    return copies.values().stream()
-        .filter(other -> !other.copy().equals(copy) && other.copy().shard().equals(copy.shard()))
-        .toList();
+  public CopyState stateOf(CopyReport copy) {
+    return copies.get(copy.name());
+  }
+
+  /** Tells the shard's copies, at every site, the first frame in each of its channels' queues. */
+  public void trimmedBelow(Shard shard, List<Long> firstFrames) {
+    copies.values().stream()
+        .filter(copy -> copy.copy().shard().equals(shard))
+        .forEach(copy -> copy.trimmedBelow(firstFrames));
   }
 
   private List<CopyState> dependents() {
-    return sites.stream()
-        .flatMap(site -> site.copies().stream().filter(copy -> !site.isGivenUp(copy)))
-        .toList();
+    RecoveryPolicy policy = recoveryPolicy();
+    return policy.copies().stream().filter(policy::holdsQueues).map(this::stateOf).toList();
   }
 }

@@ -3,12 +3,18 @@ package tidemark.node.role.gate.state;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import tidemark.core.gate.CopyPhase;
+import tidemark.core.gate.CopyReport;
+import tidemark.core.gate.CopyReport.Symptom;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -23,11 +29,8 @@ import tidemark.node.io.replica.head.SchemaMarker;
 
 /** What the gate knows of one copy. */
 public final class CopyState {
-  public enum Phase {
-    AWAY,
-    BUILDING,
-    FOLLOWING
-  }
+  /** How long a copy that is away is waited for as a peer, to spare the source. */
+  private static final long PEER_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** How far a copy is that the gate is connected to, with the marker of its schema there. */
   public record Applied(TimedLsn consistent, Lsn floor, SchemaMarker marker) {}
@@ -36,16 +39,20 @@ public final class CopyState {
   private final List<Integer> channels;
   private final ProgressWatchdog watchdog;
   private final Signal due = new Signal();
-  private final Map<Integer, String> troubles = new TreeMap<>();
+  private final Map<Integer, Message.Trouble> troubles = new TreeMap<>();
 
   /** For each assignment, by its first channel, the count of commits that it last reported. */
   private final Map<Integer, Long> commits = new HashMap<>();
 
   private Publisher publisher;
-  private Phase phase = Phase.AWAY;
+  private CopyPhase phase = CopyPhase.AWAY;
   private String failure = "";
   private Optional<Checkpoint> checkpoint = Optional.empty();
   private Optional<SchemaMarker> schemaMarker = Optional.empty();
+
+  /** For each of its channels, a frame below which the queue is known to have been trimmed. */
+  private List<Long> firstFrames = List.of();
+
   private boolean cursorsMoved;
   private boolean empty;
 
@@ -98,7 +105,7 @@ public final class CopyState {
         !Long.valueOf(reached.commits())
             .equals(commits.put(placement.channels().get(0), reached.commits()));
     troubles.keySet().removeIf(placement.channels()::contains);
-    reached.troubles().forEach(trouble -> troubles.put(trouble.channel(), trouble.reason()));
+    reached.troubles().forEach(trouble -> troubles.put(trouble.channel(), trouble));
     if (publisher.isDue()) {
       due.raise();
     }
@@ -111,7 +118,7 @@ public final class CopyState {
   public synchronized void connected(int builds, Checkpoint first, Lsn floor) throws IOException {
     requireSame(builds);
     publisher = new Publisher(channels.size());
-    phase = Phase.FOLLOWING;
+    phase = CopyPhase.FOLLOWING;
     failure = "";
     fence = 0;
     empty = false;
@@ -121,8 +128,8 @@ public final class CopyState {
 
   public synchronized void failed(String reason) {
     if (!claimed) {
-      awayNanos = phase == Phase.AWAY ? awayNanos : System.nanoTime();
-      phase = Phase.AWAY;
+      awayNanos = phase == CopyPhase.AWAY ? awayNanos : System.nanoTime();
+      phase = CopyPhase.AWAY;
       failure = empty && !whyNotBuilt.isEmpty() ? whyNotBuilt : reason;
     }
   }
@@ -136,8 +143,13 @@ public final class CopyState {
     return empty;
   }
 
-  public synchronized boolean isAwayForLessThan(Duration time) {
-    return phase == Phase.AWAY && System.nanoTime() - awayNanos < time.toNanos();
+  public synchronized boolean hasTrouble() {
+    return !troubles.isEmpty();
+  }
+
+  /** This stays true through a failed build and a reconnect, unlike all else that is known. */
+  public synchronized void trimmedBelow(List<Long> frames) {
+    firstFrames = frames;
   }
 
   /** From now on, what its publisher and its workers have seen of it is ignored. */
@@ -145,7 +157,7 @@ public final class CopyState {
     claimed = true;
     empty = false;
     builds++;
-    phase = Phase.BUILDING;
+    phase = CopyPhase.BUILDING;
     failure = "it is being built";
     watchdog.recordProgress();
   }
@@ -197,12 +209,39 @@ public final class CopyState {
     }
   }
 
-  /**
-   * Whether a channel is stuck below the LSN waiting for a moved row, and none for another cause.
-   */
-  public synchronized boolean awaitsHandoverBelow(Lsn lsn) {
-    return troubles.values().stream().allMatch(Message.Trouble.AWAITS_HANDOVER::equals)
-        && troubles.keySet().stream().anyMatch(channel -> !reach(channel).lsn().covers(lsn));
+  /** What {@link tidemark.core.gate.RecoveryPolicy} needs to know, all as of one instant. */
+  synchronized CopyReport report(Lsn siteFloor, Duration giveUp, boolean promoted) {
+    boolean awaitsRow =
+        hasTrouble()
+            && troubles.values().stream()
+                .allMatch(trouble -> trouble.kind() == Message.Trouble.Kind.AWAITS_HANDOVER);
+    Set<Symptom> symptoms = EnumSet.noneOf(Symptom.class);
+    for (Symptom symptom : Symptom.values()) {
+      boolean present =
+          switch (symptom) {
+            case EMPTY -> empty;
+            case FRAMES_TRIMMED -> checkpoint.filter(this::isTrimmed).isPresent();
+            case AWAITS_ROW -> awaitsRow;
+            case AWAITS_ROW_BELOW_FLOOR ->
+                awaitsRow
+                    && troubles.keySet().stream().anyMatch(c -> !reach(c).lsn().covers(siteFloor));
+            case RECENTLY_AWAY ->
+                phase == CopyPhase.AWAY && System.nanoTime() - awayNanos < PEER_TIMEOUT_NANOS;
+            case STALLED -> watchdog.isStuckFor(giveUp);
+            case ABANDONED -> watchdog.isAbandoned();
+            case PROMOTED -> promoted;
+          };
+      if (present) {
+        symptoms.add(symptom);
+      }
+    }
+    return new CopyReport(
+        copy.name(), copy.site(), copy.shard(), phase, consistent.lsn(), finishedBytes(), symptoms);
+  }
+
+  private boolean isTrimmed(Checkpoint cursors) {
+    return IntStream.range(0, firstFrames.size())
+        .anyMatch(i -> cursors.frames().get(i) < firstFrames.get(i));
   }
 
   /** The copy has no state from before this LSN. */
@@ -226,7 +265,7 @@ public final class CopyState {
   }
 
   public synchronized void published(TimedLsn now) {
-    if (phase == Phase.BUILDING) {
+    if (phase == CopyPhase.BUILDING) {
       return;
     }
     publisher.published(now);
@@ -237,7 +276,7 @@ public final class CopyState {
   }
 
   private void checkpointed(Checkpoint latest) {
-    if (phase == Phase.BUILDING) {
+    if (phase == CopyPhase.BUILDING) {
       return;
     }
     published(latest.consistent());
@@ -245,7 +284,7 @@ public final class CopyState {
   }
 
   public synchronized void tookFrames(Checkpoint latest, IntFunction<DurableWatermark> tails) {
-    if (phase != Phase.BUILDING && latest.totalBytes() > finishedBytes()) {
+    if (phase != CopyPhase.BUILDING && latest.totalBytes() > finishedBytes()) {
       List<Long> before = checkpoint.orElseThrow().bytes();
       List<Long> after = latest.bytes();
       watchdog.tookFrames(
@@ -258,14 +297,6 @@ public final class CopyState {
   public synchronized boolean hasReached(Optional<TimedLsn> proof) {
     proof.ifPresent(publisher::mustReach);
     return publisher.mayServe();
-  }
-
-  /**
-   * Never true both ways, so two stuck copies are not each dropped from retention for the other.
-   */
-  public boolean isAheadOf(CopyState other) {
-    int order = consistent.lsn().compareTo(other.consistent.lsn());
-    return order > 0 || (order == 0 && finishedBytes() > other.finishedBytes());
   }
 
   /** The tables and parents that this copy has closed by itself, now or lately. */
@@ -284,7 +315,7 @@ public final class CopyState {
   /** Empty unless it is behind a head, and following. */
   public synchronized Optional<Applied> applied() {
     return schemaMarker
-        .filter(unused -> phase == Phase.FOLLOWING)
+        .filter(unused -> phase == CopyPhase.FOLLOWING)
         .map(marker -> new Applied(consistent, floor, marker));
   }
 
@@ -310,17 +341,17 @@ public final class CopyState {
    * are kept for it.
    */
   synchronized TimedLsn confirmed() {
-    return phase == Phase.FOLLOWING ? consistent : TimedLsn.ZERO;
+    return phase == CopyPhase.FOLLOWING ? consistent : TimedLsn.ZERO;
   }
 
   /** Nothing is known of a copy that is down, or whose build has not yet chosen where to start. */
   synchronized boolean isKnownToBeBelow(Lsn lsn) {
-    return phase != Phase.AWAY
+    return phase != CopyPhase.AWAY
         && !consistent.equals(TimedLsn.ZERO)
         && !consistent.lsn().covers(lsn);
   }
 
-  public synchronized Phase phase() {
+  public synchronized CopyPhase phase() {
     return phase;
   }
 
@@ -336,7 +367,7 @@ public final class CopyState {
     return publisher.hint(copy.shard().indexOf(channel));
   }
 
-  public synchronized Optional<String> trouble(int channel) {
+  public synchronized Optional<Message.Trouble> trouble(int channel) {
     return Optional.ofNullable(troubles.get(channel));
   }
 

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import tidemark.core.gate.CopyReport;
 import tidemark.core.gate.MaxSkew;
 import tidemark.core.log.Lsn;
 import tidemark.core.log.TimedLsn;
@@ -45,6 +45,7 @@ public final class SiteState {
   private volatile TimedLsn highestPublished = TimedLsn.ZERO;
   private volatile boolean provedCurrent;
   private volatile TimedLsn unshown = TimedLsn.ZERO;
+  private volatile TimedLsn rebuildReached = TimedLsn.ZERO;
   private volatile long epoch;
   private volatile boolean promoted;
   private volatile boolean open;
@@ -157,7 +158,9 @@ public final class SiteState {
    */
   TimedLsn limit(CopyState copy) {
     TimedLsn own = copy.confirmed();
-    return settings.skew().limit(copy.copy().behindHead() ? own.floor(applied()) : own);
+    return settings
+        .skew()
+        .limit(copy.copy().behindHead() ? own.floor(applied().max(rebuildReached)) : own);
   }
 
   /** A copy that was filled from the source cannot show what came before its snapshot. */
@@ -199,6 +202,14 @@ public final class SiteState {
    */
   public void closingIn(TimedLsn reached) {
     unshown = reached;
+  }
+
+  /**
+   * A rebuild has let go of the frames up to here, so in-step mode must let the other shards pass
+   * them too. It is kept apart from {@link #closingIn}, which the head's publisher overwrites.
+   */
+  public void rebuildReached(TimedLsn reached) {
+    rebuildReached = reached;
   }
 
   /** How far all shards have come, whether or not the site shows it. */
@@ -325,20 +336,9 @@ public final class SiteState {
     return headFailure;
   }
 
-  /**
-   * Whether the queues need not keep frames for this copy: it has made no progress for the limit,
-   * while another of its shard went on. The last copy of a shard is dropped from retention only for
-   * the sake of another site.
-   */
-  public boolean isGivenUp(CopyState copy) {
-    boolean overtaken =
-        copy.phase() != CopyState.Phase.BUILDING
-            && copiesOf(copy.copy().shard().number()).stream()
-                .anyMatch(
-                    other -> other.phase() == CopyState.Phase.FOLLOWING && other.isAheadOf(copy));
-    return promoted
-        || ((overtaken || copy.headway().isAbandoned())
-            && copy.headway().isStuckFor(settings.giveUp()));
+  List<CopyReport> reports() {
+    Lsn floor = floor();
+    return copies.stream().map(copy -> copy.report(floor, settings.giveUp(), promoted)).toList();
   }
 
   /** Marks the site as promoted, so it will never need another frame. */
@@ -351,33 +351,10 @@ public final class SiteState {
   }
 
   /**
-   * Drops from retention the copies that have made no progress for the limit, and are below what
-   * another site shows.
-   */
-  void abandonBehind(SiteState other) {
-    for (CopyState copy : copies) {
-      if (copy.phase() != CopyState.Phase.BUILDING
-          && copy.headway().isStuckFor(settings.giveUp())
-          && !copy.consistent().covers(other.consistent())) {
-        copy.headway().abandon();
-      }
-    }
-  }
-
-  /** Whether every shard has a copy that is applying. */
-  boolean isFollowing() {
-    return IntStream.range(0, site.shards())
-        .allMatch(
-            shard ->
-                copiesOf(shard).stream()
-                    .anyMatch(copy -> copy.phase() == CopyState.Phase.FOLLOWING));
-  }
-
-  /**
    * Rows moved by key updates below this LSN may be unavailable: a shard that was filled from a
    * snapshot never stored them, and the others may have removed them.
    */
-  public Lsn floor() {
+  Lsn floor() {
     return copies.stream().map(CopyState::floor).reduce(consistent.lsn(), Lsn::max);
   }
 

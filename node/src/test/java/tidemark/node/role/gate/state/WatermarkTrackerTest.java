@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.DurableWatermark;
 import tidemark.core.log.Lsn;
@@ -48,7 +49,7 @@ class WatermarkTrackerTest {
             at(100),
             List.of(end(1, 100), end(3, 100)),
             List.of(),
-            "",
+            Optional.empty(),
             140,
             TimedLsn.ZERO));
 
@@ -60,7 +61,13 @@ class WatermarkTrackerTest {
     watermarks.take(
         new Message.CaptureHello("node", 1, attempt),
         new Message.Marks(
-            at(vouched), at(vouched), List.of(ends), List.of(), "", 0, TimedLsn.ZERO));
+            at(vouched),
+            at(vouched),
+            List.of(ends),
+            List.of(),
+            Optional.empty(),
+            0,
+            TimedLsn.ZERO));
   }
 
   private static Message.End end(int channel, long mark) {

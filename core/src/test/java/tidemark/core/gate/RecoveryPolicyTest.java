@@ -1,0 +1,108 @@
+package tidemark.core.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.core.gate.CopyPhase.AWAY;
+import static tidemark.core.gate.CopyPhase.BUILDING;
+import static tidemark.core.gate.CopyPhase.FOLLOWING;
+import static tidemark.core.gate.CopyReport.Symptom.AWAITS_ROW;
+import static tidemark.core.gate.CopyReport.Symptom.EMPTY;
+import static tidemark.core.gate.CopyReport.Symptom.RECENTLY_AWAY;
+import static tidemark.core.gate.CopyReport.Symptom.STALLED;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.core.gate.RecoveryModel.Condition;
+import tidemark.core.gate.RecoveryModel.Place;
+import tidemark.core.log.Lsn;
+import tidemark.core.routing.Shard;
+
+/** Whatever is damaged, the rebuilds come to an end; and what can still be used is kept. */
+class RecoveryPolicyTest {
+  private static final int MOST_STEPS = 5000;
+
+  /** Each site is written as shards x copies. Every copy is tried in every condition. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1x2", "1x1 1x1", "2x2", "3x1", "2x1 2x1", "3x1 1x1", "2x2 1x1"})
+  void everyCombinationOfDamageIsRepairedWhileTheQueuesAreAtTheirCap(String layout) {
+    List<Place> places = places(layout);
+    int kinds = Condition.values().length;
+    for (int combination = 0; combination < Math.pow(kinds, places.size()); combination++) {
+      List<Condition> conditions = new ArrayList<>();
+      for (int rest = combination; conditions.size() < places.size(); rest /= kinds) {
+        conditions.add(Condition.values()[rest % kinds]);
+      }
+      for (int order = 0; order < 4; order++) {
+        long seed = new Random(combination * 4L + order).nextLong();
+        RecoveryModel model = new RecoveryModel(places, conditions, seed);
+        for (int step = 0; step < MOST_STEPS && !model.hasRecovered(); step++) {
+          model.step();
+        }
+        assertThat(model.hasRecovered())
+            .as("from %s with seed %d, it is stuck at %s", conditions, seed, model)
+            .isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aCopyKeepsWaitingForARowWhileTheOtherShardMayReturn() {
+    CopyReport waiting = copy("main", 0, FOLLOWING, 100, AWAITS_ROW, STALLED);
+    CopyReport empty = copy("main", 1, AWAY, 0, EMPTY);
+    for (List<CopyReport> copies :
+        List.of(
+            List.of(waiting, copy("main", 1, AWAY, 90, STALLED)),
+            List.of(waiting, empty, copy("main", 1, AWAY, 90, RECENTLY_AWAY)),
+            List.of(waiting, empty, copy("other", 1, FOLLOWING, 100)))) {
+      RecoveryPolicy policy = new RecoveryPolicy(copies);
+      assertThat(policy.holdsQueues(waiting)).isTrue();
+      assertThat(policy.plan(waiting)).isEmpty();
+    }
+  }
+
+  @Test
+  void theLastCopyOfAShardIsNotAbandonedWhenThatHelpsNoSite() {
+    CopyReport away = copy("main", 0, AWAY, 100, STALLED);
+    RecoveryPolicy policy =
+        new RecoveryPolicy(
+            List.of(
+                away,
+                copy("main", 0, AWAY, 0, EMPTY),
+                copy("main", 1, BUILDING, 200),
+                copy("other", 0, AWAY, 150),
+                copy("other", 1, FOLLOWING, 200)));
+
+    assertThat(policy.shouldAbandonAtCap(away)).isFalse();
+    assertThat(policy.holdsQueues(away)).isTrue();
+  }
+
+  @Test
+  void aSiteAtTheGateIsNotAbandonedForALongRebuildOfAnother() {
+    CopyReport throttled = copy("other", 0, FOLLOWING, 200, STALLED);
+    RecoveryPolicy policy = new RecoveryPolicy(List.of(throttled, copy("main", 0, BUILDING, 200)));
+
+    assertThat(policy.shouldAbandonAtCap(throttled)).isFalse();
+  }
+
+  private static CopyReport copy(
+      String site, int shard, CopyPhase phase, long lsn, CopyReport.Symptom... symptoms) {
+    return new CopyReport(
+        site + "/" + shard, site, new Shard(shard, 2), phase, new Lsn(lsn), 0, Set.of(symptoms));
+  }
+
+  private static List<Place> places(String layout) {
+    List<Place> places = new ArrayList<>();
+    for (String site : layout.split(" ", -1)) {
+      String name = "site" + places.size();
+      int shards = site.charAt(0) - '0';
+      for (int copy = 0; copy < shards * (site.charAt(2) - '0'); copy++) {
+        places.add(new Place(name, new Shard(copy % shards, shards)));
+      }
+    }
+    return places;
+  }
+}
