@@ -85,6 +85,18 @@ With `--copies 2`, which brings a second head, the active head denied a table be
 `--shards 2 --change-exclude`). The thread that has a spare head follow early also did so on the active one. It now leaves that head alone. The cause was
 found by reading; a spare, which refuses all reads, still gives 42P01 for the old name in that moment.
 
+## Objects in odd places, and names in values
+
+Some 150 more lines of DDL were written by hand, for what the generator does not draw. Two were findings.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| **A wrong value** in a `regclass` column | The object was renamed while the column's transaction was open, so the rename closed no table. The comparison had no earlier digest to compare with | The catalog remembers the last transactions that renamed or dropped anything. A snapshot that missed one cannot add such a column without a copy |
+| **The replica stopped** after a column had been given a temporary type | The source prints such a type without its schema, as it does one in `pg_catalog`. The replica created it, and could not retire it | Such a table is closed as unfit |
+
+For the first, closing every table that gets such a column would have needed no state, but would close the parent of each new partition. The price of the chosen
+fix is that a transaction which alters or drops a view, sequence, index or function is now a barrier even on a source that has no such column.
+
 ## False alarms
 
 - A serializable transaction that is already doomed fails at its next read, which may be in Tidemark's trigger. It could not have committed.

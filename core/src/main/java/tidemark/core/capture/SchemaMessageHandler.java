@@ -1,9 +1,7 @@
 package tidemark.core.capture;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import tidemark.core.Problem;
 import tidemark.core.ddl.SchemaChange;
@@ -12,7 +10,6 @@ import tidemark.core.log.Change;
 import tidemark.core.log.TimedLsn;
 import tidemark.core.log.Tuple;
 import tidemark.core.routing.Router;
-import tidemark.core.schema.ObjectKind;
 import tidemark.core.source.WalEvent;
 
 /** Turns Tidemark's logical messages, and truncations, into barriers on every channel. */
@@ -36,11 +33,9 @@ final class SchemaMessageHandler {
     // A commit record has more bytes than there are barriers here, so no other commit has these
     // ids.
     long name = -commit.lsn().bits();
-    Set<ObjectKind> kinds = committed.changedNames();
-    // Most sources have no column that prints object names (regclass etc.) and need no barrier.
-    if (!kinds.isEmpty()
-        && !Collections.disjoint(schema.routerOf(committed).catalog().printedKinds(), kinds)) {
-      raise(new SchemaChange.NamesChanged(List.copyOf(kinds)), 0, ++name, committed);
+    // Even if no table prints names yet: an open transaction may be creating the first.
+    if (committed.changedNames().isPresent()) {
+      raise(committed.changedNames().get(), 0, ++name, committed);
     }
     if (!committed.dropped().isEmpty()) {
       for (SchemaChange.Close close :
@@ -74,7 +69,7 @@ final class SchemaMessageHandler {
     } else if (message instanceof SourceMessage.Piece piece) {
       into.atCommit(() -> load(piece, into));
     } else if (message instanceof SchemaChange.NamesChanged names) {
-      into.changedNames().addAll(names.kinds());
+      into.addChangedNames(names);
     } else if (message instanceof SchemaChange.Open open) {
       into.atCommit(() -> open(open, nameOf(event), into));
     } else {

@@ -3,16 +3,14 @@ package tidemark.core.capture;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import tidemark.core.Problem;
+import tidemark.core.ddl.SchemaChange;
 import tidemark.core.log.Change;
 import tidemark.core.log.FrameItem;
 import tidemark.core.log.TimedLsn;
-import tidemark.core.schema.ObjectKind;
 
 /** An open transaction: its latest changes in memory, and any earlier ones sent ahead as chunks. */
 final class Transaction {
@@ -30,7 +28,7 @@ final class Transaction {
   private final UncommittedSchemaChanges schemaChanges = new UncommittedSchemaChanges();
   private final DroppedRows dropped = new DroppedRows();
   private long heldBytes;
-  private final Set<ObjectKind> changedNames = EnumSet.noneOf(ObjectKind.class);
+  private Optional<SchemaChange.NamesChanged> changedNames = Optional.empty();
   private Runnable lastStep = () -> {};
   private Optional<Obstacle> obstacle = Optional.empty();
 
@@ -69,8 +67,12 @@ final class Transaction {
   }
 
   /** The kinds of objects that it may have renamed or dropped, even in a savepoint rolled back. */
-  Set<ObjectKind> changedNames() {
+  Optional<SchemaChange.NamesChanged> changedNames() {
     return changedNames;
+  }
+
+  void addChangedNames(SchemaChange.NamesChanged more) {
+    changedNames = changedNames.map(more::and).or(() -> Optional.of(more));
   }
 
   void prepare() {

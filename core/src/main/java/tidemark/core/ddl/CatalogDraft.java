@@ -33,6 +33,9 @@ import tidemark.core.schema.UserType;
  * relation can be out of date about another.
  */
 final class CatalogDraft {
+  /** A snapshot that missed an older transaction missed these later ones too. */
+  private static final int TRANSACTIONS_KEPT = 16;
+
   /** The tables, and the partitioned tables in the same form. */
   final Map<Integer, Table> relations = new LinkedHashMap<>();
 
@@ -43,6 +46,7 @@ final class CatalogDraft {
   final Map<Integer, ClosureReason> closed;
   final List<Long> typeChangers;
   final List<Long> droppers;
+  final List<Long> renamers;
   final Map<ObjectKind, NameDigest> names;
 
   private final Set<Integer> emptied = new TreeSet<>();
@@ -61,6 +65,7 @@ final class CatalogDraft {
     closed = new TreeMap<>(before.closed());
     typeChangers = new ArrayList<>(before.source().typeChangers());
     droppers = new ArrayList<>(before.source().droppers());
+    renamers = new ArrayList<>(before.source().renamers());
     names = new TreeMap<>(before.source().names());
     incompleteSince = before.incompleteSince();
   }
@@ -99,6 +104,14 @@ final class CatalogDraft {
       }
     }
     kinds.forEach(names::remove);
+  }
+
+  /** Adds a transaction to one of the lists of the last few that did something. */
+  static void remember(long transaction, List<Long> transactions) {
+    if (!transactions.contains(transaction)) {
+      transactions.add(transaction);
+    }
+    transactions.subList(0, Math.max(0, transactions.size() - TRANSACTIONS_KEPT)).clear();
   }
 
   boolean isAwaitingCopy(int relation) {
@@ -150,7 +163,7 @@ final class CatalogDraft {
     parents.sort((a, b) -> Integer.compareUnsigned(a.id(), b.id()));
     emptied.removeIf(id -> !relations.containsKey(id) || partitioned.contains(id));
     SourceSchemaState source =
-        new SourceSchemaState(schemas, tracked, typeChangers, droppers, names);
+        new SourceSchemaState(schemas, tracked, typeChangers, droppers, renamers, names);
     return new SchemaChange.Outcome(
         new Catalog(tables, parents, List.copyOf(types.values()), closed, incompleteSince, source),
         emptied);

@@ -15,6 +15,7 @@ import tidemark.core.ddl.RelationState.Unsupported;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason;
 import tidemark.core.schema.ClosureReason.Cause;
+import tidemark.core.schema.NestedTypes;
 import tidemark.core.schema.ObjectKind;
 import tidemark.core.schema.SourceSchemaState.TrackedRelation;
 import tidemark.core.schema.Table;
@@ -29,8 +30,7 @@ import tidemark.core.schema.Table;
  * comparison is ignored and taken again.
  */
 final class CatalogUpdater {
-  /** A snapshot that missed an older transaction missed these later ones too. */
-  private static final int TRANSACTIONS_KEPT = 16;
+  private final Catalog previous;
 
   private final CatalogDraft draft;
   private final SchemaChange.Ddl ddl;
@@ -41,19 +41,25 @@ final class CatalogUpdater {
 
   CatalogUpdater(Catalog before, SchemaChange.Ddl ddl) {
     this.ddl = ddl;
+    previous = before;
     draft = new CatalogDraft(before);
     types = new TypeUpdater(draft, before, ddl);
   }
 
   SchemaChange.Outcome apply() {
     if (ddl.isFromTrigger() || !types.areOutdated()) {
-      draft.invalidateNames(renamedKinds());
+      Set<ObjectKind> renamed = renamedKinds();
+      draft.invalidateNames(renamed);
+      if (ddl.isFromTrigger() && !renamed.isEmpty()) {
+        noteOwnTransaction(draft.renamers);
+      }
       if (types.update()) {
         noteOwnTransaction(draft.typeChangers);
       }
       ddl.dropped().forEach(this::remove);
       ddl.relations().forEach(this::update);
       types.closeUsersOfBrokenTypes(accepted);
+      closeIfRenamesWereMissed();
       resolveNameClashes();
       ddl.tokens().forEach(this::beginCopy);
     }
@@ -79,6 +85,24 @@ final class CatalogUpdater {
             && ddl.relations().stream().anyMatch(this::mayBeRenamed)
         ? Set.of(ObjectKind.RELATION, ObjectKind.TYPE)
         : Set.of();
+  }
+
+  /**
+   * A rename closes the tables that print such names, but it cannot know of a column that is not
+   * yet committed. The transaction that adds the column may have written the former name.
+   */
+  private void closeIfRenamesWereMissed() {
+    if (!ddl.isFromTrigger() || !ddl.snapshot().missesAny(draft.renamers)) {
+      return;
+    }
+    NestedTypes nested = new NestedTypes(draft.types.values());
+    for (int id : accepted) {
+      Set<ObjectKind> added = ObjectKind.printedBy(draft.relations.get(id), nested);
+      previous.table(id).ifPresent(old -> added.removeAll(ObjectKind.printedBy(old, nested)));
+      if (!added.isEmpty() && !draft.partitioned.contains(id)) {
+        draft.requireCopy(id, Cause.NAMES_CHANGED);
+      }
+    }
   }
 
   private boolean mayBeRenamed(RelationState state) {
@@ -293,10 +317,7 @@ final class CatalogUpdater {
   }
 
   private void noteOwnTransaction(List<Long> transactions) {
-    if (!transactions.contains(ddl.snapshot().transaction())) {
-      transactions.add(ddl.snapshot().transaction());
-    }
-    transactions.subList(0, Math.max(0, transactions.size() - TRANSACTIONS_KEPT)).clear();
+    CatalogDraft.remember(ddl.snapshot().transaction(), transactions);
   }
 
   private static <T> List<T> union(List<T> some, List<T> others) {

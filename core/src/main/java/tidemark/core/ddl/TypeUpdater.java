@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tidemark.core.ddl.RelationState.Unsupported;
 import tidemark.core.schema.Catalog;
 import tidemark.core.schema.ClosureReason.Cause;
@@ -22,6 +23,13 @@ import tidemark.core.schema.UserType;
 final class TypeUpdater {
   private static final Pattern RESERVED_SCHEMA =
       Pattern.compile("tidemark(|_data|_portions|_retired_.*)");
+
+  /**
+   * The name of a type in a temporary schema or in {@code pg_catalog}. The source prints it without
+   * its schema if that is on the search path.
+   */
+  private static final Pattern IN_SYSTEM_SCHEMA =
+      Pattern.compile("pg_temp_\\d+\\..*|(\"[^\"]*\")+|[^.\"\\d][^.\"]*", Pattern.DOTALL);
 
   /** Holds the placeholders of tables that were created in a reserved schema. */
   private static final String UNSUPPORTED_SCHEMA = "tidemark_unsupported";
@@ -115,6 +123,7 @@ final class TypeUpdater {
 
   private boolean isInReservedSchema(UserType type) {
     return RESERVED_SCHEMA.matcher(type.name().replaceFirst("(?s)\\..*", "")).matches()
+        || (type.own() && IN_SYSTEM_SCHEMA.matcher(type.name()).matches())
         || type.parts().stream()
             .map(described::get)
             .anyMatch(part -> part != null && isInReservedSchema(part));
@@ -162,11 +171,12 @@ final class TypeUpdater {
           new Unsupported(
               "Its schema's name has bytes that have no form in UTF-8.", "Rename the schema"));
     } else if (state.columns().stream()
-        .map(column -> described.get(column.typeOid()))
+        .flatMap(column -> Stream.of(column.typeOid(), column.collationOid()))
+        .map(described::get)
         .anyMatch(type -> type != null && isInReservedSchema(type))) {
       return Optional.of(
           new Unsupported(
-              "A column's type is in a schema whose name is Tidemark's own.",
+              "A column's type is temporary, in pg_catalog, or in a schema whose name is Tidemark's own.",
               "Move the type to another schema"));
     }
     return state.unsupported();

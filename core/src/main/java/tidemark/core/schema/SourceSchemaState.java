@@ -12,6 +12,8 @@ import java.util.Map;
  * @param typeChangers the last few transactions that renamed a schema or altered a type. Neither
  *     takes a lock on the tables concerned, so a concurrent transaction may not know of it.
  * @param droppers the last few transactions that removed a relation from the catalog
+ * @param renamers the last few transactions that may have renamed or dropped an object whose name a
+ *     value can print
  * @param names for each kind of object whose names some table prints, those names as last compared
  */
 public record SourceSchemaState(
@@ -19,10 +21,11 @@ public record SourceSchemaState(
     Map<Integer, TrackedRelation> relations,
     List<Long> typeChangers,
     List<Long> droppers,
+    List<Long> renamers,
     Map<ObjectKind, NameDigest> names) {
   /** For a source whose schema never changes. */
   public static final SourceSchemaState NONE =
-      new SourceSchemaState(Map.of(), Map.of(), List.of(), List.of(), Map.of());
+      new SourceSchemaState(Map.of(), Map.of(), List.of(), List.of(), List.of(), Map.of());
 
   /**
    * A hash of the OIDs and names of all objects of one kind, up to and including {@code lastOid}.
