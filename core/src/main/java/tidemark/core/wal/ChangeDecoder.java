@@ -1,0 +1,305 @@
+package tidemark.core.wal;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import tidemark.core.log.ByteWriter;
+import tidemark.core.wal.tuple.Lz4Decompressor;
+import tidemark.core.wal.tuple.RelationFile;
+import tidemark.core.wal.tuple.RowPrinter;
+import tidemark.core.wal.tuple.TableLayout;
+import tidemark.core.wal.tuple.UndecodableWalException;
+import tidemark.core.wal.tuple.UndecodableWalException.Reason;
+
+/** Turns heap records and logical messages into changes of their transactions. */
+final class ChangeDecoder {
+  /** The records that write rows, with the place and the meaning of their flags. */
+  private enum RowRecord {
+    INSERT(2, 0x3F, 0x08),
+    MULTI_INSERT(0, 0x2B, 0x08),
+    UPDATE(7, 0x1F, 0x10),
+    DELETE(7, 0x1F, 0x06);
+
+    final int flagsOffset;
+    final int knownFlags;
+
+    /** One of these is set if the record has the tuple that logical decoding needs. */
+    final int tupleFlags;
+
+    RowRecord(int flagsOffset, int knownFlags, int tupleFlags) {
+      this.flagsOffset = flagsOffset;
+      this.knownFlags = knownFlags;
+      this.tupleFlags = tupleFlags;
+    }
+  }
+
+  // Operations of the heap resource manager.
+  private static final int HEAP_INSERT = 0x00;
+  private static final int HEAP_DELETE = 0x10;
+  private static final int HEAP_UPDATE = 0x20;
+  private static final int HEAP_TRUNCATE = 0x30;
+  private static final int HEAP_HOT_UPDATE = 0x40;
+  private static final int HEAP_CONFIRM = 0x50;
+
+  // Operations of the second heap resource manager.
+  private static final int HEAP2_REWRITE = 0x00;
+  private static final int HEAP2_MULTI_INSERT = 0x50;
+  private static final int HEAP2_NEW_COMMAND_ID = 0x70;
+
+  private static final int INSERT_LAST_IN_MULTI = 0x02;
+  private static final int INSERT_SPECULATIVE = 0x04;
+  private static final int UPDATE_HAS_OLD_ROW = 0x04;
+  private static final int UPDATE_HAS_OLD_KEY = 0x08;
+  private static final int DELETE_HAS_OLD_ROW = 0x02;
+  private static final int DELETE_SPECULATIVE = 0x08;
+  private static final int TRUNCATE_OPTIONS = 0x03;
+
+  // The sizes of the fixed parts of the main data.
+  private static final int UPDATE_BYTES = 14;
+  private static final int DELETE_BYTES = 8;
+  private static final int TRUNCATE_BYTES = 12;
+  private static final int MESSAGE_BYTES = 24;
+
+  private static final int TUPLE_HEADER_BYTES = 5;
+  private static final int USUAL_BUFFER_BYTES = 64 << 10;
+
+  private final OpenTransactions transactions;
+  private final RowPrinter printer;
+  private final int largestRowBytes;
+  private ByteWriter buffer = new ByteWriter(USUAL_BUFFER_BYTES);
+
+  ChangeDecoder(OpenTransactions transactions, Lz4Decompressor lz4, int largestRowBytes) {
+    this.transactions = transactions;
+    this.largestRowBytes = largestRowBytes;
+    printer = new RowPrinter(lz4, largestRowBytes);
+  }
+
+  void heap(WalRecord record, LayoutIndex layouts) {
+    switch (record.operation()) {
+      case HEAP_INSERT -> rows(RowRecord.INSERT, record, layouts);
+      case HEAP_UPDATE, HEAP_HOT_UPDATE -> rows(RowRecord.UPDATE, record, layouts);
+      case HEAP_DELETE -> rows(RowRecord.DELETE, record, layouts);
+      case HEAP_CONFIRM -> confirm(record, layouts);
+      case HEAP_TRUNCATE -> truncate(record, layouts);
+      default -> {} // Row locks, and statistics that are updated in place.
+    }
+  }
+
+  /** Returns whether the record belongs to the rewrite of one of the database's catalogs. */
+  boolean heap2(WalRecord record, LayoutIndex layouts) {
+    int operation = record.operation();
+    if (operation == HEAP2_MULTI_INSERT) {
+      rows(RowRecord.MULTI_INSERT, record, layouts);
+    } else if (operation == HEAP2_NEW_COMMAND_ID && record.mainInt32(20) == layouts.database()) {
+      // PostgreSQL logs one for each transactional write to a catalog.
+      RelationFile file = new RelationFile(record.mainInt32(16), record.mainInt32(24));
+      transactions.findOrBegin(record.xid()).wroteCatalog(layouts.catalog(file));
+    }
+    return operation == HEAP2_REWRITE && record.mainInt32(4) == layouts.database();
+  }
+
+  private void rows(RowRecord kind, WalRecord record, LayoutIndex layouts) {
+    if (record.database() != layouts.database()) {
+      return;
+    }
+    OpenTransaction transaction = transactions.findOrBegin(record.xid());
+    if (transaction.isInDoubt()) {
+      return;
+    }
+    try {
+      RelationFile file = record.file();
+      TableLayout table = layouts.table(file);
+      int flags = record.mainUint8(kind.flagsOffset);
+      if (table != null) {
+        transaction.writes().addTable(table.oid());
+        tableRows(kind, flags, record, table, transaction);
+      } else if (layouts.isToast(file)) {
+        toastRows(kind, flags, record, transaction);
+      } else if ((flags & kind.tupleFlags) != 0) {
+        transaction.writes().addUnpublished(file);
+      }
+      if (transactions.memory().incomplete > 2L * largestRowBytes) {
+        throw record.doubt(Reason.TOO_LARGE, "adds to more large values than the decoder may hold");
+      }
+    } catch (UndecodableWalException doubt) {
+      transaction.addDoubt(record.xid(), doubt);
+    }
+  }
+
+  private void toastRows(RowRecord kind, int flags, WalRecord record, OpenTransaction transaction) {
+    if (kind == RowRecord.INSERT) {
+      requireKnownForm(kind, flags, record);
+      transaction.addToastChunk(record, largestRowBytes);
+    } else if (kind != RowRecord.DELETE) {
+      throw record.unsupported("writes to a TOAST table in an unknown way");
+    }
+  }
+
+  private void tableRows(
+      RowRecord kind, int flags, WalRecord record, TableLayout table, OpenTransaction transaction) {
+    if (kind == RowRecord.DELETE && (flags & DELETE_SPECULATIVE) != 0) {
+      transaction.setSpeculativeInsert(null); // The insert met a conflict after all.
+      return;
+    }
+    requireKnownForm(kind, flags, record);
+    switch (kind) {
+      case INSERT -> {
+        Change change = insert(record, 0, record.blockLength(), table, transaction);
+        if ((flags & INSERT_SPECULATIVE) != 0) {
+          transaction.setSpeculativeInsert(change);
+        } else {
+          transaction.add(change);
+        }
+      }
+      case MULTI_INSERT -> multiInsert(record, table, transaction);
+      case UPDATE -> transaction.add(update(record, flags, table, transaction));
+      case DELETE -> transaction.add(delete(record, flags, table));
+    }
+    // COPY writes the TOAST chunks of a whole batch before the first of its pages.
+    if (kind != RowRecord.MULTI_INSERT || (flags & INSERT_LAST_IN_MULTI) != 0) {
+      transaction.clearToast();
+    }
+  }
+
+  private static void requireKnownForm(RowRecord kind, int flags, WalRecord record) {
+    if ((flags & ~kind.knownFlags) != 0) {
+      throw record.unsupported("changes a row and has an unknown flag");
+    } else if ((flags & kind.tupleFlags) == 0) {
+      throw record.unsupported("changes a row without logging it");
+    }
+  }
+
+  private Change insert(
+      WalRecord record, int offset, int length, TableLayout table, OpenTransaction transaction) {
+    ByteWriter message = begin(record.start(), 'I').int32(table.oid()).int8('N');
+    int index = record.blockIndex(offset, length);
+    printer.printInserted(table, record.bytes(), index, length, transaction.toast(), message);
+    return new Change(record.xid(), table, message.toArray());
+  }
+
+  private void multiInsert(WalRecord record, TableLayout table, OpenTransaction transaction) {
+    long limit = transaction.changeBytes() + 2L * largestRowBytes;
+    int offset = 0;
+    for (int left = record.mainUint16(2); left > 0; left--) {
+      offset += offset & 1; // Each tuple begins at an even offset, with the length of its data.
+      int length =
+          TUPLE_HEADER_BYTES + LittleEndian.uint16(record.bytes(), record.blockIndex(offset, 2));
+      transaction.add(insert(record, offset + 2, length, table, transaction));
+      offset += 2 + length;
+      if (transaction.changeBytes() > limit) {
+        throw record.doubt(Reason.TOO_LARGE, "has rows with more text than the decoder may hold");
+      }
+    }
+    if (offset != record.blockLength()) {
+      throw record.malformed("has bytes after its last row");
+    }
+  }
+
+  private Change update(
+      WalRecord record, int flags, TableLayout table, OpenTransaction transaction) {
+    ByteWriter message = begin(record.start(), 'U').int32(table.oid());
+    if ((flags & (UPDATE_HAS_OLD_ROW | UPDATE_HAS_OLD_KEY)) != 0) {
+      printOld(record, UPDATE_BYTES, (flags & UPDATE_HAS_OLD_ROW) != 0, table, message);
+    }
+    int length = record.blockLength();
+    int index = record.blockIndex(0, length);
+    printer.printUpdated(
+        table, record.bytes(), index, length, transaction.toast(), message.int8('N'));
+    return new Change(record.xid(), table, message.toArray());
+  }
+
+  private Change delete(WalRecord record, int flags, TableLayout table) {
+    ByteWriter message = begin(record.start(), 'D').int32(table.oid());
+    printOld(record, DELETE_BYTES, (flags & DELETE_HAS_OLD_ROW) != 0, table, message);
+    return new Change(record.xid(), table, message.toArray());
+  }
+
+  private void printOld(
+      WalRecord record, int offset, boolean wholeRow, TableLayout table, ByteWriter message) {
+    if (wholeRow != table.hasFullIdentity()) {
+      throw record.doubt(Reason.MALFORMED_ROW, "has another replica identity than its table");
+    }
+    int length = record.mainLength() - offset;
+    message.int8(wholeRow ? 'O' : 'K');
+    printer.printOld(table, record.bytes(), record.mainIndex(offset, length), length, message);
+  }
+
+  private void confirm(WalRecord record, LayoutIndex layouts) {
+    if (record.database() == layouts.database() && layouts.table(record.file()) != null) {
+      OpenTransaction transaction = transactions.findOrBegin(record.xid());
+      if (!transaction.isInDoubt() && !transaction.confirmSpeculativeInsert()) {
+        transaction.addDoubt(record.xid(), record.unsupported("confirms an unknown insert"));
+      }
+    }
+  }
+
+  private void truncate(WalRecord record, LayoutIndex layouts) {
+    if (record.mainInt32(0) != layouts.database()) {
+      return;
+    }
+    int count = record.mainInt32(4);
+    int options = record.mainUint8(8);
+    if (record.mainLength() != TRUNCATE_BYTES + 4L * count || (options & ~TRUNCATE_OPTIONS) != 0) {
+      throw record.unsupported("truncates tables in an unknown way");
+    }
+    List<Integer> published =
+        IntStream.range(0, count)
+            .mapToObj(i -> record.mainInt32(TRUNCATE_BYTES + 4 * i))
+            .filter(layouts::isPublished)
+            .toList();
+    OpenTransaction transaction = transactions.findOrBegin(record.xid());
+    transaction.writes().addTruncate();
+    if (!published.isEmpty() && !transaction.isInDoubt()) {
+      // The tables are not described: the transaction may have altered them, and no row follows.
+      ByteWriter message = begin(record.start(), 'T').int32(published.size()).int8(options);
+      published.forEach(message::int32);
+      transaction.add(new Change(record.xid(), null, message.toArray()));
+    }
+  }
+
+  /** Messages outside of transactions are left out: capture ignores them. */
+  void logicalMessage(WalRecord record, LayoutIndex layouts) {
+    if (record.info() != 0) {
+      throw record.unsupported("is an unknown kind of logical message");
+    } else if (record.mainInt32(0) != layouts.database() || record.mainUint8(4) == 0) {
+      return;
+    }
+    OpenTransaction transaction = transactions.findOrBegin(record.xid());
+    if (transaction.isInDoubt()) {
+      return;
+    }
+    try {
+      transaction.add(new Change(record.xid(), null, printMessage(record)));
+    } catch (UndecodableWalException doubt) {
+      transaction.addDoubt(record.xid(), doubt);
+    }
+  }
+
+  private byte[] printMessage(WalRecord record) {
+    int length = record.mainLength() - MESSAGE_BYTES;
+    int prefix = record.mainIndex(MESSAGE_BYTES, length);
+    int prefixLength = 1; // With its terminating zero.
+    while (prefixLength <= length && record.bytes()[prefix + prefixLength - 1] != 0) {
+      prefixLength++;
+    }
+    int contentLength = length - prefixLength;
+    if (contentLength < 0
+        || record.mainInt64(8) != prefixLength
+        || record.mainInt64(16) != contentLength) {
+      throw record.malformed("is a logical message whose lengths do not add up");
+    }
+    return begin(record.end(), 'M')
+        .flag(true)
+        .int64(record.end())
+        .bytes(record.bytes(), prefix, prefixLength)
+        .int32(contentLength)
+        .bytes(record.bytes(), prefix + prefixLength, contentLength)
+        .toArray();
+  }
+
+  private ByteWriter begin(long lsn, char tag) {
+    if (buffer.array().length > 16 * USUAL_BUFFER_BYTES) {
+      buffer = new ByteWriter(USUAL_BUFFER_BYTES);
+    }
+    return PgOutputWriter.begin(buffer, lsn, tag);
+  }
+}

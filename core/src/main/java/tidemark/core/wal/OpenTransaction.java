@@ -1,0 +1,248 @@
+package tidemark.core.wal;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import tidemark.core.wal.LayoutIndex.CatalogKind;
+import tidemark.core.wal.tuple.TableLayout;
+import tidemark.core.wal.tuple.ToastValues;
+import tidemark.core.wal.tuple.UndecodableWalException;
+import tidemark.core.wal.tuple.UndecodableWalException.Reason;
+
+/**
+ * What has been read of one top-level transaction.
+ *
+ * <p>Subtransactions get their IDs in order, and each after its parent. While a savepoint is open,
+ * everything is therefore written under its ID or a higher one, and rolling it back removes exactly
+ * the newest changes: those with such an ID. No tree of savepoints is needed.
+ */
+final class OpenTransaction {
+  /** The bytes that all open transactions hold together. */
+  static final class MemoryUse {
+    /** Can be freed by streaming. */
+    long changes;
+
+    /** TOAST chunks and unconfirmed inserts, which must stay until their row is complete. */
+    long incomplete;
+  }
+
+  private final int xid;
+  private final MemoryUse memory;
+  private final WriteSet writes = new WriteSet();
+  private final Set<CatalogKind> catalogs = EnumSet.noneOf(CatalogKind.class);
+  private boolean wroteAnyCatalog;
+
+  /** The subtransactions that have written any record and were not rolled back, in order. */
+  private final List<Integer> subXids = new ArrayList<>();
+
+  private List<Change> changes = new ArrayList<>();
+  private long changeBytes;
+  private Change speculativeInsert;
+  private ToastValues toast = ToastValues.NONE;
+  private int toastXid;
+  private long incompleteBytes;
+
+  /** A row that cannot be decoded matters only if it commits, so the doubt is kept until then. */
+  private UndecodableWalException doubt;
+
+  private int doubtXid;
+
+  /** The tables described in streamed blocks; null until the first block. */
+  private Set<TableLayout> described;
+
+  private int highestStreamedXid;
+
+  OpenTransaction(int xid, MemoryUse memory) {
+    this.xid = xid;
+    this.memory = memory;
+    highestStreamedXid = xid;
+  }
+
+  int xid() {
+    return xid;
+  }
+
+  WriteSet writes() {
+    return writes;
+  }
+
+  Set<CatalogKind> catalogs() {
+    return catalogs;
+  }
+
+  /** {@code kind} is null for a catalog that is not watched. */
+  void wroteCatalog(CatalogKind kind) {
+    wroteAnyCatalog = true;
+    if (kind != null) {
+      catalogs.add(kind);
+    }
+  }
+
+  /** A catalog has moved to another file, so the earlier writes may not have been recognized. */
+  void assumeAnyCatalog() {
+    if (wroteAnyCatalog) {
+      catalogs.addAll(EnumSet.allOf(CatalogKind.class));
+    }
+  }
+
+  /** A parent may write its first record after its child did, so the ID need not come last. */
+  void addSubXid(int subXid) {
+    int index = subXids.size();
+    while (index > 0 && subXids.get(index - 1) - subXid > 0) {
+      index--;
+    }
+    subXids.add(index, subXid);
+  }
+
+  List<Integer> subXids() {
+    return subXids;
+  }
+
+  void add(Change change) {
+    changes.add(change);
+    countChanges(change.heapBytes());
+  }
+
+  long changeBytes() {
+    return changeBytes;
+  }
+
+  /** Hands over the changes that have not been sent yet. */
+  List<Change> takeChanges() {
+    List<Change> taken = changes;
+    changes = new ArrayList<>();
+    countChanges(-changeBytes);
+    return taken;
+  }
+
+  /** Keeps the row of an {@code INSERT ... ON CONFLICT} until it is confirmed; null drops it. */
+  void setSpeculativeInsert(Change change) {
+    speculativeInsert = change;
+    countIncomplete();
+  }
+
+  /** Returns false if there is nothing to confirm. */
+  boolean confirmSpeculativeInsert() {
+    if (speculativeInsert == null) {
+      return false;
+    }
+    add(speculativeInsert);
+    setSpeculativeInsert(null);
+    return true;
+  }
+
+  ToastValues toast() {
+    return toast;
+  }
+
+  void addToastChunk(WalRecord record, int largestRowBytes) {
+    if (toast == ToastValues.NONE) {
+      toast = new ToastValues(largestRowBytes);
+      toastXid = record.xid();
+    }
+    int length = record.blockLength();
+    toast.addChunk(record.bytes(), record.blockIndex(0, length), length);
+    countIncomplete();
+  }
+
+  void clearToast() {
+    if (toast != ToastValues.NONE) {
+      toast = ToastValues.NONE;
+      countIncomplete();
+    }
+  }
+
+  /** While this holds, further changes need not be decoded: they share the doubt's fate. */
+  boolean isInDoubt() {
+    return doubt != null;
+  }
+
+  /** The transaction cannot be delivered, unless {@code subXid} is rolled back. */
+  void addDoubt(int subXid, UndecodableWalException reason) {
+    if (doubt == null || subXid - doubtXid < 0) {
+      doubt = reason;
+      doubtXid = subXid;
+    }
+    clearToast();
+    setSpeculativeInsert(null);
+  }
+
+  /** Why this commit cannot be delivered, if it cannot. */
+  Optional<UndecodableWalException> doubtAt(TransactionEnd commit) {
+    if (doubt != null || subXids.isEmpty()) {
+      return Optional.ofNullable(doubt);
+    }
+    int[] committed = IntStream.of(commit.subXids()).sorted().toArray();
+    return subXids.stream().allMatch(subXid -> Arrays.binarySearch(committed, subXid) >= 0)
+        ? Optional.empty()
+        : Optional.of(
+            new UndecodableWalException(
+                Reason.UNSUPPORTED_RECORD,
+                "A savepoint was neither rolled back nor committed with its transaction."));
+  }
+
+  /** Undoes a savepoint and all later ones. Returns whether any of that had been streamed. */
+  boolean rollBackTo(int subXid) {
+    while (!changes.isEmpty() && changes.get(changes.size() - 1).xid() - subXid >= 0) {
+      countChanges(-changes.remove(changes.size() - 1).heapBytes());
+    }
+    while (!subXids.isEmpty() && subXids.get(subXids.size() - 1) - subXid >= 0) {
+      subXids.remove(subXids.size() - 1);
+    }
+    if (speculativeInsert != null && speculativeInsert.xid() - subXid >= 0) {
+      setSpeculativeInsert(null);
+    }
+    if (toastXid - subXid >= 0) {
+      clearToast();
+    }
+    if (doubtXid - subXid >= 0) {
+      doubt = null;
+    }
+    if (!isStreamed() || highestStreamedXid - subXid < 0) {
+      return false;
+    }
+    highestStreamedXid = subXid - 1;
+    described.clear(); // The receiver forgets what was described in the savepoint.
+    return true;
+  }
+
+  boolean isStreamed() {
+    return described != null;
+  }
+
+  /** Notes that a change is being streamed. Returns whether its table must be described first. */
+  boolean markStreamed(Change change) {
+    if (described == null) {
+      described = Collections.newSetFromMap(new IdentityHashMap<>());
+    }
+    if (change.xid() - highestStreamedXid > 0) {
+      highestStreamedXid = change.xid();
+    }
+    return change.table() != null && described.add(change.table());
+  }
+
+  /** Gives back the memory of a transaction that has ended. */
+  void release() {
+    countChanges(-changeBytes);
+    clearToast();
+    setSpeculativeInsert(null);
+  }
+
+  private void countChanges(long bytes) {
+    changeBytes += bytes;
+    memory.changes += bytes;
+  }
+
+  private void countIncomplete() {
+    long bytes =
+        toast.heldBytes() + (speculativeInsert == null ? 0 : speculativeInsert.heapBytes());
+    memory.incomplete += bytes - incompleteBytes;
+    incompleteBytes = bytes;
+  }
+}

@@ -1,0 +1,107 @@
+package tidemark.core.wal;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import tidemark.core.wal.tuple.UndecodableWalException;
+import tidemark.core.wal.tuple.UndecodableWalException.Reason;
+
+/** The transactions that have not ended, by their own IDs and by those of their savepoints. */
+final class OpenTransactions {
+  /** Savepoints take about 80 bytes each. This many need less than the buffered changes may. */
+  private static final int MAX_SUBTRANSACTIONS = 400_000;
+
+  /** More than a server can have open, even with the leftovers of a crash. */
+  private static final int MAX_TRANSACTIONS = 50_000;
+
+  private final Map<Integer, OpenTransaction> topLevel = new HashMap<>();
+  private final Map<Integer, OpenTransaction> bySubXid = new HashMap<>();
+  private final OpenTransaction.MemoryUse memory = new OpenTransaction.MemoryUse();
+  private final IntPredicate isPast;
+  private final UndecodableWalException notDecoded =
+      new UndecodableWalException(
+          Reason.UNSUPPORTED_RECORD, "A transaction commits later than the snapshot implied.");
+
+  /** Consecutive records often belong to one transaction. */
+  private OpenTransaction last;
+
+  /** {@code isPast} tells the transactions that are known to end before delivery starts. */
+  OpenTransactions(IntPredicate isPast) {
+    this.isPast = isPast;
+  }
+
+  /** Null if no record of this transaction or subtransaction has been of interest. */
+  OpenTransaction find(int xid) {
+    if (last == null || last.xid() != xid) {
+      OpenTransaction found = topLevel.get(xid);
+      last = found != null || bySubXid.isEmpty() ? found : bySubXid.get(xid);
+    }
+    return last;
+  }
+
+  OpenTransaction findOrBegin(int xid) {
+    OpenTransaction transaction = find(xid);
+    if (transaction == null) {
+      requireRoom(topLevel.size(), MAX_TRANSACTIONS, "transactions");
+      transaction = new OpenTransaction(xid, memory);
+      if (isPast.test(xid)) {
+        transaction.addDoubt(xid, notDecoded); // Saves decoding rows that nobody will receive.
+      }
+      topLevel.put(xid, transaction);
+    }
+    return transaction;
+  }
+
+  /** The record is the first of a subtransaction. */
+  void assign(WalRecord record) {
+    int subXid = record.xid();
+    OpenTransaction parent = findOrBegin(record.topLevelXid());
+    OpenTransaction known = find(subXid);
+    if (subXid - parent.xid() <= 0 || (known != null && known != parent)) {
+      throw record.malformed("assigns a subtransaction to an impossible parent");
+    } else if (known == null) {
+      requireRoom(bySubXid.size(), MAX_SUBTRANSACTIONS, "savepoints");
+      bySubXid.put(subXid, parent);
+      parent.addSubXid(subXid);
+    }
+  }
+
+  /** Returns whether the receiver has changes that this undoes. */
+  boolean rollBack(OpenTransaction transaction, int subXid) {
+    List<Integer> subXids = transaction.subXids();
+    for (int i = subXids.size() - 1; i >= 0 && subXids.get(i) - subXid >= 0; i--) {
+      bySubXid.remove(subXids.get(i));
+    }
+    return transaction.rollBackTo(subXid);
+  }
+
+  void remove(OpenTransaction transaction) {
+    topLevel.remove(transaction.xid());
+    transaction.subXids().forEach(bySubXid::remove);
+    transaction.release();
+    last = null;
+  }
+
+  Collection<OpenTransaction> all() {
+    return topLevel.values();
+  }
+
+  OpenTransaction largest() {
+    return Collections.max(all(), Comparator.comparingLong(OpenTransaction::changeBytes));
+  }
+
+  OpenTransaction.MemoryUse memory() {
+    return memory;
+  }
+
+  private static void requireRoom(int count, int limit, String things) {
+    if (count >= limit) {
+      throw new UndecodableWalException(
+          Reason.TOO_LARGE, "More than " + limit + " " + things + " are open on the source.");
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package tidemark.core.wal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.zip.CRC32C;
+import tidemark.core.log.Lsn;
+import tidemark.core.wal.tuple.ColumnLayout;
+import tidemark.core.wal.tuple.RelationFile;
+import tidemark.core.wal.tuple.SourceLayouts;
+import tidemark.core.wal.tuple.StoredType;
+import tidemark.core.wal.tuple.TableLayout;
+
+/** Writes WAL as PostgreSQL 18 does, for one published table {@code (id int4, body text)}. */
+final class SyntheticWal {
+  static final Lsn START = new Lsn(1 << 20);
+  static final int TABLE = 20_000;
+  static final int TOAST_TABLE = 20_001;
+  static final int PG_CLASS = 1259;
+  static final int DATABASE = 5;
+
+  private static final int TABLESPACE = 1663;
+  private static final int SEGMENT_BYTES = 1 << 20;
+  private static final int PAGE_BYTES = 8192;
+  private static final long SYSTEM_ID = 77;
+
+  /** A record before it gets its length, link and checksum. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Draft(int xid, int resourceManager, int info, byte[] body) {}
+
+  private final ByteArrayOutputStream unread = new ByteArrayOutputStream();
+  private long position = START.bits();
+  private long previous;
+
+  static SourceLayouts layouts() {
+    TableLayout table =
+        new TableLayout(
+            TABLE,
+            "public",
+            "notes",
+            new RelationFile(TABLESPACE, TABLE),
+            Optional.of(
+                new TableLayout.ToastTable(TOAST_TABLE, new RelationFile(TABLESPACE, TOAST_TABLE))),
+            'd',
+            List.of(column("id", 23, 4, "int4out"), column("body", 25, -1, "textout")),
+            Optional.empty());
+    return new SourceLayouts(
+        new SourceLayouts.Server(180_001, SYSTEM_ID, DATABASE, SEGMENT_BYTES),
+        new SourceLayouts.Snapshot(3, Set.of()),
+        START,
+        List.of(table),
+        List.of(
+            new SourceLayouts.WatchedCatalog(
+                PG_CLASS, "pg_class", new RelationFile(TABLESPACE, PG_CLASS), true)),
+        Set.of());
+  }
+
+  private static ColumnLayout column(String name, int type, int length, String outputFunction) {
+    StoredType stored =
+        StoredType.base(new StoredType.Storage(type, name, length, 4), outputFunction, 18);
+    return new ColumnLayout(name, type, -1, stored, true, length > 0, Optional.empty());
+  }
+
+  static Draft insert(int xid, int topLevelXid, int textBytes) {
+    return heap(xid, topLevelXid, 0x00, TABLE, tuple(textBytes), new byte[] {1, 0, 0x08});
+  }
+
+  static Draft speculativeInsert(int xid) {
+    return heap(xid, 0, 0x00, TABLE, tuple(3), new byte[] {1, 0, 0x0C});
+  }
+
+  static Draft confirm(int xid) {
+    return heap(xid, 0, 0x50, TABLE, new byte[0], new byte[2]);
+  }
+
+  static Draft toastChunk(int xid, int sequence) {
+    ByteBuffer tuple = buffer(2000).putShort((short) 3).putShort((short) 2).put((byte) 24);
+    tuple.put((byte) 0).putInt(9).putInt(sequence).putInt(1986 << 2);
+    return heap(xid, 0, 0x00, TOAST_TABLE, tuple.array(), new byte[] {1, 0, 0x18});
+  }
+
+  static Draft update(int xid) {
+    byte[] main = written(buffer(99).putInt(0).putInt(0x18 << 24).put(new byte[6]).put(tuple(1)));
+    return heap(xid, 0, 0x20, TABLE, tuple(5), main);
+  }
+
+  static Draft delete(int xid) {
+    byte[] main = written(buffer(99).putInt(0).putInt(0x04 << 24).put(tuple(1)));
+    return heap(xid, 0, 0x10, TABLE, new byte[0], main);
+  }
+
+  static Draft multiInsert(int xid) {
+    ByteBuffer rows = buffer(99).putShort((short) 10).put(tuple(1)).put((byte) 0);
+    rows.putShort((short) 11).put(tuple(2));
+    byte[] body = body(0, TABLE, written(rows), new byte[] {0x0A, 0, 2, 0});
+    return new Draft(xid, WalRecord.HEAP2, 0x50, body);
+  }
+
+  static Draft truncate(int xid) {
+    return plain(xid, WalRecord.HEAP, 0x30, integers(DATABASE, 1, 0, TABLE));
+  }
+
+  static Draft catalogWrite(int xid) {
+    byte[] main = integers(xid, 0, 0, 0, TABLESPACE, DATABASE, PG_CLASS, 0, 0);
+    return plain(xid, WalRecord.HEAP2, 0x70, main);
+  }
+
+  static Draft message(int xid, int database, int contentBytes) {
+    ByteBuffer main = buffer(26 + contentBytes).putInt(database).putInt(1);
+    main.putLong(2).putLong(contentBytes).put((byte) 'p');
+    return plain(xid, WalRecord.LOGICAL_MESSAGE, 0, main.array());
+  }
+
+  static Draft commit(int xid, int... subXids) {
+    ByteBuffer main = buffer(16 + 4 * subXids.length).putLong(1).putInt(0x02);
+    return plain(
+        xid,
+        WalRecord.TRANSACTION,
+        0x80,
+        main.putInt(subXids.length).put(integers(subXids)).array());
+  }
+
+  /** Drops the table's file, has a statistics entry, and invalidates the table. */
+  static Draft commitOfDdl(int xid) {
+    ByteBuffer main = buffer(99).putLong(1).putInt(0x10D).put(integers(DATABASE, TABLESPACE));
+    main.put(integers(1, TABLESPACE, DATABASE, TABLE)).put(integers(1, 0, 0, 0, 0));
+    main.put(integers(1, 0xFE, DATABASE, TABLE, 0));
+    return plain(xid, WalRecord.TRANSACTION, 0x80, written(main));
+  }
+
+  static Draft abort(int xid) {
+    return plain(xid, WalRecord.TRANSACTION, 0x20, new byte[8]);
+  }
+
+  static Draft runningTransactions(int oldest) {
+    return plain(0, WalRecord.STANDBY, 0x10, integers(0, 0, 0, oldest, oldest, 0));
+  }
+
+  private static byte[] tuple(int textBytes) {
+    ByteBuffer tuple = buffer(14 + textBytes).putShort((short) 2).putShort((short) 2);
+    tuple.put((byte) 24).put((byte) 0).putInt(42).putInt((4 + textBytes) << 2);
+    return tuple.put("x".repeat(textBytes).getBytes(UTF_8)).array();
+  }
+
+  private static Draft heap(
+      int xid, int topLevelXid, int info, int file, byte[] data, byte[] main) {
+    return new Draft(xid, WalRecord.HEAP, info, body(topLevelXid, file, data, main));
+  }
+
+  /** The block has a short page image, which precedes its data. */
+  private static byte[] body(int topLevelXid, int file, byte[] data, byte[] main) {
+    ByteBuffer body = buffer(64 + data.length + main.length);
+    body.put((byte) 0).put((byte) (data.length > 0 ? 0x30 : 0x10)).putShort((short) data.length);
+    body.putShort((short) 4).putShort((short) 24).put((byte) 0x05).putShort((short) 8000);
+    body.put(integers(TABLESPACE, DATABASE, file, 0));
+    if (topLevelXid != 0) {
+      body.put((byte) 252).putInt(topLevelXid);
+    }
+    return written(body.put((byte) 255).put((byte) main.length).putInt(-1).put(data).put(main));
+  }
+
+  private static Draft plain(int xid, int resourceManager, int info, byte[] main) {
+    byte[] body = buffer(5 + main.length).put((byte) 254).putInt(main.length).put(main).array();
+    return new Draft(xid, resourceManager, info, body);
+  }
+
+  void append(Draft draft) {
+    int length = WalRecord.HEADER_BYTES + draft.body().length;
+    ByteBuffer record = buffer((length + 7) & -8).putInt(length).putInt(draft.xid());
+    record.putLong(previous).put((byte) draft.info()).put((byte) draft.resourceManager());
+    CRC32C checksum = new CRC32C();
+    checksum.update(draft.body());
+    checksum.update(record.array(), 0, 20);
+    record.putShort((short) 0).putInt((int) checksum.getValue()).put(draft.body());
+    for (int done = 0; done < record.capacity(); ) {
+      if (position % PAGE_BYTES == 0) {
+        appendPageHeader(done == 0 ? 0 : length - done);
+      }
+      previous = done == 0 ? position : previous;
+      int count = (int) Math.min(record.capacity() - done, PAGE_BYTES - position % PAGE_BYTES);
+      unread.write(record.array(), done, count);
+      position += count;
+      done += count;
+    }
+  }
+
+  private void appendPageHeader(int remaining) {
+    boolean isLong = position % SEGMENT_BYTES == 0;
+    ByteBuffer header = buffer(40).putShort((short) 0xD118);
+    header.putShort((short) ((remaining > 0 ? 1 : 0) | (isLong ? 2 : 0))).putInt(1);
+    header.putLong(position).putLong(remaining);
+    header.putLong(SYSTEM_ID).putInt(SEGMENT_BYTES).putInt(PAGE_BYTES);
+    unread.write(header.array(), 0, isLong ? 40 : 24);
+    position += isLong ? 40 : 24;
+  }
+
+  /** Where the bytes that {@link #take} will return begin. */
+  long unreadStart() {
+    return position - unread.size();
+  }
+
+  /** What has been appended since the last call. */
+  byte[] take() {
+    byte[] bytes = unread.toByteArray();
+    unread.reset();
+    return bytes;
+  }
+
+  private static byte[] integers(int... values) {
+    ByteBuffer bytes = buffer(4 * values.length);
+    bytes.asIntBuffer().put(values);
+    return bytes.array();
+  }
+
+  private static ByteBuffer buffer(int capacity) {
+    return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private static byte[] written(ByteBuffer buffer) {
+    return Arrays.copyOf(buffer.array(), buffer.position());
+  }
+}

@@ -1,0 +1,119 @@
+package tidemark.core.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.core.wal.SyntheticWal.DATABASE;
+import static tidemark.core.wal.SyntheticWal.START;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import tidemark.core.Fuzzer;
+import tidemark.core.source.PgOutput;
+import tidemark.core.wal.SyntheticWal.Draft;
+import tidemark.core.wal.tuple.SourceLayouts;
+import tidemark.core.wal.tuple.UndecodableWalException;
+
+/** Whatever the bytes, the decoder may only give up: no other exception, and no huge allocation. */
+class WalDecoderFuzzTest {
+  private static final SourceLayouts LAYOUTS = SyntheticWal.layouts();
+  private static final int ROUNDS = Fuzzer.ROUNDS / 5;
+
+  private static final List<Draft> RECORDS =
+      List.of(
+          SyntheticWal.insert(10, 0, 7800),
+          SyntheticWal.insert(20, 0, 300), // Crosses a page.
+          SyntheticWal.insert(11, 10, 3),
+          SyntheticWal.abort(11),
+          SyntheticWal.insert(12, 10, 3),
+          SyntheticWal.toastChunk(12, 0),
+          SyntheticWal.update(12),
+          SyntheticWal.delete(10),
+          SyntheticWal.multiInsert(10),
+          SyntheticWal.speculativeInsert(10),
+          SyntheticWal.confirm(10),
+          SyntheticWal.message(10, DATABASE, 5),
+          SyntheticWal.commit(10, 12),
+          SyntheticWal.runningTransactions(20),
+          SyntheticWal.commit(20),
+          SyntheticWal.catalogWrite(30),
+          SyntheticWal.truncate(30),
+          SyntheticWal.commitOfDdl(30));
+
+  @Test
+  void theUndamagedWalIsDecodedUpToItsSchemaChange() {
+    String tags =
+        decode(walOf(RECORDS), new Fuzzer(0)).stream()
+            .map(message -> Character.toString(PgOutput.tagOf(message.array())))
+            .collect(Collectors.joining());
+    assertThat(tags).isEqualTo("BRIIUDIIIMCBIC");
+  }
+
+  @Test
+  void damagedPagesGiveAPrefixOfTheRightMessages() {
+    byte[] wal = walOf(RECORDS);
+    List<ByteBuffer> right = decode(wal, new Fuzzer(0));
+    for (int seed = 0; seed < ROUNDS; seed++) {
+      Fuzzer fuzzer = new Fuzzer(seed);
+      List<ByteBuffer> messages = decode(fuzzer.damage(wal), fuzzer);
+      assertThat(messages).as("seed %d", seed).isEqualTo(right.subList(0, messages.size()));
+    }
+  }
+
+  @Test
+  void damagedRecordsWithRightChecksumsGiveWellFormedMessages() {
+    for (int seed = 0; seed < 2 * ROUNDS; seed++) {
+      Fuzzer fuzzer = new Fuzzer(seed);
+      List<Draft> records = new ArrayList<>(RECORDS);
+      do {
+        int index = fuzzer.below(records.size());
+        records.set(index, damage(records.get(index), fuzzer));
+      } while (fuzzer.below(3) == 0);
+      PgOutput protocol = new PgOutput();
+      decode(walOf(records), fuzzer).forEach(message -> protocol.decode(message.array()));
+    }
+  }
+
+  private static Draft damage(Draft record, Fuzzer fuzzer) {
+    Draft other = RECORDS.get(fuzzer.below(RECORDS.size()));
+    return switch (fuzzer.below(8)) {
+      case 0 -> other;
+      case 1 -> new Draft(fuzzer.below(32), record.resourceManager(), record.info(), record.body());
+      case 2 -> new Draft(record.xid(), other.resourceManager(), fuzzer.below(256), record.body());
+      default ->
+          new Draft(
+              record.xid(), record.resourceManager(), record.info(), fuzzer.damage(record.body()));
+    };
+  }
+
+  private static byte[] walOf(List<Draft> records) {
+    SyntheticWal wal = new SyntheticWal();
+    records.forEach(wal::append);
+    return wal.take();
+  }
+
+  /** Feeds pieces of random size, and returns the messages up to the first doubt. */
+  private static List<ByteBuffer> decode(byte[] wal, Fuzzer fuzzer) {
+    return Fuzzer.decoded(wal, () -> decodeUnwatched(wal, fuzzer)).orElseThrow();
+  }
+
+  private static List<ByteBuffer> decodeUnwatched(byte[] wal, Fuzzer fuzzer) {
+    WalDecoder decoder =
+        new WalDecoder(LAYOUTS, (block, offset, length, target) -> -1, START, START, 1 << 20);
+    List<ByteBuffer> messages = new ArrayList<>();
+    try {
+      for (int from = 0; from < wal.length; ) {
+        int to = Math.min(wal.length, from + 1 + fuzzer.below(1 << fuzzer.below(14)));
+        decoder.feed(START.bits() + from, wal, from, to);
+        for (byte[] message = decoder.poll(); message != null; message = decoder.poll()) {
+          messages.add(ByteBuffer.wrap(message));
+        }
+        from = to;
+      }
+      return messages;
+    } catch (UndecodableWalException doubt) {
+      return messages;
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package tidemark.core.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tidemark.core.wal.SyntheticWal.DATABASE;
+import static tidemark.core.wal.SyntheticWal.START;
+
+import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
+import tidemark.core.source.PgOutput;
+import tidemark.core.wal.SyntheticWal.Draft;
+import tidemark.core.wal.tuple.UndecodableWalException;
+import tidemark.core.wal.tuple.UndecodableWalException.Reason;
+
+/** What the decoder cannot keep within its limits it streams, passes over or gives up on. */
+class WalDecoderMemoryTest {
+  private static final int LARGEST_ROW_BYTES = 100_000;
+
+  private final SyntheticWal wal = new SyntheticWal();
+  private WalDecoder decoder = decoderAfter(START);
+
+  /** How many messages with each tag the decoder has returned. */
+  private final int[] counts = new int[128];
+
+  @Test
+  void manyMediumTransactionsAreStreamedOnceTheyAreLargeTogether() {
+    for (int row = 0; row < 400; row++) {
+      for (int xid = 10; xid < 30; xid++) {
+        write(SyntheticWal.insert(xid, 0, 8000));
+      }
+    }
+    assertThat((20 * 400 - counts['I']) * 8000).isLessThan(32 << 20);
+  }
+
+  @Test
+  void aStreamedTransactionThatCommitsBeforeDeliveryStartsIsAborted() {
+    decoder = decoderAfter(Lsn.MAX);
+    for (int row = 0; row < 600; row++) {
+      write(SyntheticWal.insert(10, 0, 8000));
+    }
+    write(SyntheticWal.commit(10));
+    assertThat(counts['S']).isPositive();
+    assertThat(counts['c']).isZero();
+    assertThat(counts['A']).isOne();
+  }
+
+  @Test
+  void anOversizedRecordMattersOnlyIfItCommitsInTheDatabase() {
+    write(SyntheticWal.message(10, DATABASE + 1, 10 * LARGEST_ROW_BYTES), SyntheticWal.commit(10));
+    write(SyntheticWal.message(11, DATABASE, 10 * LARGEST_ROW_BYTES), SyntheticWal.abort(11));
+    write(SyntheticWal.message(12, DATABASE, 10 * LARGEST_ROW_BYTES));
+    Lsn beforeCommit = new Lsn(wal.unreadStart());
+    assertTooLarge(() -> write(SyntheticWal.commit(12)));
+    assertThat(decoder.decodedUpTo()).isEqualTo(beforeCommit);
+  }
+
+  @Test
+  void theToastValuesOfAllTransactionsShareALimit() {
+    for (int xid = 10; xid < 13; xid++) {
+      for (int chunk = 0; chunk < 40; chunk++) {
+        write(SyntheticWal.toastChunk(xid, chunk));
+      }
+    }
+    write(SyntheticWal.commit(10));
+    assertTooLarge(() -> write(SyntheticWal.commit(12)));
+  }
+
+  @Test
+  void savepointsAreLimited() {
+    assertTooLarge(
+        () -> {
+          for (int subXid = 11; subXid < 500_000; subXid++) {
+            write(SyntheticWal.insert(subXid, 10, 0));
+          }
+        });
+  }
+
+  private static WalDecoder decoderAfter(Lsn deliverAfter) {
+    return new WalDecoder(
+        SyntheticWal.layouts(),
+        (block, offset, length, target) -> -1,
+        START,
+        deliverAfter,
+        LARGEST_ROW_BYTES);
+  }
+
+  private void write(Draft... records) {
+    for (Draft record : records) {
+      wal.append(record);
+    }
+    long lsn = wal.unreadStart();
+    byte[] bytes = wal.take();
+    decoder.feed(lsn, bytes, 0, bytes.length);
+    for (byte[] message = decoder.poll(); message != null; message = decoder.poll()) {
+      counts[PgOutput.tagOf(message)]++;
+    }
+  }
+
+  private static void assertTooLarge(Runnable writing) {
+    assertThatThrownBy(writing::run)
+        .isInstanceOfSatisfying(
+            UndecodableWalException.class,
+            doubt -> assertThat(doubt.reason()).isEqualTo(Reason.TOO_LARGE));
+  }
+}
