@@ -36,6 +36,12 @@
       <artifactId>curator-recipes</artifactId>
       <version>5.9.0</version>
     </dependency>
+    <!-- Decompresses the LZ4 values in the source's physical WAL. -->
+    <dependency>
+      <groupId>io.airlift</groupId>
+      <artifactId>aircompressor</artifactId>
+      <version>2.0.3</version>
+    </dependency>
     <!-- The ZooKeeper server needs these two but does not declare them. -->
     <dependency>
       <groupId>io.dropwizard.metrics</groupId>

@@ -35,10 +35,16 @@ final class BinaryPrinters {
     }
   }
 
-  /** As before release 19: neither half has leading zeros. */
+  /** The lower half has eight digits. */
   static void lsn(DatumReader value, TextBuffer out) {
-    int low = value.int32();
-    out.put(upperHex(value.int32())).put('/').put(upperHex(low));
+    String low = upperHex(value.int32());
+    out.put(upperHex(value.int32())).put('/').put("0".repeat(8 - low.length())).put(low);
+  }
+
+  /** For the releases that print no leading zeros. */
+  static void unpaddedLsn(DatumReader value, TextBuffer out) {
+    String low = upperHex(value.int32());
+    out.put(upperHex(value.int32())).put('/').put(low);
   }
 
   private static String upperHex(int number) {

@@ -8,10 +8,15 @@ import java.util.Optional;
 
 /** The allow-list of base types: the server's output functions that have a printer here. */
 final class OutputFunctions {
-  /** From this release on, the two most extreme intervals stand for the infinities. */
-  private static final int INFINITE_INTERVALS_SINCE = 17;
-
   private record Signature(String function, int typeLength) {}
+
+  /** How a function printed before the release that changed it. */
+  private record OlderForm(int changedIn, ValuePrinter printer) {}
+
+  private static final Map<String, OlderForm> OLDER_FORMS =
+      Map.of(
+          "interval_out", new OlderForm(17, DateTimePrinters::finiteInterval),
+          "pg_lsn_out", new OlderForm(19, BinaryPrinters::unpaddedLsn));
 
   private static final Map<Signature, ValuePrinter> PRINTERS = new HashMap<>();
 
@@ -74,10 +79,9 @@ final class OutputFunctions {
   }
 
   static Optional<ValuePrinter> printer(String function, int typeLength, int majorVersion) {
-    Optional<ValuePrinter> printer =
-        Optional.ofNullable(PRINTERS.get(new Signature(function, typeLength)));
-    return function.equals("interval_out") && majorVersion < INFINITE_INTERVALS_SINCE
-        ? printer.map(current -> DateTimePrinters::finiteInterval)
-        : printer;
+    OlderForm older = OLDER_FORMS.get(function);
+    return Optional.ofNullable(PRINTERS.get(new Signature(function, typeLength)))
+        .map(
+            newest -> older != null && majorVersion < older.changedIn() ? older.printer() : newest);
   }
 }
