@@ -16,7 +16,7 @@ view that merely had the name of one.
 `SafeDropTest` fails if `CASCADE` appears anywhere else. Callers that can do without the drop check first, and keep the object if a user's data depends on it. A new type is no longer dropped when its commit
 is undone, but set aside like any other. A table's view is dropped with `RESTRICT`, and set aside if that fails.
 
-Checking first leaves a race: the drop may wait for a lock, and the session that holds it may commit a new dependent object. PostgreSQL locks each relation that it drops
+Checking first leaves a race: the drop may wait for a lock, and the session that holds it may commit a new dependent object. PostgreSQL locks each relation or function that it drops
 or alters. So if the drop has taken a lock that the check did not foresee, it is rolled back and the check is repeated.
 
 ## Left as it was

@@ -10,8 +10,10 @@ import static tidemark.it.promotion.Promotions.promote;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.lab.rig.Database;
@@ -49,6 +51,8 @@ class UsersOwnDataTest {
             cluster -> cluster.plan(Map.of("public.counter", "0", "public.plain", "1")))) {
       Database replica = replication.replica();
       replication.catchUp();
+      assertADropSparesWhatIsCommittedWhileItWaits(replica, "VIEW late AS");
+      assertADropSparesWhatIsCommittedWhileItWaits(replica, "FUNCTION late() RETURNS int8 RETURN");
       replica.execute(USERS_OWN);
       source.execute("ALTER TABLE closed ADD _tm_from int; CREATE TABLE namesake (id int)");
       eventually(() -> assertThat(refusal(replica, "TABLE closed")).isEqualTo("40001"));
@@ -77,5 +81,24 @@ class UsersOwnDataTest {
       promote(replication.cluster(), "--source-lost", "--replica=" + replica.uri());
       assertThat(replica.value("SELECT to_regnamespace('tidemark_data') IS NULL")).isEqualTo("t");
     }
+  }
+
+  private static void assertADropSparesWhatIsCommittedWhileItWaits(Database replica, String object)
+      throws SQLException {
+    replica.execute("CREATE TABLE tidemark_data.doomed ()");
+    String create =
+        "BEGIN; CREATE %s (SELECT count(*) FROM tidemark_data.doomed)".formatted(object);
+    try (OpenTransaction user = OpenTransaction.on(replica, create)) {
+      CompletableFuture<String> drop =
+          CompletableFuture.supplyAsync(
+              () -> refusal(replica, "SELECT tidemark.safe_drop('TABLE', 'tidemark_data.doomed')"),
+              task -> new Thread(task).start());
+      String waiting =
+          "SELECT FROM pg_locks WHERE relation = 'tidemark_data.doomed'::regclass AND NOT granted";
+      eventually(() -> assertThat(replica.rows(waiting)).isNotEmpty());
+      user.execute("COMMIT");
+      assertThat(drop.join()).as(object).isEqualTo("2BP01");
+    }
+    replica.execute("DROP TABLE tidemark_data.doomed CASCADE");
   }
 }

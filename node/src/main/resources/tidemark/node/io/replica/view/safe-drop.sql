@@ -52,7 +52,8 @@ BEGIN
 END $$;
 
 CREATE FUNCTION tidemark.exclusively_locked() RETURNS SETOF oid LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-  SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock'
+  SELECT coalesce(relation, objid) FROM pg_locks
+  WHERE pid = pg_backend_pid() AND (locktype = 'relation' OR locktype = 'object' AND classid = 'pg_proc'::regclass) AND mode = 'AccessExclusiveLock'
 $$;
 
 -- Drops the object, if it exists, with those of Tidemark's that depend on it.
