@@ -75,10 +75,7 @@ class SigningSecretTest {
       source.execute(
           "CREATE TABLE t (k int PRIMARY KEY)",
           "CREATE ROLE backup BYPASSRLS IN ROLE pg_read_all_data, pg_write_all_data, pg_monitor");
-      try (Scope scope = new Scope()) {
-        install(scope, source);
-      }
-      String secret = source.value(READ);
+      String secret = installUnderAnOlderSnapshot(source);
       source.execute("REFRESH MATERIALIZED VIEW " + VIEW, "ANALYZE " + VIEW);
       assertThat(source.value(READ)).isEqualTo(secret);
       assertThat(source.rows("SELECT DISTINCT pg_column_size(digit) FROM " + VIEW))
@@ -147,8 +144,13 @@ class SigningSecretTest {
   }
 
   private static void assertNoLockOnTheView(Session session) throws SQLException {
-    assertThat(session.texts("SELECT mode FROM pg_locks WHERE relation = ?::regclass", VIEW))
-        .isEmpty();
+    // From 16 on, a serializable read of such a view leaves a predicate lock. Nobody waits for one.
+    String locks =
+        """
+        SELECT mode FROM pg_locks WHERE relation = ?::regclass
+          AND (mode <> 'SIReadLock' OR current_setting('server_version_num')::int < 160000)
+        """;
+    assertThat(session.texts(locks, VIEW)).isEmpty();
   }
 
   private static String dump(Database source, String user) {
