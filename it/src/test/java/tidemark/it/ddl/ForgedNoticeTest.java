@@ -59,7 +59,15 @@ class ForgedNoticeTest {
           "SET ROLE developer; CREATE TABLE own (k int); INSERT INTO own VALUES (1); UPDATE own SET k = 2",
           "SELECT pg_logical_emit_message(true, '%s', '0 Obstacle {\"detail\": \"forged\"}')"
               .formatted(footprint),
+          "SELECT pg_logical_emit_message(true, '%s_unsigned', '')".formatted(footprint),
           "SELECT pg_logical_emit_message(false, 'other', '\\xff00'::bytea)");
+
+      // Without its secret, the trigger cannot report that the table has another name.
+      source.execute(
+          "REFRESH MATERIALIZED VIEW %s.signing_secret WITH NO DATA".formatted(footprint),
+          "ALTER TABLE own RENAME TO renamed; UPDATE renamed SET k = 3");
+      replication.assertStoppedBecause("signing_secret is gone", "tidemark resync --all");
+      assertThat(replication.replica().rows("TABLE own")).containsExactly("2");
     }
   }
 

@@ -6,8 +6,11 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import java.sql.SQLException;
+import tidemark.core.log.Lsn;
 import tidemark.core.source.WalEvent;
+import tidemark.node.base.postgres.Database;
 import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
 
 /**
  * Checks the signature that {@code announce.sql} puts in a logical message's prefix. The secret is
@@ -16,25 +19,52 @@ import tidemark.node.base.postgres.Session;
 final class MessageSignature {
   private static final int SIGNATURE_DIGITS = 64;
 
+  private final Database database;
+  private final String footprint;
   private final String prefix;
   private final byte[] secret;
 
-  private MessageSignature(String footprint, String secret) {
+  /** The source is known to have had its secret when it wrote the WAL up to here. */
+  private Lsn secretKeptUntil = Lsn.ZERO;
+
+  private MessageSignature(Database database, String footprint, String secret) {
+    this.database = database;
+    this.footprint = footprint;
     prefix = footprint + "_";
     this.secret = secret.getBytes(UTF_8);
   }
 
-  static MessageSignature read(Session session, String footprint) throws SQLException {
+  static MessageSignature read(Database database, Session session, String footprint)
+      throws SQLException {
+    return new MessageSignature(database, footprint, requireSecret(session, footprint));
+  }
+
+  private static String requireSecret(Session session, String footprint) throws SQLException {
     return session
         .first("SELECT " + footprint + ".secret()", row -> row.getString(1))
-        .map(secret -> new MessageSignature(footprint, secret))
         .orElseThrow(() -> SlotProblems.lost("the secret in " + footprint + ".signing_secret"));
   }
 
-  boolean isOn(WalEvent.Notice notice) {
+  boolean isOn(WalEvent.Notice notice) throws SQLException {
+    if (notice.prefix().equals(prefix + "unsigned") && !secretKeptUntil.covers(notice.at())) {
+      requireSecretStill();
+    }
     return isClaimedBy(notice.prefix())
         && matches(
             notice.prefix(), begin(notice.context().xid()).putString(notice.content(), UTF_8));
+  }
+
+  /**
+   * Once the secret is gone, the event trigger can only write that it had something to say. Anyone
+   * can write that too, so the source is asked. A lost secret never comes back.
+   */
+  private void requireSecretStill() throws SQLException {
+    try (Scope scope = new Scope()) {
+      Session session = database.open(scope, "check").withNetworkTimeout(PostgresSource.SILENCE);
+      Lsn written = session.lsn("SELECT pg_current_wal_insert_lsn()");
+      requireSecret(session, footprint);
+      secretKeptUntil = written;
+    }
   }
 
   /** The length of every signed prefix. */

@@ -87,7 +87,7 @@ final class ParallelCatchUp implements Source.Stream {
   }
 
   @Override
-  public boolean admits(WalEvent event) {
+  public boolean admits(WalEvent event) throws SQLException {
     return ahead.admits(event);
   }
 

@@ -161,7 +161,7 @@ final class PostgresWal implements Source.Log {
   private Source.Stream follow(Scope owner, Session sender, Lsn from) throws SQLException {
     return new SilentRollbackDetector(
         owner,
-        Walsender.start(sender, slot.name(), from),
+        Walsender.start(database, sender, slot.name(), from),
         asking ->
             same(database.open(asking, "savepoints").withNetworkTimeout(PostgresSource.SILENCE)));
   }

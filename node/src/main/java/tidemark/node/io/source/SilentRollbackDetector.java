@@ -109,7 +109,7 @@ final class SilentRollbackDetector implements Source.Stream {
   }
 
   @Override
-  public boolean admits(WalEvent event) {
+  public boolean admits(WalEvent event) throws SQLException {
     return walsender.admits(event);
   }
 

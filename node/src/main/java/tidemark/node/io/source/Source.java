@@ -164,8 +164,13 @@ public interface Source {
      * False for a logical message that Tidemark's own functions did not write. Anyone can write
      * one.
      */
-    default boolean admits(WalEvent event) {
+    default boolean admits(WalEvent event) throws SQLException {
       return !(event instanceof WalEvent.Notice);
+    }
+
+    /** The event, if there is one and the stream {@link #admits} it. */
+    default Optional<WalEvent> admitted(Optional<WalEvent> event) throws SQLException {
+      return event.isPresent() && admits(event.get()) ? event : Optional.empty();
     }
 
     /**

@@ -48,7 +48,7 @@ final class WalRereader implements Source.Stream {
     MonotonicCommitClock commitClock = new MonotonicCommitClock(noted);
     PgOutput decoder = new PgOutput();
     for (Lsn at = from; !at.covers(fingerprint.lastWitness()); ) {
-      Optional<WalEvent> event = decoder.decode(readAndKeep()).filter(stream::admits);
+      Optional<WalEvent> event = stream.admitted(decoder.decode(readAndKeep()));
       Optional<WalEvent> seen = event.map(commitClock::see);
       if (event.orElse(null) instanceof WalEvent.Commit each) {
         TimedLsn commit = each.commit();
@@ -102,7 +102,7 @@ final class WalRereader implements Source.Stream {
   }
 
   @Override
-  public boolean admits(WalEvent event) {
+  public boolean admits(WalEvent event) throws SQLException {
     return stream.admits(event);
   }
 

@@ -56,9 +56,10 @@ final class Walsender implements Source.Stream {
     return session;
   }
 
-  static Walsender start(Session session, String slot, Lsn from) throws SQLException {
+  static Walsender start(Database database, Session session, String slot, Lsn from)
+      throws SQLException {
     return new Walsender(
-        MessageSignature.read(session, slot),
+        MessageSignature.read(database, session, slot),
         new CopyDataReader(session),
         session
             .copy()
@@ -84,7 +85,7 @@ final class Walsender implements Source.Stream {
   }
 
   @Override
-  public boolean admits(WalEvent event) {
+  public boolean admits(WalEvent event) throws SQLException {
     return !(event instanceof WalEvent.Notice notice) || signature.isOn(notice);
   }
 

@@ -152,7 +152,7 @@ final class SourceReader {
     Optional<WalEvent> decoded = decoder.decode(message);
     decoded.ifPresent(unreadDdl::see);
     Optional<WalEvent> event =
-        decoded.filter(stream::admits).map(divergenceCheck::see).map(transcoder::convertNotice);
+        stream.admitted(decoded).map(divergenceCheck::see).map(transcoder::convertNotice);
     boolean free = true;
     if (message.length >= LargeValue.LEAST_BYTES / transcoder.maxGrowth()
         && event.orElse(null) instanceof WalEvent.Row row) {

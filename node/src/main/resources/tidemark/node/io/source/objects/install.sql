@@ -24,6 +24,9 @@ BEGIN
       notice := convert_to(format('%s Unconverted %s', $1, encode(convert_to(format('%s %s', $2, $3), 'SQL_ASCII'), 'hex')), 'UTF8');
     END;
   END IF;
+  IF secret IS NULL THEN
+    RETURN pg_logical_emit_message(true, '{name}_unsigned', ''); -- Capture must not go on as if nothing had changed.
+  END IF;
   PERFORM pg_logical_emit_message(true, '{name}_' || encode(sha256(secret || sha256(secret || xid || notice)), 'hex'), notice);
   -- Logical decoding orders a message by where it ends, and a row by where it begins. If the next record is a row of another
   -- savepoint, the two tie and can change places. This empty message takes the notice's place in that tie.
