@@ -6,8 +6,22 @@ a replaced function, a function that is declared `IMMUTABLE` but is not, and `AL
 (`0.3` becomes `0.300`, where the expression gives `0.333`).
 
 Existing rows are now checked on the source whenever the table is synced. New rows are right if both servers compute the same function. Only a parsed
-SQL body can show that, so any other user-defined function closes the table. That includes PL/pgSQL functions that are truly immutable, which worked before.
-Refusing all user-defined functions would have been less code, but would leave users no fix as simple as rewriting the function with `RETURN`.
+body can show that, so any other user-defined function closes the table. Refusing all of them would have been less code, but would leave users no simple fix.
+
+At first only `RETURN expression` counted. That closed the commonest cases, wrappers around `unaccent` and `array_to_string`, in any form: they exist
+because those functions are `STABLE`. The stored tree also left out three things, each of which gave a wrong answer on 15: the cast to the result type
+(`RETURNS text RETURN $1` of a `timestamptz`), the parameters' defaults, and a use of the locale inside a function that takes no text.
+
+| Option | Verdict |
+|---|---|
+| Trust `IMMUTABLE` when both definitions are equal | A function that reads a table or a setting gives wrong values, unnoticed |
+| Let the operator vouch for a function | The same risk, moved to the operator |
+| Parse the body on the source | It needs DDL inside users' transactions |
+| **Parse it on the replica, into a temporary function with the cast written out** | Chosen. One rule judges all three forms |
+
+A body in a string is parsed anew by each session that writes, so it is held to types that no setting affects, and to names that have one meaning.
+The source checks stored values before any replica has judged the function, so its owner now counts among those who have code in the table.
+PL/pgSQL with variables or branches, and a function that calls another of the user's, still close the table.
 
 A wrong guess: the first advice was `UPDATE t SET g = DEFAULT`. On 15 the table stayed closed after it. Assigning an input column to itself works.
 

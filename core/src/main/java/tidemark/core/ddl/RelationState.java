@@ -234,7 +234,7 @@ public record RelationState(
     return new Unsupported(
         "Before PostgreSQL 18 the replica has to compute the generated column %s. That uses %s, which is not proven to give the same result there."
             .formatted(column.name(), column.functions().substring(1).replaceFirst("(?s); .*", "")),
-        "Use only functions with a body of the form RETURN expression that calls immutable functions of PostgreSQL or of extensions,"
+        "Use only functions whose body is one expression that calls immutable functions of PostgreSQL or of extensions,"
             + " or make it an ordinary column that a trigger fills");
   }
 

@@ -35,8 +35,20 @@ class LocaleTest {
       Database replica = replication.replica();
       replication.assertSameAfter(TABLE.formatted("explicit", "lower(name COLLATE \"C\")"));
       replication.assertSameAfter(TABLE.formatted("hashed", "md5(name)"));
+      String function =
+          "CREATE FUNCTION letter(k int) RETURNS text IMMUTABLE RETURN upper(chr(k + 232))";
+      source.execute(function);
+      replica.execute(function);
       Map<String, String> unfaithful =
-          Map.of("folded", "lower(name)", "lowest", "least(name, 'a')", "placed", "tableoid::text");
+          Map.of(
+              "folded",
+              "lower(name)",
+              "lowest",
+              "least(name, 'a')",
+              "placed",
+              "tableoid::text",
+              "wrapped",
+              "letter(k)");
       unfaithful.forEach((table, expression) -> source.execute(TABLE.formatted(table, expression)));
       source.execute("INSERT INTO joined VALUES (2, 'two')");
       replication.catchUp();

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -16,6 +18,8 @@ import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.TableAccess;
 
 /**
  * DDL that hides what it does, or overlaps with other DDL, never gives a wrong answer (rule 12).
@@ -212,14 +216,13 @@ class SchemaTrackingTest {
         "CREATE TABLE rated (k int PRIMARY KEY, g int GENERATED ALWAYS AS (rate(k)) STORED); INSERT INTO rated VALUES (1)",
         "CREATE TABLE thirds (k int PRIMARY KEY, g numeric(8, 1) GENERATED ALWAYS AS (k / 3.0) STORED); INSERT INTO thirds VALUES (1)");
     assertFollowed("TABLE rated");
-    boolean isInWal = Integer.parseInt(source.value("SHOW server_version_num")) >= 180000;
 
     source.execute(
         rate + "3; INSERT INTO rated VALUES (2)",
         "ALTER TABLE thirds ALTER g TYPE numeric(8, 3)",
         "CREATE FUNCTION dice(v int) RETURNS int IMMUTABLE LANGUAGE sql RETURN v + random() * 1e9",
         "CREATE TABLE thrown (k int PRIMARY KEY, g int GENERATED ALWAYS AS (dice(k)) STORED); INSERT INTO thrown VALUES (1)");
-    if (!isInWal) {
+    if (!hasGeneratedValuesInWal()) {
       assertClosedBecause("thrown", "public.dice(integer), which is not proven");
       assertClosedBecause("thirds", "UPDATE t SET a = a");
       assertClosedBecause("rated", "gives another value than is stored");
@@ -230,6 +233,83 @@ class SchemaTrackingTest {
     }
     List.of("rated", "thirds", "thrown")
         .forEach(table -> assertNeverWrong("TABLE " + table + " ORDER BY k"));
+  }
+
+  @Test
+  void aGeneratedColumnMayCallAFunctionThatIsOneExpressionInAnyForm() {
+    Map<String, String> bodies =
+        Map.of(
+            "joined", "sql AS $$ SELECT array_to_string($2, '; ') -- It's stable.\n; $$",
+            "returned", "plpgsql AS $$ BEGIN RETURN concat_ws('-', k, tags); END; $$",
+            "parsed", "sql RETURN array_to_string(tags, '\\')",
+            "atomic", "sql BEGIN ATOMIC SELECT k + 1; END");
+    bodies.forEach(this::createTableThatCalls);
+    for (String table : bodies.keySet()) {
+      assertNeverWrong("SELECT g FROM " + table);
+      source.execute("INSERT INTO " + table + " VALUES (2, '{c}')");
+      assertFollowed("SELECT g FROM " + table + " ORDER BY k");
+    }
+
+    // For a session that has it in its search path, this is a better match than PostgreSQL's own.
+    source.execute("CREATE FUNCTION array_to_string(text[], text) RETURNS text RETURN 'mine'");
+    source.execute("INSERT INTO joined VALUES (3, '{d}')");
+    if (!hasGeneratedValuesInWal()) {
+      eventually(() -> assertThat(answer("TABLE joined")).containsExactly("40001"));
+    }
+    source.execute(
+        "DROP FUNCTION public.array_to_string; DROP TABLE " + String.join(", ", bodies.keySet()));
+  }
+
+  @Test
+  void aFunctionThatMayGiveAnotherResultOnTheReplicaClosesItsTable() {
+    Map<String, String> bodies =
+        Map.of(
+            "zoned", "sql RETURN to_timestamp(k)",
+            "printed", "sql AS 'SELECT concat(to_timestamp(k))'",
+            "drawn", "plpgsql AS 'BEGIN RETURN random(); END'",
+            "counted", "sql AS 'SELECT relname FROM pg_class LIMIT 1'",
+            "twofold", "sql AS 'SELECT 1; SELECT random()'");
+    bodies.forEach(this::createTableThatCalls);
+    String scaled =
+        "CREATE FUNCTION scale_by(k int, factor int = %d) RETURNS int IMMUTABLE RETURN k * factor";
+    replication.replica().execute(scaled.formatted(2));
+    source.execute(
+        scaled.formatted(3),
+        "CREATE TABLE scaled (k int PRIMARY KEY, g int GENERATED ALWAYS AS (scale_by(k)) STORED); INSERT INTO scaled VALUES (1)");
+    if (!hasGeneratedValuesInWal()) {
+      bodies.keySet().forEach(table -> assertClosedBecause(table, "which is not proven"));
+      assertClosedBecause("scaled", "defined differently on the replica");
+    }
+    source.execute("DROP TABLE scaled, " + String.join(", ", bodies.keySet()));
+  }
+
+  /** A copy computes the column on the source, before any replica has judged its function. */
+  @Test
+  void aCopyDoesNotRunAGeneratedColumnsFunctionWithTidemarksRights() throws SQLException {
+    source.execute(
+        "CREATE ROLE author; CREATE FUNCTION hers(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1'",
+        "ALTER FUNCTION hers OWNER TO author");
+    try (Connection connection = source.connect()) {
+      Session session = new Session(connection);
+      session.execute(
+          "BEGIN; CREATE TABLE ours (k int PRIMARY KEY, g int GENERATED ALWAYS AS (hers(k)) STORED)");
+      assertThat(TableAccess.of(session, "ours").trusted()).isEqualTo(hasGeneratedValuesInWal());
+    }
+  }
+
+  private void createTableThatCalls(String table, String body) {
+    String function =
+        "CREATE FUNCTION %s_of(k int, tags text[]) RETURNS text IMMUTABLE LANGUAGE %s"
+            .formatted(table, body);
+    replication.replica().execute(function);
+    source.execute(
+        function,
+        "CREATE TABLE %1$s (k int PRIMARY KEY, tags text[], g text GENERATED ALWAYS AS (%1$s_of(k, tags)) STORED); INSERT INTO %1$s VALUES (1, '{a,b}')"
+            .formatted(table));
+  }
+
+  private boolean hasGeneratedValuesInWal() {
+    return Integer.parseInt(source.value("SHOW server_version_num")) >= 180000;
   }
 
   @Test

@@ -1,6 +1,6 @@
 -- The fields of a TableAccess. Beside the table's owner, others can get code into a query of it: the owner of a partitioned
 -- table above it, by the partition key; the owner of its schema, who can put another table in its place; and the owner of a
--- function that a partition key, an index, a check or a statistics object calls.
+-- function that a partition key, an index, a check or a statistics object calls, or a generated column that a copy has to check.
 SELECT author::regrole::text, pg_has_role(author, current_user, 'USAGE'), reader::regrole::text,
        reader = relowner AND NOT relforcerowsecurity
          AND has_schema_privilege(relowner, relnamespace, 'USAGE') AND has_table_privilege(relowner, c.oid, 'SELECT'),
@@ -15,7 +15,9 @@ LATERAL (
     FROM (SELECT c.oid UNION SELECT relid FROM pg_partition_ancestors(c.oid)) tables(id),
       LATERAL (SELECT c.tableoid, id
                UNION SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (c.tableoid, id) AND deptype = 'a'
-                 AND classid IN (c.tableoid, 'pg_constraint'::regclass, 'pg_statistic_ext'::regclass)) parts(catalog, part),
+                 AND classid IN (c.tableoid, 'pg_constraint'::regclass, 'pg_statistic_ext'::regclass)
+               UNION SELECT d.tableoid, d.oid FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum, attgenerated) = (adrelid, adnum, 's')
+               WHERE adrelid = id AND current_setting('server_version_num')::int < 180000) parts(catalog, part),
       LATERAL (SELECT refobjid FROM pg_depend WHERE (classid, objid, refclassid) = (catalog, part, 'pg_proc'::regclass) OFFSET 0) called
     ) candidates(author, rank)
   ORDER BY pg_has_role(author, current_user, 'USAGE'), rank LIMIT 1) authors

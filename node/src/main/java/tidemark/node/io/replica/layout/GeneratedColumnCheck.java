@@ -44,6 +44,8 @@ public record GeneratedColumnCheck(Table table) {
             StandInTypes.QUERY,
             "own_functions",
             OwnFunctions.QUERY,
+            "string_expression",
+            OwnFunctions.STRING_EXPRESSION,
             "source_functions",
             Sql.literal(computed.functions()),
             "own_locale",

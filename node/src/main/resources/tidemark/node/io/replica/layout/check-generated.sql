@@ -4,6 +4,11 @@ DECLARE
   source_locale text := {source_locale};
   own_locale text := ({own_locale});
   tree text;
+  own_path text := current_setting('search_path');
+  trial record;
+  trials text[];
+  unproven text;
+  failure text;
   uses_locale bool;
   uses_encoding bool;
 BEGIN
@@ -31,6 +36,37 @@ BEGIN
   IF ({own_functions}) <> {source_functions} THEN
     RAISE 'generated column % calls a function that is defined differently on the replica', {name} USING ERRCODE = '0A000',
       DETAIL = format('The source has %s.', {source_functions}), HINT = 'Define the function on the replica as on the source.';
+  END IF;
+
+  -- Each function is parsed again, with the cast to its result type. PostgreSQL keeps no tree of that cast, or of a string.
+  FOR trial IN
+    SELECT p.oid::regprocedure AS function, format('pg_temp.%I(%s)', proname, pg_get_function_identity_arguments(p.oid)) AS name, prorettype::regtype AS type,
+           CASE WHEN prosqlbody IS NULL THEN substr(proconfig[1], length('search_path=') + 1) END AS path,
+           coalesce(substring(pg_get_function_sqlbody(p.oid) FROM '^BEGIN ATOMIC\s*(?:SELECT|RETURN) (.*);\s*END$'),
+                    substring(pg_get_function_sqlbody(p.oid) FROM '^RETURN (.*)'), ({string_expression})) AS expression
+    FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+    WHERE p.oid = ANY (ARRAY(SELECT matched[1]::oid FROM regexp_matches(tree, 'funcid (\d+)', 'g') matched)) AND p.oid >= 16384
+      AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')
+  LOOP
+    BEGIN
+      EXECUTE format('SELECT pg_catalog.set_config(''search_path'', %L, true); CREATE FUNCTION %s RETURNS %s RETURN CAST((SELECT %s) AS %3$s);'
+                     'SELECT pg_catalog.set_config(''search_path'', %5$L, true)', coalesce(trial.path, own_path), trial.name, trial.type, coalesce(trial.expression, ','), own_path);
+      trials := trials || trial.name;
+    EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR feature_not_supported OR data_exception THEN
+      unproven := trial.function;
+      failure := SQLERRM;
+    END;
+  END LOOP;
+  IF trials IS NOT NULL THEN
+    unproven := coalesce(unproven, substring(({own_functions}) FROM '^[?]([^;]*)'));
+  END IF;
+  IF unproven IS NOT NULL THEN
+    RAISE 'generated column % uses %, which is not proven to give the same result on the replica', {name}, unproven || coalesce(' (' || failure || ')', '')
+      USING ERRCODE = '0A000', HINT = 'Let the function be one expression that names the schema of each extension''s function and depends on no setting,'
+                                      ' or make it an ordinary column that a trigger fills.';
+  ELSIF trials IS NOT NULL THEN
+    tree := tree || (SELECT string_agg(prosqlbody::text, '') FROM pg_proc WHERE pronamespace = pg_my_temp_schema());
+    EXECUTE 'DROP FUNCTION ' || array_to_string(trials, ', ');
   END IF;
 
   SELECT bool_or(100 = ANY (collations) AND proname !~ '^(md5|octet_length|bit_length|ascii|hashtext.*|convert.*)$'

@@ -1,0 +1,8 @@
+-- The expression of a function whose body "prosrc", in the language "lanname", is SELECT expression or BEGIN RETURN expression; END.
+-- NULL for any other body. The replica puts the result into a statement, so outside quotes it has no semicolon, no comment
+-- and no dollar quote. Nor has it a backslash, which each session reads according to its standard_conforming_strings.
+SELECT expression
+FROM regexp_replace(prosrc, '(''[^'']*''|"[^"]*")|--[^\n\r]*', '\1', 'g') uncommented,
+     LATERAL (SELECT (regexp_match(uncommented, CASE lanname WHEN 'sql' THEN '^\s*select\M(.*[^;\s])[;\s]*$'
+                                                             WHEN 'plpgsql' THEN '^\s*begin\s+return\M(.*);\s*end[;\s]*$' END, 'i'))[1]) body(expression)
+WHERE strpos(prosrc, chr(92)) = 0 AND expression ~ '^(?:[^;''"$/-]|''[^'']*''|"[^"]*"|[$][0-9]|-(?!-)|/(?![*]))+$'
