@@ -73,7 +73,31 @@ A copy loses views only through a restart or a rebuild, and both end the head's 
 The gate creates the marker before it reports the copy's LSN, and makes the head require the marker before the head publishes (`SchemaMarker`). There are two costs: readers have to connect
 again after a change of tables or columns, and until the gate notices, the error is 08001 (unable to connect), as for a copy that is down.
 
+## A head whose schema is ahead of its LSN
+The black-box fault test read another table's rows under a name. The head had taken four swaps of two names in one step, before their LSN was published.
+Then both copies of a shard returned with old disks, and the head published LSNs inside that step. It had remade only the views that differed between
+the step's two ends, so a view whose net change was none had no reason to refuse. Normally the shards' views refuse such a read, because they have seen every change, but these
+shards had not yet reached the later swaps. That is also why old snapshots and a slow shard did not reproduce it.
+
+| Option | Verdict |
+|---|---|
+| Publish nothing below the LSN of the head's schema | A site that waits for a table which its head cannot create stays below that LSN, and a new head there could never open |
+| Take the head back to the earlier catalog | A dropped table's privileges are gone, and a deposed gate could take the head back under its successor |
+| Follow every catalog, or record each table's last change | The gate knows only the catalogs that the copies happened to publish, and a rebuilt copy has no history |
+| Remake the views that differ, with a later LSN | Needs a lock on each, with no bound on their number |
+| **Publish with each LSN the relations that differ between its catalog and the head's** | Chosen. It is one more column in the row that holds the LSN, so each snapshot has its own list |
+
+The list is empty unless the head is ahead. It compares the two catalogs as a whole, so it covers names, schemas, columns, partitions and types alike.
+Without it, six of the seven queries in `HeadAheadOfItsLsnTest` were answered from the wrong schema; the shard refused the swapped columns by itself.
+
+Single servers do not have the problem. A copy records the relations that each schema change touches, also in a group or while its views are deferred, and
+each view refuses LSNs below its relation's last change. No test had checked that LSN: `DdlBacklogTest` now fails if it is too early or too late.
+
 ## A head that lacks a name
+A spare head follows a rename before it is published, and used to deny the old name meanwhile. It now keeps a view under that name which raises 40001
+(`PlaceholderViews`). An emptied single server gets the same views first of all. It used to get its real tables and then their views, and only if its
+database was entirely empty: in the fault test that work was interrupted, was not taken up again, and readers got 42P01 until the rebuild had nearly ended.
+
 A head with a full disk cannot create a new table. If it is the only head, nothing is published meanwhile, so its 42P01 is the right answer at its LSN.
 If there is a spare head, the site continues there, and the full head refuses every query that it can parse, including `consistent_lsn()`. Only the new table's name gets 42P01, as on a head that is cut off,
 because PostgreSQL looks up a name before any of Tidemark's SQL can run. Holding the site back for that head would defeat the purpose of the spare. Refusing its logins (`CONNECTION LIMIT 0`) needs a write to the
