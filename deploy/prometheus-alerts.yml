@@ -86,6 +86,12 @@ groups:
         annotations:
           summary: Capture is mostly not reading, so the log piles up on the source.
 
+      - alert: TidemarkDecoderMismatch
+        expr: max by (job) (tidemark_decoder_mismatch) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The physical decoder's output differed from pgoutput's, so the replica may have wrong rows.
+
       - alert: TidemarkChannelTroubled
         expr: count by (job) (max by (job, channel) (min_over_time(tidemark_channel_troubled[5m])) == 1)
         for: 1m

@@ -45,6 +45,7 @@ public record ClosureReason(Cause cause, String detail, TimedLsn since, long tok
         "One of its rows is too large for capture's heap.",
         "Shorten or delete that row on the source, or give capture a larger heap with"
             + " TIDEMARK_OPTS=-Xmx4g. The table then opens by itself."),
+    DECODER_MISMATCH("The physical decoder gave other rows for it than pgoutput does.", WAIT),
     REPLICA_FAILED(
         "The replica could not apply a change to it.",
         "Fix the error on the replica. Tidemark copies the table again by itself.");

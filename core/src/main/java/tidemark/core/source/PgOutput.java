@@ -132,6 +132,19 @@ public final class PgOutput {
     return ByteBuffer.allocate(18).put((byte) 'k').putLong(lsn.bits()).array();
   }
 
+  /** What a reader tells a walsender. A flush LSN of zero confirms nothing. */
+  public static byte[] standbyStatus(
+      long received, long flushed, long nowMicros, boolean wantsReply) {
+    return ByteBuffer.allocate(34)
+        .put((byte) 'r')
+        .putLong(received)
+        .putLong(flushed)
+        .putLong(flushed)
+        .putLong(nowMicros - EPOCH_MICROS)
+        .put((byte) (wantsReply ? 1 : 0))
+        .array();
+  }
+
   private Optional<WalEvent> keepalive(ByteReader in) {
     Lsn lsn = lsn(in);
     // Skips the source's clock and its request for a reply. In the middle of a committed

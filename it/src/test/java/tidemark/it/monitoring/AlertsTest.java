@@ -75,6 +75,7 @@ class AlertsTest {
         with(well, "tidemark_source_retained_bytes", 6e10), "RetainsMuchLog", "SlotAtRisk");
     prometheus.expectAlerts(with(well, "tidemark_queue_bytes", 16e9), "QueuesFilling");
     prometheus.expectAlerts(with(well, "tidemark_throttled", 1), "Throttled");
+    prometheus.expectAlerts(with(well, "tidemark_decoder_mismatch", 1), "DecoderMismatch");
     prometheus.expectAlerts(with(well, "tidemark_node_up", 0), "NodeDown");
     prometheus.expectAlerts(with(well, "tidemark_node_troubled", 1), "NodeDown");
     prometheus.expectAlerts(well + "tidemark_copy_following{copy=\"far\"} 0\n", "CopyBehind");

@@ -26,6 +26,10 @@ import tidemark.node.command.cli.Tidemark;
 /** Tidemark on this machine, each node a process of its own with its own folder. */
 public final class LocalCluster implements AutoCloseable {
   private static final String MAIN_CLASS = Tidemark.class.getName();
+
+  /** Set to "physical", it switches every cluster of the tests and the lab to that decoder. */
+  private static final String DECODING_VARIABLE = "TIDEMARK_LAB_DECODING";
+
   private static final Duration COMMAND_PATIENCE = Duration.ofMinutes(2);
 
   private final Scratch scratch;
@@ -51,6 +55,8 @@ public final class LocalCluster implements AutoCloseable {
     private Builder(String sourceUri, List<Database> heads) {
       this.heads = heads;
       settings.put("source", sourceUri);
+      Optional.ofNullable(System.getenv(DECODING_VARIABLE))
+          .ifPresent(decoding -> settings.put("decoding", decoding));
     }
 
     /** Adds another site. Waiting for an LSN is still about the first. */

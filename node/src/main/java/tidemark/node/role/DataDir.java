@@ -18,6 +18,7 @@ import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.config.ConfigFile;
 import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Decoding;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.Site;
 import tidemark.node.base.config.SourceUri;
@@ -40,6 +41,7 @@ public final class DataDir implements AutoCloseable {
       SourceUri.Generator sourceGenerator,
       List<Site> sites,
       TableSelection selection,
+      Decoding decoding,
       int port,
       String tls) {}
 
@@ -121,6 +123,7 @@ public final class DataDir implements AutoCloseable {
             config.source() instanceof SourceUri.Generator generator ? generator : null,
             config.sites(),
             config.selection(),
+            config.decoding(),
             config.members().get(0).port(),
             config.tls().map(Path::toString).orElse(null));
     AtomicFileWriter.write(
@@ -137,6 +140,7 @@ public final class DataDir implements AutoCloseable {
       return ConfigFile.defaults(source, run.sites().get(0).copies().get(0).uri())
           .withSites(run.sites())
           .withSelection(run.selection())
+          .withDecoding(Optional.ofNullable(run.decoding()).orElse(Decoding.LOGICAL))
           .withTls(Optional.ofNullable(run.tls()).map(Path::of))
           .withMembers(List.of(member(path, run.port())));
     } catch (IOException e) {

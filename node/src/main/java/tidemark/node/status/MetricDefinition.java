@@ -24,6 +24,12 @@ public enum MetricDefinition {
   QUEUE_BYTES("What the queues hold that some copy has yet to apply"),
   QUEUE_CAP_BYTES("How much of that throttles capture"),
   THROTTLED("Whether capture has stopped reading in the last second"),
+  DECODER("1 for the decoder that is at work, physical or logical, and 0 for the other"),
+  DECODER_FALLBACKS(
+      "How often this capture leader's physical decoder has handed over to the walsender"),
+  DECODER_AUDITED_TRANSACTIONS(
+      "How many transactions this capture leader has compared with pgoutput"),
+  DECODER_MISMATCH("Whether the audit has found a difference, and turned physical decoding off"),
   WARNINGS("How many warnings the status shows, other than of types kept as text"),
   COPIED_RATIO("How much of the first copy, or of a rebuild, is done"),
   CHANNEL_LAG_SECONDS("How far the channel is behind the source, at the first site"),

@@ -11,8 +11,10 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tidemark.core.handover.DecoderStatus;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.TextColumns;
 
@@ -86,9 +88,24 @@ final class Metrics {
           none,
           status.warnings().stream().filter(each -> !TextColumns.isWarning(each)).count());
     }
+    if (status.decoding() != null) {
+      decoding(status.decoding());
+    }
     if (status.copying() != null) {
       set(MetricDefinition.COPIED_RATIO, none, status.copying().percent() / 100.0);
     }
+  }
+
+  private void decoding(DecoderStatus status) {
+    for (String decoder : List.of(DecoderStatus.LOGICAL, DecoderStatus.PHYSICAL)) {
+      flag(
+          MetricDefinition.DECODER,
+          Labels.of("decoder", decoder),
+          decoder.equals(status.decoder()));
+    }
+    set(MetricDefinition.DECODER_FALLBACKS, Labels.EMPTY, status.fallbacks());
+    set(MetricDefinition.DECODER_AUDITED_TRANSACTIONS, Labels.EMPTY, status.auditedTransactions());
+    flag(MetricDefinition.DECODER_MISMATCH, Labels.EMPTY, !status.mismatch().isEmpty());
   }
 
   private void site(Status.Site site, Status status) {

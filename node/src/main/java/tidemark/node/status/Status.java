@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import tidemark.core.handover.DecoderStatus;
 import tidemark.core.log.Lsn;
 import tidemark.node.io.cluster.CopyProgress;
 import tidemark.node.io.source.WalPositionProbe;
@@ -21,6 +22,7 @@ import tidemark.node.io.source.WalPositionProbe;
  * @param copying the initial sync, or a rebuild, that is under way
  * @param throttled why capture has stopped reading, if it has in the last second
  * @param capture the node that leads capture
+ * @param decoding which decoder is at work, and why
  */
 @JsonPropertyOrder({"state", "summary"})
 public record Status(
@@ -36,6 +38,7 @@ public record Status(
     Source source,
     Queues queues,
     String capture,
+    DecoderStatus decoding,
     List<Channel> channels,
     List<Node> nodes,
     List<Site> sites,
@@ -247,6 +250,7 @@ public record Status(
         source,
         null,
         null,
+        null,
         List.of(),
         nodes,
         List.of(),
@@ -267,6 +271,7 @@ public record Status(
         null,
         List.of(),
         source,
+        null,
         null,
         null,
         List.of(),
@@ -290,6 +295,7 @@ public record Status(
         source,
         queues,
         capture,
+        decoding,
         List.of(),
         nodes,
         sites,

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import tidemark.core.handover.DecoderStatus;
 import tidemark.core.log.Lsn;
 
 /** A status as text for a person: the summary first, then the lists, each with the worst first. */
@@ -78,6 +79,9 @@ public final class StatusText {
     } else if (source.trouble() != null) {
       say(PLAIN, "Source  cannot be asked what it retains: " + firstLine(source.trouble()));
     }
+    if (status.decoding() != null) {
+      decoder(status.decoding());
+    }
     if (status.queues() != null) {
       say(PLAIN, "Gate    at " + status.gateLsn());
       Status.Queues queues = status.queues();
@@ -85,6 +89,16 @@ public final class StatusText {
           PLAIN,
           "Queues  hold %s of %s"
               .formatted(showBytes(queues.bytes()), showBytes(queues.capBytes())));
+    }
+  }
+
+  private void decoder(DecoderStatus decoding) {
+    say(PLAIN, "Decoder %s: %s".formatted(decoding.decoder(), firstLine(decoding.reason())));
+    if (decoding.fallbacks() > 0 && decoding.decoder().equals(DecoderStatus.PHYSICAL)) {
+      say(
+          FAINT,
+          "        Fallbacks to the walsender: %d. The last: %s"
+              .formatted(decoding.fallbacks(), firstLine(decoding.lastFallback())));
     }
   }
 

@@ -31,6 +31,7 @@ public record Config(
     TableSelection selection,
     Duration tick,
     int decoders,
+    Decoding decoding,
     Queue queue,
     Apply apply,
     Optional<Path> tls,
@@ -148,25 +149,31 @@ public record Config(
 
   public Config withMembers(List<NodeConfig> others) {
     return new Config(
-        source, sites, channels, captures, plan, selection, tick, decoders, queue, apply, tls,
-        existing, others);
+        source, sites, channels, captures, plan, selection, tick, decoders, decoding, queue, apply,
+        tls, existing, others);
   }
 
   public Config withSites(List<Site> others) {
     return new Config(
-        source, others, channels, captures, plan, selection, tick, decoders, queue, apply, tls,
-        existing, members);
+        source, others, channels, captures, plan, selection, tick, decoders, decoding, queue, apply,
+        tls, existing, members);
   }
 
   public Config withSelection(TableSelection other) {
     return new Config(
-        source, sites, channels, captures, plan, other, tick, decoders, queue, apply, tls, existing,
-        members);
+        source, sites, channels, captures, plan, other, tick, decoders, decoding, queue, apply, tls,
+        existing, members);
+  }
+
+  public Config withDecoding(Decoding other) {
+    return new Config(
+        source, sites, channels, captures, plan, selection, tick, decoders, other, queue, apply,
+        tls, existing, members);
   }
 
   public Config withTls(Optional<Path> folder) {
     return new Config(
-        source, sites, channels, captures, plan, selection, tick, decoders, queue, apply, folder,
-        existing, members);
+        source, sites, channels, captures, plan, selection, tick, decoders, decoding, queue, apply,
+        folder, existing, members);
   }
 }

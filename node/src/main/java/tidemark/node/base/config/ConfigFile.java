@@ -95,6 +95,9 @@ public final class ConfigFile {
         new TableSelection(
             patterns("include", flags.include()), patterns("exclude", flags.exclude()));
     int decoders = root.get("decoders", TomlSection.number(0, 16)).orElse(4);
+    Decoding decoding =
+        root.get("decoding", value -> Decoding.parse(TomlSection.text(value)))
+            .orElse(Decoding.LOGICAL);
     Duration tick = root.get("tick", ConfigFile::duration).orElse(Duration.ofMillis(3));
     int captures = captures(source, members, channels.orElse(Config.DEFAULT_CHANNELS));
     List<Site> sites = SitesReader.read(root, replica);
@@ -115,6 +118,7 @@ public final class ConfigFile {
         selection,
         tick,
         decoders,
+        decoding,
         queue,
         apply,
         tls,

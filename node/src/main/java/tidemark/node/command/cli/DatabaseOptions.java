@@ -5,6 +5,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigFile;
+import tidemark.node.base.config.Decoding;
 import tidemark.node.role.DataDir;
 
 /** The options that say what is replicated, and where to. They override the configuration file. */
@@ -21,10 +22,16 @@ final class DatabaseOptions {
   @Option(names = "--channels", paramLabel = "N", description = "From 1 to 1000 (default: 40).")
   private Optional<Integer> channels = Optional.empty();
 
+  @Option(
+      names = "--decoding",
+      paramLabel = "MODE",
+      description = "logical (default), or physical: decode the source's WAL in Tidemark.")
+  private Optional<Decoding> decoding = Optional.empty();
+
   @Mixin private TablePatterns tables;
 
   Config read(LocationOptions location) {
-    return ConfigFile.read(location.file(), tables.with(source, replica, channels));
+    return withDecoding(ConfigFile.read(location.file(), tables.with(source, replica, channels)));
   }
 
   /**
@@ -34,7 +41,11 @@ final class DatabaseOptions {
   Config readOrRecall(LocationOptions location) {
     boolean unnamed = location.file().isEmpty() && source.isEmpty() && replica.isEmpty();
     return unnamed && DataDir.wasUsed(location.dataDir())
-        ? DataDir.recall(location.dataDir())
+        ? withDecoding(DataDir.recall(location.dataDir()))
         : read(location);
+  }
+
+  private Config withDecoding(Config config) {
+    return decoding.map(config::withDecoding).orElse(config);
   }
 }

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import tidemark.core.Problem;
+import tidemark.core.handover.DecoderStatus;
 import tidemark.node.base.task.Signal;
 
 /**
@@ -19,12 +21,33 @@ public final class CaptureWarnings {
    * @param obstacle why capture is not following the WAL
    * @param resync the progress of the tables that are being resynced
    * @param copying present while the obstacle is the initial sync
+   * @param decoding which decoder is at work; the next leader reads it for a failed audit
    */
-  public record Page(String obstacle, String warning, String resync, CopyProgress copying) {
-    public static final Page BLANK = new Page("", "", "", null);
+  public record Page(
+      String obstacle,
+      String warning,
+      String resync,
+      CopyProgress copying,
+      DecoderStatus decoding) {
+    public static final Page BLANK = new Page("", "", "", null, DecoderStatus.NOT_ENABLED);
+
+    public Page {
+      decoding = decoding == null ? DecoderStatus.NOT_ENABLED : decoding;
+    }
 
     public List<String> warnings() {
-      return Stream.of(warning, resync).filter(text -> !text.isEmpty()).toList();
+      return Stream.of(mismatchWarning(), warning, resync).filter(text -> !text.isEmpty()).toList();
+    }
+
+    private String mismatchWarning() {
+      return decoding.mismatch().isEmpty()
+          ? ""
+          : new Problem(
+                  "physical decoding has been turned off, because its audit found a difference",
+                  decoding.mismatch() + " Those tables are resynced, but others may be wrong too.",
+                  "Run \"tidemark verify\", resync what differs, and report the bug."
+                      + " Starting with decoding = \"logical\" clears this warning.")
+              .toString();
     }
   }
 
@@ -36,12 +59,14 @@ public final class CaptureWarnings {
   }
 
   public void obstacle(String text) {
-    page.updateAndGet(now -> new Page(text, now.warning(), now.resync(), null));
+    page.updateAndGet(now -> new Page(text, now.warning(), now.resync(), null, now.decoding()));
     changed.raise();
   }
 
   public void copying(CopyProgress progress) {
-    page.updateAndGet(now -> new Page(progress.toString(), now.warning(), now.resync(), progress));
+    page.updateAndGet(
+        now ->
+            new Page(progress.toString(), now.warning(), now.resync(), progress, now.decoding()));
     changed.raise();
   }
 
@@ -53,12 +78,20 @@ public final class CaptureWarnings {
   }
 
   public void warning(String text) {
-    page.updateAndGet(now -> new Page(now.obstacle(), text, now.resync(), now.copying()));
+    page.updateAndGet(
+        now -> new Page(now.obstacle(), text, now.resync(), now.copying(), now.decoding()));
     changed.raise();
   }
 
   public void resync(String text) {
-    page.updateAndGet(now -> new Page(now.obstacle(), now.warning(), text, now.copying()));
+    page.updateAndGet(
+        now -> new Page(now.obstacle(), now.warning(), text, now.copying(), now.decoding()));
+    changed.raise();
+  }
+
+  public void decoding(DecoderStatus status) {
+    page.updateAndGet(
+        now -> new Page(now.obstacle(), now.warning(), now.resync(), now.copying(), status));
     changed.raise();
   }
 

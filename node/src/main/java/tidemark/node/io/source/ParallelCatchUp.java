@@ -92,6 +92,11 @@ final class ParallelCatchUp implements Source.Stream {
   }
 
   @Override
+  public void requestKeepalive() throws IOException, SQLException {
+    ahead.requestKeepalive();
+  }
+
+  @Override
   public void release(Lsn lsn) throws IOException, SQLException {
     ahead.release(lsn);
   }

@@ -36,13 +36,20 @@ final class PostgresSource implements Source {
   private final SourceCatalog catalog;
   private final DatabaseUri replica;
   private final BacklogPlanner backlogPlanner;
+  private final Optional<DecoderSwitch> decoderSwitch;
 
-  PostgresSource(DatabaseUri uri, Config config) {
+  PostgresSource(DatabaseUri uri, Config config, Optional<DecoderSwitch> decoderSwitch) {
+    this.decoderSwitch = decoderSwitch;
     database = Database.source(uri);
     selection = config.selection();
     catalog = new SourceCatalog(selection);
     replica = config.replica();
-    backlogPlanner = new BacklogPlanner(config.decoders());
+    backlogPlanner =
+        new BacklogPlanner(
+            () ->
+                decoderSwitch.filter(DecoderSwitch::takesBacklog).isPresent()
+                    ? 0
+                    : config.decoders());
   }
 
   @Override
@@ -137,7 +144,7 @@ final class PostgresSource implements Source {
 
   @Override
   public Log log(Scope scope, Slot slot) throws SQLException {
-    return new PostgresWal(scope, database, slot, backlogPlanner);
+    return new PostgresWal(scope, database, slot, backlogPlanner, decoderSwitch);
   }
 
   @Override

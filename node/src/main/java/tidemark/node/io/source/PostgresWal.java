@@ -19,7 +19,8 @@ import tidemark.node.io.source.objects.SourceObjects;
 /**
  * A PostgreSQL server's WAL. The next connection to the same address may reach another server, or
  * this one restored to an earlier state. So the connection that examined the server must stay open
- * until all other connections have been made.
+ * until all other connections have been made. With a {@link DecoderSwitch}, that is for as long as
+ * the stream lasts.
  */
 final class PostgresWal implements Source.Log {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresWal.class);
@@ -31,6 +32,7 @@ final class PostgresWal implements Source.Log {
   private final Database database;
   private final Source.Slot slot;
   private final BacklogPlanner backlogPlanner;
+  private final Optional<DecoderSwitch> decoderSwitch;
   private final Scope examining;
   private final Session session;
   private final Lsn flushed;
@@ -39,9 +41,15 @@ final class PostgresWal implements Source.Log {
   private final SourceEncoding encoding;
   private Optional<WalRereader> reread = Optional.empty();
 
-  PostgresWal(Scope scope, Database database, Source.Slot slot, BacklogPlanner backlogPlanner)
+  PostgresWal(
+      Scope scope,
+      Database database,
+      Source.Slot slot,
+      BacklogPlanner backlogPlanner,
+      Optional<DecoderSwitch> decoderSwitch)
       throws SQLException {
     this.backlogPlanner = backlogPlanner;
+    this.decoderSwitch = decoderSwitch;
     this.scope = scope;
     this.database = database;
     this.slot = slot;
@@ -142,8 +150,66 @@ final class PostgresWal implements Source.Log {
 
   /** The caller has to ask {@code session} something afterwards, to see that it is still alive. */
   private Source.Stream start(Scope owner, Lsn from) throws SQLException {
-    SourceObjects.evict(session, slot.name());
-    Optional<BacklogPlanner.Division> plan = backlogPlanner.plan(session, slot.name(), from);
+    if (decoderSwitch.isEmpty()) {
+      return startLogical(owner, session, from);
+    }
+    // An ordinary session takes over from the examining one, which occupies a walsender.
+    Access access = new Access(openSame(owner, "handover"));
+    Scope first = owner.own(new Scope());
+    Source.Stream stream = startLogical(first, session, from);
+    return decoderSwitch
+        .get()
+        .wrap(owner, access, new DecoderSwitch.LogicalStream(first, stream, from));
+  }
+
+  /** Each new connection is followed by a question to {@code witness}, which is older. */
+  private final class Access implements SlotAccess {
+    private final Session witness;
+
+    Access(Session witness) {
+      this.witness = witness;
+    }
+
+    @Override
+    public String slot() {
+      return slot.name();
+    }
+
+    @Override
+    public Lsn timelineBegin() {
+      return incarnation.branched();
+    }
+
+    @Override
+    public Session open(Scope owner, String purpose) throws SQLException {
+      Session opened = openSame(owner, purpose);
+      witness.ping();
+      return opened;
+    }
+
+    @Override
+    public Session openReplication(Scope owner) throws SQLException {
+      Session opened =
+          same(
+              database
+                  .open(
+                      owner, SourceObjects.physicalReader(slot.name()), PostgresSource.REPLICATION)
+                  .withNetworkTimeout(PostgresSource.SILENCE));
+      witness.ping();
+      return opened;
+    }
+
+    @Override
+    public Source.Stream logicalStream(Scope owner, Lsn from) throws SQLException {
+      Source.Stream stream = startLogical(owner, witness, from);
+      SlotProblems.checkNotAhead(PostgresSource.released(witness, slot), from);
+      return stream;
+    }
+  }
+
+  private Source.Stream startLogical(Scope owner, Session control, Lsn from) throws SQLException {
+    SourceObjects.evict(control, slot.name());
+    Optional<BacklogPlanner.Division> plan = backlogPlanner.plan(control, slot.name(), from);
     List<SqlDecoder> decoders = plan.isPresent() ? decoders(owner, plan.get()) : List.of();
     Session sender = same(Walsender.connect(owner, database));
     if (decoders.isEmpty()) {
@@ -162,8 +228,7 @@ final class PostgresWal implements Source.Log {
     return new SilentRollbackDetector(
         owner,
         Walsender.start(database, sender, slot.name(), from),
-        asking ->
-            same(database.open(asking, "savepoints").withNetworkTimeout(PostgresSource.SILENCE)));
+        asking -> openSame(asking, "savepoints"));
   }
 
   /** The source may have fewer connections or slots to spare than it seemed. */
@@ -185,6 +250,10 @@ final class PostgresWal implements Source.Log {
       }
     }
     return decoders;
+  }
+
+  private Session openSame(Scope owner, String purpose) throws SQLException {
+    return same(database.open(owner, purpose).withNetworkTimeout(PostgresSource.SILENCE));
   }
 
   private Session same(Session another) throws SQLException {

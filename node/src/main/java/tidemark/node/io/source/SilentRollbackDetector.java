@@ -114,6 +114,11 @@ final class SilentRollbackDetector implements Source.Stream {
   }
 
   @Override
+  public void requestKeepalive() throws IOException, SQLException {
+    walsender.requestKeepalive();
+  }
+
+  @Override
   public void release(Lsn lsn) throws IOException, SQLException {
     walsender.release(lsn);
   }

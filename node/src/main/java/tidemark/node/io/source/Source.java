@@ -155,7 +155,7 @@ public interface Source {
     void take(int place, byte[] bytes, int from, int to) throws IOException;
   }
 
-  /** The WAL from some LSN on. For one thread only. */
+  /** The WAL from some LSN on. For one thread only, except for {@link #requestKeepalive}. */
   interface Stream {
     /** Waits for the next replication message. A live source sends one every few seconds. */
     byte[] next() throws IOException, SQLException;
@@ -178,6 +178,9 @@ public interface Source {
      * the reader is alive.
      */
     void release(Lsn lsn) throws IOException, SQLException;
+
+    /** Makes {@link #next} return soon, even if the source is idle. Any thread may call it. */
+    default void requestKeepalive() throws IOException, SQLException {}
   }
 
   /**
@@ -247,8 +250,13 @@ public interface Source {
   Problem cannotUse(Exception failure);
 
   static Source of(Config config) {
+    return of(config, Optional.empty());
+  }
+
+  /** A source whose streams take turns with another decoder, if it is a PostgreSQL server. */
+  static Source of(Config config, Optional<DecoderSwitch> decoderSwitch) {
     return config.source() instanceof SourceUri.Generator generator
         ? new GeneratorSource(generator)
-        : new PostgresSource((DatabaseUri) config.source(), config);
+        : new PostgresSource((DatabaseUri) config.source(), config, decoderSwitch);
   }
 }

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.postgresql.copy.CopyDual;
-import tidemark.core.log.ByteWriter;
 import tidemark.core.log.Lsn;
 import tidemark.core.source.PgOutput;
 import tidemark.core.source.WalEvent;
@@ -93,12 +92,12 @@ final class Walsender implements Source.Stream {
   public void release(Lsn lsn) throws SQLException {
     // Report the same LSN as written and flushed: the source sends keepalives only while these
     // trail what it has sent.
-    report(lsn.bits(), lsn.bits());
+    report(lsn.bits(), lsn.bits(), false);
     if (asked > lsn.bits()) {
       // A source that is shutting down waits until all that it has sent is confirmed, which would
       // never happen while the replica is unreachable. If no flush LSN is reported, the source goes
       // by what was received, and the slot does not move.
-      report(asked, 0);
+      report(asked, 0, false);
     }
     asked = 0;
     copy.flushCopy();
@@ -112,10 +111,15 @@ final class Walsender implements Source.Stream {
     }
   }
 
-  private void report(long received, long flushed) throws SQLException {
-    long now = System.currentTimeMillis() * 1000 - PgOutput.EPOCH_MICROS;
-    ByteWriter status = new ByteWriter(34).int8('r');
-    status.int64(received).int64(flushed).int64(flushed).int64(now).flag(false);
-    copy.writeToCopy(status.toArray(), 0, status.size());
+  @Override
+  public void requestKeepalive() throws SQLException {
+    report(0, 0, true);
+    copy.flushCopy();
+  }
+
+  private void report(long received, long flushed, boolean wantsReply) throws SQLException {
+    byte[] status =
+        PgOutput.standbyStatus(received, flushed, System.currentTimeMillis() * 1000, wantsReply);
+    copy.writeToCopy(status, 0, status.length);
   }
 }

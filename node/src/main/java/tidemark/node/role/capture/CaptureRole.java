@@ -1,9 +1,12 @@
 package tidemark.node.role.capture;
 
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import tidemark.node.Json;
 import tidemark.node.base.config.Config;
+import tidemark.node.base.config.DatabaseUri;
+import tidemark.node.base.config.Decoding;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.config.TableSelection;
 import tidemark.node.base.task.Retry;
@@ -23,7 +26,9 @@ import tidemark.node.io.definitions.UnreadDdl;
 import tidemark.node.io.queue.LedgerClient;
 import tidemark.node.io.queue.QueueReader;
 import tidemark.node.io.sequence.SequenceWatch;
+import tidemark.node.io.source.DecoderSwitch;
 import tidemark.node.io.source.Source;
+import tidemark.node.io.source.physical.PhysicalDecoding;
 
 /**
  * Waits to be elected capture leader of its capture partition, and then makes one attempt after
@@ -79,15 +84,24 @@ public final class CaptureRole {
     Leadership leadership = election.lead(term);
     leading.set(true);
     CaptureWarnings warnings = new CaptureWarnings();
+    Source source = Source.of(config, decoderSwitch(warnings));
     if (electionId.share() == 0) {
       term.spawnWithRetry(new Retry("capture's notes"), scope -> warnings.keepWriting(zooKeeper));
       FullResyncWatch.start(term, config, selection, zooKeeper, leadership);
     }
-    Source source = Source.of(config);
     term.spawnWithRetry(
         new Retry("capture", warnings::obstacle),
         scope -> attempt(scope, leadership, source, warnings));
     term.join();
+  }
+
+  /** Must be called before this leader's warnings replace those of the last one. */
+  private Optional<DecoderSwitch> decoderSwitch(CaptureWarnings warnings) throws Exception {
+    if (config.decoding() != Decoding.PHYSICAL || !(config.source() instanceof DatabaseUri)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new PhysicalDecoding(CaptureWarnings.read(zooKeeper).decoding(), warnings::decoding));
   }
 
   /** One attempt, which runs until something in its scope fails. */

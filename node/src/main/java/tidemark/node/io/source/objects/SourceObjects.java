@@ -313,9 +313,12 @@ public final class SourceObjects {
   /**
    * Terminates the walsender that holds the slot, since that of a dead or paused reader would
    * linger. A walsender whose socket is full hangs while it sends its last error, until it is
-   * signalled a second time.
+   * signalled a second time. A reader of the physical WAL does not hold the slot, and is ended too.
    */
   public static void evict(Session session, String name) throws SQLException {
+    session.call(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND usename = session_user",
+        "tidemark " + physicalReader(name));
     for (int patienceMillis : new int[] {200, 5000}) {
       session.call(
           "SELECT pg_terminate_backend(active_pid, ?) FROM pg_replication_slots"
@@ -323,6 +326,11 @@ public final class SourceObjects {
           patienceMillis,
           name);
     }
+  }
+
+  /** The purpose, in {@code application_name}, of a connection that streams the physical WAL. */
+  public static String physicalReader(String name) {
+    return "physical " + name;
   }
 
   private static List<Matcher> all(Session session) throws SQLException {

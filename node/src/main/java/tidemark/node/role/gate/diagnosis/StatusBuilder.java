@@ -142,6 +142,7 @@ public final class StatusBuilder {
         poller.source(upstream.heard().map(heard -> upstream.read().lsn())),
         new Status.Queues(queuedBytes(), config.queue().capBytes()),
         controller.intake().heard().map(WatermarkTracker.Heard::node).orElse(""),
+        poller.notes().decoding(),
         withChannels ? channels(site, upstream) : List.of(),
         poller.nodes(upstream.captureNodes(), Optional.of(controller.placer().loads())),
         sites,

@@ -1,6 +1,7 @@
 -- The footprint of this name: its purpose, whether its slot is being read, and all that belongs to it.
 SELECT coalesce(obj_description(n.oid, 'pg_namespace'), ''),
-       EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = name AND active),
+       EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = name AND active)
+         OR EXISTS (SELECT FROM pg_stat_replication WHERE application_name = 'tidemark physical ' || name),
        ARRAY(
          SELECT 'replication slot ' || slot_name FROM pg_replication_slots WHERE slot_name = name
          UNION ALL SELECT 'publication ' || pubname FROM pg_publication WHERE (pubname || '_') ^@ (name || '_')

@@ -1,0 +1,138 @@
+package tidemark.core.handover;
+
+import java.time.Duration;
+import java.util.Optional;
+import tidemark.core.log.Lsn;
+
+/**
+ * Decides which decoder is at work. Every stream begins with the walsender. The physical decoder
+ * prepares beside it, takes over once it has caught up, and hands back at any doubt. It then tries
+ * again after a pause, which doubles while it keeps giving up. A failed audit turns it off.
+ *
+ * <p>The caller passes the time in, as nanoseconds of a monotonic clock.
+ */
+public final class HandoverPolicy {
+  static final Duration FIRST_PAUSE = Duration.ofMillis(100);
+  static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
+
+  /** After this long at work, giving up no longer counts as a repeated failure. */
+  static final Duration STABLE_RUN = Duration.ofSeconds(10);
+
+  /** The walsender is at work in every state but {@link #PHYSICAL}. */
+  public enum State {
+    PREPARING,
+    PHYSICAL,
+    BACKING_OFF,
+    TURNED_OFF
+  }
+
+  /**
+   * How far a physical decoder has come that is not at work yet.
+   *
+   * @param deliverAfter it decodes only the commits above this LSN
+   * @param decoded it has read the WAL up to here
+   * @param blocked it cannot go on until its output is taken
+   */
+  public record Candidate(Lsn deliverAfter, Lsn decoded, boolean blocked) {}
+
+  private State state = State.PREPARING;
+  private String obstacle = "";
+  private String lastFallback = "";
+  private String mismatch = "";
+  private long fallbacks;
+  private long auditedTransactions;
+  private long pauseNanos;
+  private long sinceNanos;
+
+  /**
+   * A walsender has been started. Returns how long the physical decoder must wait, if it may try.
+   */
+  public Optional<Duration> walsenderStarted(long nowNanos) {
+    if (state == State.TURNED_OFF) {
+      return Optional.empty();
+    } else if (state == State.BACKING_OFF) {
+      return Optional.of(Duration.ofNanos(Math.max(0, pauseNanos - (nowNanos - sinceNanos))));
+    }
+    state = State.PREPARING;
+    return Optional.of(Duration.ZERO);
+  }
+
+  /**
+   * Whether the candidate takes over now. It must leave no gap after what the walsender has
+   * delivered, and should not be behind, since capture would then wait for it.
+   */
+  public boolean shouldTakeOver(StreamSplice splice, Candidate candidate) {
+    return state != State.TURNED_OFF
+        && splice.canCut()
+        && splice.delivered().covers(candidate.deliverAfter())
+        && (candidate.blocked() || candidate.decoded().covers(splice.delivered()));
+  }
+
+  public void tookOver(long nowNanos) {
+    if (state != State.TURNED_OFF) {
+      state = State.PHYSICAL;
+      sinceNanos = nowNanos;
+    }
+  }
+
+  /** The physical decoder has given up, whether it was at work or still preparing. */
+  public void gaveUp(String reason, long nowNanos) {
+    if (state == State.TURNED_OFF) {
+      return;
+    }
+    boolean wasStable = state == State.PHYSICAL && nowNanos - sinceNanos >= STABLE_RUN.toNanos();
+    pauseNanos =
+        wasStable || pauseNanos == 0
+            ? FIRST_PAUSE.toNanos()
+            : Math.min(2 * pauseNanos, LONGEST_PAUSE.toNanos());
+    if (state == State.PHYSICAL) {
+      fallbacks++;
+      lastFallback = reason;
+    }
+    state = State.BACKING_OFF;
+    obstacle = reason;
+    sinceNanos = nowNanos;
+  }
+
+  public void audited(int transactions) {
+    auditedTransactions += transactions;
+  }
+
+  /** An audit has found a difference, now or under an earlier capture leader. This is final. */
+  public void turnOff(String difference) {
+    if (state == State.PHYSICAL) {
+      fallbacks++;
+      lastFallback = difference;
+    }
+    state = State.TURNED_OFF;
+    mismatch = difference;
+  }
+
+  public State state() {
+    return state;
+  }
+
+  /** Whether a backlog is best left to the physical decoder, and not to parallel SQL sessions. */
+  public boolean expectsPhysical() {
+    return state == State.PREPARING
+        || state == State.PHYSICAL
+        || (state == State.BACKING_OFF && pauseNanos == FIRST_PAUSE.toNanos());
+  }
+
+  public DecoderStatus status() {
+    String reason =
+        switch (state) {
+          case PREPARING -> "the physical decoder is catching up with the walsender";
+          case PHYSICAL -> "physical decoding is enabled, and nothing is in doubt";
+          case BACKING_OFF -> "the physical decoder gave up and will try again: " + obstacle;
+          case TURNED_OFF -> "the physical decoder was turned off by its audit";
+        };
+    return new DecoderStatus(
+        state == State.PHYSICAL ? DecoderStatus.PHYSICAL : DecoderStatus.LOGICAL,
+        reason,
+        fallbacks,
+        lastFallback,
+        auditedTransactions,
+        mismatch);
+  }
+}

@@ -1,0 +1,7 @@
+/**
+ * Switching between the source's walsender and the physical decoder without losing or repeating a
+ * transaction: when to switch ({@link tidemark.core.handover.HandoverPolicy}), how to join the two
+ * streams ({@link tidemark.core.handover.StreamSplice}), and how to compare them ({@link
+ * tidemark.core.handover.AuditSample}).
+ */
+package tidemark.core.handover;

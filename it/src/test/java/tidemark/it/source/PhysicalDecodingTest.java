@@ -1,0 +1,166 @@
+package tidemark.it.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Replication.eventually;
+import static tidemark.it.source.Sources.OURS;
+import static tidemark.it.source.Sources.createSource;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
+import tidemark.it.fixture.OpenTransaction;
+import tidemark.it.fixture.Replication;
+import tidemark.it.fixture.Servers;
+import tidemark.it.fixture.SideBySide;
+import tidemark.it.fixture.Transfers;
+import tidemark.lab.rig.ChildProcess;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+import tidemark.lab.rig.Postgres.Version;
+import tidemark.node.Json;
+
+/** {@code decoding = "physical"} in a running replicator. */
+class PhysicalDecodingTest {
+  private static final String WALSENDER =
+      "SELECT pid FROM pg_stat_replication WHERE application_name = 'tidemark capture'";
+  private static final String PHYSICAL_READER =
+      "SELECT pid FROM pg_stat_replication WHERE application_name ^@ 'tidemark physical'";
+
+  /** One transaction that alters a table and then writes to it. The walsender has to decode it. */
+  private static final String DOUBT =
+      "ALTER TABLE notes ADD COLUMN %1$s int DEFAULT 7; INSERT INTO notes (body, %1$s) VALUES ('%1$s', 8)";
+
+  @SideBySide
+  @Test
+  void itHandsOverAtADoubtAndComesBackThroughKills() throws SQLException {
+    try (Postgres server = Postgres.start(Version.DEFAULT, Map.of());
+        Replication replication =
+            start(
+                createSource(
+                    server,
+                    Transfers.SCHEMA
+                        + "; CREATE TABLE notes (id serial PRIMARY KEY, body text)"))) {
+      Database source = replication.source();
+      try (Transfers load = new Transfers(replication)) {
+        awaitPhysical(replication, load);
+        assertTheSlotAdvancesAndIsAudited(replication);
+        assertEverydayDdlNeedsNoHandover(replication, load);
+
+        // A large transaction is open across both handovers, and across a kill.
+        try (OpenTransaction batch =
+            OpenTransaction.on(
+                source,
+                """
+                BEGIN; INSERT INTO batch SELECT k, repeat('b', 500) FROM generate_series(1, 30000) k;
+                SAVEPOINT s; INSERT INTO batch SELECT k, repeat('r', 500) FROM generate_series(30001, 40000) k""")) {
+          load.awaitProgress();
+          long fallbacks = decoding(replication).path("fallbacks").asLong();
+          source.execute(DOUBT.formatted("first"));
+          eventually(
+              () ->
+                  assertThat(decoding(replication).path("fallbacks").asLong())
+                      .isGreaterThan(fallbacks));
+          assertThat(decoding(replication).path("last_fallback").asText())
+              .contains("public.notes", "more columns than its layout");
+          awaitPhysical(replication, load);
+
+          replication.run().kill();
+          source.execute(DOUBT.formatted("while_down"));
+          replication.run().restart();
+          awaitPhysical(replication, load);
+
+          source.execute(DOUBT.formatted("second"));
+          batch.execute("ROLLBACK TO s; INSERT INTO batch VALUES (30001, 'last'); COMMIT");
+        }
+        awaitPhysical(replication, load);
+
+        server.kill();
+        server.restart();
+        awaitPhysical(replication, load);
+      }
+      replication.assertSame();
+      assertThat(decoding(replication).path("mismatch").asText()).isEmpty();
+      ChildProcess status = replication.cluster().command("status");
+      status.awaitExit(Replication.PATIENCE);
+      assertThat(status.log()).contains("Decoder physical");
+      assertThat(get(replication, "metrics"))
+          .contains("tidemark_decoder{decoder=\"physical\"} 1", "tidemark_decoder_mismatch 0");
+    }
+  }
+
+  private static void assertTheSlotAdvancesAndIsAudited(Replication replication) {
+    Lsn now = replication.sourceLsn();
+    eventually(
+        () ->
+            assertThat(Lsn.parse(replication.source().value("SELECT confirmed_flush_lsn" + OURS)))
+                .isGreaterThan(now));
+    eventually(
+        () -> assertThat(decoding(replication).path("audited_transactions").asLong()).isPositive());
+  }
+
+  private static void assertEverydayDdlNeedsNoHandover(Replication replication, Transfers load) {
+    Database source = replication.source();
+    String reader = source.value(PHYSICAL_READER);
+    for (String ddl :
+        new String[] {
+          "CREATE TABLE batch (k int PRIMARY KEY, body text) PARTITION BY RANGE (k)",
+          "CREATE TABLE batch_1 PARTITION OF batch FOR VALUES FROM (0) TO (100000)",
+          "TRUNCATE notes",
+          "VACUUM FULL notes",
+          "ALTER TABLE notes ADD COLUMN added int"
+        }) {
+      source.execute(ddl);
+      replication.catchUp();
+      source.execute("INSERT INTO notes (body) VALUES ('after')");
+      load.awaitProgress();
+      assertThat(source.rows(PHYSICAL_READER))
+          .as(() -> ddl + "\n" + replication.cluster().logTails())
+          .containsExactly(reader);
+    }
+  }
+
+  private static Replication start(Database source) {
+    return Replication.between(
+        source, Servers.newDatabase(), cluster -> cluster.set("decoding", "physical"));
+  }
+
+  /** Rows arrive while the source has a physical reader and no logical walsender. */
+  private static void awaitPhysical(Replication replication, Transfers load) {
+    load.awaitProgress();
+    eventually(
+        () -> {
+          awaitPhysical(replication);
+          String reader = replication.source().value(PHYSICAL_READER);
+          load.awaitProgress();
+          assertThat(replication.source().rows(PHYSICAL_READER)).containsExactly(reader);
+        });
+  }
+
+  private static void awaitPhysical(Replication replication) {
+    eventually(
+        () -> {
+          assertThat(decoding(replication).path("decoder").asText())
+              .as(replication.cluster()::logTails)
+              .isEqualTo("physical");
+          assertThat(replication.source().rows(WALSENDER)).isEmpty();
+          assertThat(replication.source().rows(PHYSICAL_READER)).hasSize(1);
+        });
+  }
+
+  private static JsonNode decoding(Replication replication) {
+    return Json.read(get(replication, "status"), JsonNode.class).path("decoding");
+  }
+
+  private static String get(Replication replication, String path) {
+    try (InputStream in = replication.cluster().page("run").resolve(path).toURL().openStream()) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new AssertionError("the status page does not answer", e);
+    }
+  }
+}

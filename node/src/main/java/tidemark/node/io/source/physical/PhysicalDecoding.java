@@ -1,0 +1,93 @@
+package tidemark.node.io.source.physical;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.handover.DecoderStatus;
+import tidemark.core.handover.HandoverPolicy;
+import tidemark.core.handover.StreamSplice;
+import tidemark.core.log.Lsn;
+import tidemark.node.RateLimitedLog;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.DecoderSwitch;
+import tidemark.node.io.source.SlotAccess;
+import tidemark.node.io.source.Source;
+
+/**
+ * {@code decoding = "physical"} for one capture leader. It outlives the leader's attempts and their
+ * streams, so the back-off does too. It serializes access to the {@link HandoverPolicy}, and logs
+ * and reports each change.
+ */
+public final class PhysicalDecoding implements DecoderSwitch {
+  private static final Logger LOG = LoggerFactory.getLogger(PhysicalDecoding.class);
+
+  private final HandoverPolicy policy = new HandoverPolicy();
+  private final RateLimitedLog obstacles = new RateLimitedLog(LOG);
+  private final Consumer<DecoderStatus> observer;
+
+  /**
+   * Reports the first status at once.
+   *
+   * @param earlier what the previous leader reported, since a failed audit must not be forgotten
+   * @param observer is told each new status, and must not block
+   */
+  public PhysicalDecoding(DecoderStatus earlier, Consumer<DecoderStatus> observer) {
+    this.observer = observer;
+    if (!earlier.mismatch().isEmpty()) {
+      policy.turnOff(earlier.mismatch());
+    }
+    observer.accept(policy.status());
+  }
+
+  @Override
+  public Source.Stream wrap(Scope scope, SlotAccess access, LogicalStream first) {
+    return new SwitchingStream(scope, this, access, first);
+  }
+
+  @Override
+  public synchronized boolean takesBacklog() {
+    return policy.expectsPhysical();
+  }
+
+  synchronized Optional<Duration> walsenderStarted() {
+    Optional<Duration> pause = policy.walsenderStarted(System.nanoTime());
+    observer.accept(policy.status());
+    return pause;
+  }
+
+  /** Returns whether the candidate is to take over now, and records it if so. */
+  synchronized boolean takeOver(StreamSplice splice, HandoverPolicy.Candidate candidate) {
+    if (!policy.shouldTakeOver(splice, candidate)) {
+      return false;
+    }
+    policy.tookOver(System.nanoTime());
+    LOG.info("the physical decoder takes over at {}", splice.delivered());
+    observer.accept(policy.status());
+    return true;
+  }
+
+  synchronized void gaveUp(String reason, Lsn delivered) {
+    if (policy.state() == HandoverPolicy.State.PHYSICAL) {
+      LOG.info("the walsender takes over at {}: {}", delivered, reason);
+    } else if (policy.state() != HandoverPolicy.State.TURNED_OFF) {
+      obstacles.warn(
+          reason.replaceAll("\\p{XDigit}+/\\p{XDigit}+", ""),
+          "the physical decoder cannot take over: " + reason);
+    }
+    policy.gaveUp(reason, System.nanoTime());
+    observer.accept(policy.status());
+  }
+
+  synchronized void audited(int transactions) {
+    policy.audited(transactions);
+    observer.accept(policy.status());
+  }
+
+  synchronized void turnOff(String difference) {
+    LOG.error("{}", difference);
+    policy.turnOff(difference);
+    observer.accept(policy.status());
+  }
+}

@@ -1,0 +1,347 @@
+package tidemark.node.io.source.physical;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.handover.HandoverPolicy;
+import tidemark.core.log.Lsn;
+import tidemark.core.source.PgOutput;
+import tidemark.core.wal.WalDecoder;
+import tidemark.core.wal.tuple.SourceLayouts;
+import tidemark.core.wal.tuple.UndecodableWalException;
+import tidemark.node.base.postgres.Database;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.postgres.Sql;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.SlotAccess;
+import tidemark.node.io.source.Source;
+import tidemark.node.io.source.objects.SourceObjects;
+
+/**
+ * One try of the physical decoder, on a thread of its own. It reads the layouts, streams the WAL
+ * from the slot's {@code restart_lsn}, and queues the decoded messages until it fails. It begins
+ * while the walsender is still at work, so capture does not wait for it to catch up.
+ */
+final class PhysicalReader {
+  private static final Logger LOG = LoggerFactory.getLogger(PhysicalReader.class);
+  private static final String NUDGE = Sql.load(Source.class, "nudge.sql");
+
+  /** A larger row is left to the walsender, whose messages can be read in pieces. */
+  private static final int LARGEST_ROW_BYTES =
+      (int) Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 32);
+
+  /** A walsender that keeps up reaches the layouts' snapshot well within this time. */
+  private static final Duration WALSENDER_TIMEOUT = Duration.ofMillis(200);
+
+  /** A standby that is silent for longer is the walsender's business. */
+  private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(5);
+
+  /** How long a schema change may be in the WAL without being readable in the catalogs. */
+  private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final long STANDBY_POLL_NANOS = 500_000;
+
+  /** Takes the WAL from {@code lsn} on, which is in {@code bytes[from, to)}. */
+  @FunctionalInterface
+  private interface WalConsumer {
+    void accept(long lsn, byte[] bytes, int from, int to) throws SQLException, InterruptedException;
+  }
+
+  private record SlotPosition(Lsn restart, Lsn confirmed) {}
+
+  private final Scope scope;
+  private final SlotAccess access;
+  private final MessageQueue queue = new MessageQueue();
+  private volatile Lsn walsenderPosition;
+  private volatile Optional<HandoverPolicy.Candidate> progress = Optional.empty();
+  private volatile Optional<PhysicalFailure> failure = Optional.empty();
+  private volatile boolean atWork;
+
+  // For the reader's own thread.
+  private Session session;
+  private StandbyLimit standbys;
+  private PhysicalWalStream wal;
+  private Lsn deliverAfter = Lsn.MAX;
+  private Lsn decoded = Lsn.ZERO;
+
+  private PhysicalReader(Scope scope, SlotAccess access, Lsn walsenderPosition) {
+    this.scope = scope;
+    this.access = access;
+    this.walsenderPosition = walsenderPosition;
+  }
+
+  /** Starts after the pause, beside a walsender that has delivered up to {@code delivered}. */
+  static PhysicalReader start(
+      Scope scope, SlotAccess access, Source.Stream walsender, Lsn delivered, Duration pause) {
+    PhysicalReader reader = new PhysicalReader(scope, access, delivered);
+    scope.spawn(
+        "physical decoder",
+        () -> {
+          Thread.sleep(pause.toMillis());
+          scope.spawn("waking capture", () -> reader.keepWaking(walsender));
+          reader.run();
+        });
+    return reader;
+  }
+
+  /** Capture's thread looks at this reader only between the walsender's messages. */
+  private void keepWaking(Source.Stream walsender) throws InterruptedException {
+    try {
+      for (; !atWork; Thread.sleep(POLL_INTERVAL.toMillis())) {
+        if (progress.isPresent() || failure.isPresent()) {
+          walsender.requestKeepalive();
+        }
+      }
+    } catch (IOException | SQLException e) {
+      // The walsender has been closed, or its reader will get the same error.
+    }
+  }
+
+  private void run() throws InterruptedException {
+    try {
+      decode();
+    } catch (SQLException | RuntimeException | StackOverflowError | OutOfMemoryError e) {
+      failure = Optional.of(PhysicalFailure.of("Streaming the physical WAL", e));
+    } finally {
+      failure = failure.or(() -> Optional.of(PhysicalFailure.because("It was interrupted.")));
+      queue.end();
+    }
+  }
+
+  private void decode() throws SQLException, InterruptedException {
+    session = access.open(scope, "layouts");
+    session.execute("SET synchronous_commit = local");
+    SourceLayouts layouts = readLayouts();
+    SlotAdvancer.checkRelease(layouts.server().version());
+    standbys = new StandbyLimit(session, access.slot(), layouts.server().majorVersion());
+    deliverAfter = chooseStart(layouts);
+    SlotPosition slot = slotPosition();
+    // The slot retains the WAL only of transactions that commit after its confirmed flush LSN.
+    deliverAfter = deliverAfter.max(slot.confirmed());
+    WalDecoder decoder = newDecoder(layouts, slot.restart(), deliverAfter);
+    stream(
+        scope,
+        slot.restart(),
+        Lsn.MAX,
+        (lsn, bytes, from, to) -> {
+          decoder.feed(lsn, bytes, from, to);
+          drain(decoder);
+          decoded = new Lsn(lsn + to - from);
+          publishProgress(false);
+        });
+  }
+
+  /**
+   * The layouts hold from their snapshot on. If the walsender is far from there, a scan of the WAL
+   * shows since when they have held, so that the physical decoder can work off the backlog.
+   */
+  private Lsn chooseStart(SourceLayouts layouts) throws SQLException, InterruptedException {
+    long began = System.nanoTime();
+    while (!walsenderPosition.covers(layouts.readAt())) {
+      if (hasPassed(WALSENDER_TIMEOUT, began)) {
+        return scanForLastLayoutChange(layouts).max(walsenderPosition);
+      }
+      Thread.sleep(POLL_INTERVAL.toMillis());
+    }
+    return layouts.readAt();
+  }
+
+  private Lsn scanForLastLayoutChange(SourceLayouts layouts)
+      throws SQLException, InterruptedException {
+    SlotPosition slot = slotPosition();
+    WalDecoder decoder = newDecoder(layouts, slot.restart(), layouts.readAt());
+    try (Scope scanning = scope.own(new Scope())) {
+      stream(
+          scanning,
+          slot.restart(),
+          layouts.readAt(),
+          (lsn, bytes, from, to) -> {
+            decoder.feed(lsn, bytes, from, to);
+            while (decoder.poll() != null) {
+              wal.heartbeat(); // The blocks of large transactions are of no use yet.
+            }
+          });
+    }
+    return decoder.lastLayoutChange();
+  }
+
+  private static WalDecoder newDecoder(SourceLayouts layouts, Lsn readFrom, Lsn deliverAfter) {
+    return new WalDecoder(layouts, new Lz4Blocks(), readFrom, deliverAfter, LARGEST_ROW_BYTES);
+  }
+
+  /** Passes on the WAL between two LSNs, as soon as the source's standbys have it. */
+  private void stream(Scope owner, Lsn from, Lsn until, WalConsumer consumer)
+      throws SQLException, InterruptedException {
+    wal = new PhysicalWalStream(access.openReplication(owner), from);
+    for (long at = from.bits(); at < until.bits(); ) {
+      Optional<PhysicalWalStream.Piece> next = wal.next();
+      if (next.isEmpty()) {
+        continue;
+      }
+      PhysicalWalStream.Piece piece = next.get();
+      long end = Math.min(piece.end(), until.bits());
+      for (at = piece.lsn(); at < end; ) {
+        long allowed = awaitStandbys(at, end);
+        int offset = piece.from() + (int) (at - piece.lsn());
+        consumer.accept(at, piece.bytes(), offset, offset + (int) (allowed - at));
+        at = allowed;
+      }
+    }
+  }
+
+  /** Returns an LSN above {@code at} and up to {@code end} that the standbys have confirmed. */
+  private long awaitStandbys(long at, long end) throws SQLException, InterruptedException {
+    long began = System.nanoTime();
+    long allowed = standbys.upTo(end);
+    for (; allowed <= at; allowed = standbys.upTo(end)) {
+      if (hasPassed(STANDBY_TIMEOUT, began)) {
+        throw new UndecodableWalException(
+            UndecodableWalException.Reason.UNSUPPORTED_SERVER,
+            "A standby in synchronized_standby_slots does not confirm the WAL.");
+      } else if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      wal.heartbeat();
+      LockSupport.parkNanos(Math.max(STANDBY_POLL_NANOS, (System.nanoTime() - began) / 8));
+    }
+    return allowed;
+  }
+
+  /** Queues all that the decoder can make of the WAL so far, and then its position. */
+  private void drain(WalDecoder decoder) throws SQLException, InterruptedException {
+    while (true) {
+      try {
+        for (byte[] message = decoder.poll(); message != null; message = decoder.poll()) {
+          if (queue.add(message)) {
+            flush();
+          }
+        }
+        queuePosition(decoder);
+        return;
+      } catch (UndecodableWalException doubt) {
+        queuePosition(decoder);
+        resume(decoder, doubt);
+      }
+    }
+  }
+
+  private void queuePosition(WalDecoder decoder) throws SQLException, InterruptedException {
+    if (!deliverAfter.covers(decoder.decodedUpTo())) {
+      queue.add(PgOutput.keepalive(decoder.decodedUpTo()));
+    }
+    flush();
+  }
+
+  private void flush() throws SQLException, InterruptedException {
+    queue.flush();
+    while (!queue.awaitRoom(POLL_INTERVAL)) {
+      publishProgress(true);
+      wal.heartbeat();
+    }
+  }
+
+  /** Goes on after a schema change with new layouts if the decoder can; otherwise throws. */
+  private void resume(WalDecoder decoder, UndecodableWalException doubt)
+      throws SQLException, InterruptedException {
+    if (!decoder.canResume()) {
+      throw doubt;
+    }
+    long began = System.nanoTime();
+    while (!decoder.resume(readLayouts())) {
+      if (hasPassed(VISIBILITY_TIMEOUT, began)) {
+        throw doubt;
+      }
+      wal.heartbeat();
+      Thread.sleep(1 + (System.nanoTime() - began) / 4_000_000);
+    }
+    LOG.debug(
+        "read new layouts in {} ms. {}", (System.nanoTime() - began) / 1_000_000, doubt.detail());
+  }
+
+  /** Also has the source flush its WAL up to their snapshot, which both decoders have to reach. */
+  private SourceLayouts readLayouts() throws SQLException, InterruptedException {
+    SourceLayouts layouts = readLayoutsWhenUnlocked();
+    try {
+      session.call(NUDGE, layouts.readAt().toString());
+    } catch (SQLException e) {
+      if (!Database.isDenied(e)) {
+        throw e;
+      }
+      // Our role may not write logical messages. The next commit will do as well.
+    }
+    return layouts;
+  }
+
+  private SourceLayouts readLayoutsWhenUnlocked() throws SQLException, InterruptedException {
+    for (long began = System.nanoTime(); ; Thread.sleep(POLL_INTERVAL.toMillis())) {
+      try {
+        return LayoutReader.read(session, SourceObjects.publications(access.slot()));
+      } catch (SQLException e) {
+        if (!Database.isLockWait(e) || hasPassed(VISIBILITY_TIMEOUT, began)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private SlotPosition slotPosition() throws SQLException {
+    SlotPosition position =
+        session
+            .first(
+                "SELECT restart_lsn::text, confirmed_flush_lsn::text FROM pg_replication_slots"
+                    + " WHERE slot_name = ? AND restart_lsn IS NOT NULL",
+                row -> new SlotPosition(Lsn.parse(row.getString(1)), Lsn.parse(row.getString(2))),
+                access.slot())
+            .orElseThrow(() -> new SQLException("the slot is gone or invalid", "55000"));
+    if (!position.restart().covers(access.timelineBegin())) {
+      throw new UndecodableWalException(
+          UndecodableWalException.Reason.UNSUPPORTED_SERVER,
+          "The slot still needs WAL from before the source's promotion.");
+    }
+    return position;
+  }
+
+  private void publishProgress(boolean blocked) {
+    if (!atWork) {
+      progress = Optional.of(new HandoverPolicy.Candidate(deliverAfter, decoded, blocked));
+    }
+  }
+
+  private static boolean hasPassed(Duration time, long sinceNanos) {
+    return System.nanoTime() - sinceNanos > time.toNanos();
+  }
+
+  void walsenderReached(Lsn delivered) {
+    walsenderPosition = delivered;
+  }
+
+  /** Empty until the first WAL has been decoded. */
+  Optional<HandoverPolicy.Candidate> progress() {
+    return progress;
+  }
+
+  void tookOver() {
+    atWork = true;
+  }
+
+  /** Why it has stopped. The messages that it queued before are still right. */
+  Optional<PhysicalFailure> failure() {
+    return failure;
+  }
+
+  /** Returns null after the timeout, or if it {@link #isExhausted}. */
+  byte[] next(Duration timeout) throws InterruptedIOException {
+    return queue.take(timeout);
+  }
+
+  /** Whether it has failed, and all its messages have been taken. */
+  boolean isExhausted() {
+    return queue.isExhausted();
+  }
+}

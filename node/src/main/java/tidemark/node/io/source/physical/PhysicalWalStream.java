@@ -1,0 +1,91 @@
+package tidemark.node.io.source.physical;
+
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.postgresql.copy.CopyDual;
+import tidemark.core.log.Lsn;
+import tidemark.core.source.PgOutput;
+import tidemark.node.base.postgres.CopyDataReader;
+import tidemark.node.base.postgres.Session;
+
+/**
+ * A connection that receives the physical WAL, as a standby does, but without a slot of its own.
+ * The WAL is of all the server's databases, so it exists only in this object's buffer.
+ */
+final class PhysicalWalStream {
+  /** A type byte, the piece's LSN, the WAL's end and the source's clock. */
+  private static final int HEADER_BYTES = 25;
+
+  /** A walsender sends at most 16 pages at a time. */
+  private static final int LARGEST_MESSAGE_BYTES = HEADER_BYTES + (1 << 20);
+
+  private static final long HEARTBEAT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** The WAL from {@code lsn} on is in {@code bytes[from, to)}, until the next piece is read. */
+  record Piece(long lsn, byte[] bytes, int from, int to) {
+    long end() {
+      return lsn + (to - from);
+    }
+  }
+
+  private final CopyDataReader in;
+  private final CopyDual copy;
+  private byte[] buffer = new byte[HEADER_BYTES + (128 << 10)];
+  private long received;
+  private long reportedNanos = System.nanoTime();
+
+  PhysicalWalStream(Session session, Lsn from) throws SQLException {
+    // The timeout makes an idle source send a keepalive every five seconds.
+    session.execute("SET wal_sender_timeout = '10s'");
+    in = new CopyDataReader(session);
+    copy = session.copy().copyDual("START_REPLICATION PHYSICAL " + from);
+    received = from.bits();
+  }
+
+  /** Waits for the next message. Empty if it is a keepalive. */
+  Optional<Piece> next() throws SQLException {
+    OptionalInt next = in.nextLength();
+    if (next.isEmpty()) {
+      copy.readFromCopy(); // Throws the source's error, if it sent one.
+      throw new SQLException("the source ended the stream", "08006");
+    }
+    int length = next.getAsInt();
+    if (length == 0 || length > LARGEST_MESSAGE_BYTES) {
+      throw new SQLException("the source sent a message of " + length + " bytes", "XX000");
+    } else if (length > buffer.length) {
+      buffer = new byte[length];
+    }
+    in.read(buffer, 0, length);
+    if (buffer[0] == 'k') {
+      report();
+      return Optional.empty();
+    } else if (buffer[0] != 'w' || length < HEADER_BYTES) {
+      throw new SQLException("the source sent a message of an unknown kind", "XX000");
+    }
+    Piece piece = new Piece(ByteBuffer.wrap(buffer).getLong(1), buffer, HEADER_BYTES, length);
+    received = piece.end();
+    heartbeat();
+    return Optional.of(piece);
+  }
+
+  /** Shows the source that we are alive. Has to be called while nothing is being read. */
+  void heartbeat() throws SQLException {
+    if (System.nanoTime() - reportedNanos > HEARTBEAT_NANOS) {
+      report();
+    }
+  }
+
+  /**
+   * Reports no flush LSN, so the source never takes us for a synchronous standby. One that is
+   * shutting down then goes by what was received.
+   */
+  private void report() throws SQLException {
+    byte[] status = PgOutput.standbyStatus(received, 0, System.currentTimeMillis() * 1000, false);
+    copy.writeToCopy(status, 0, status.length);
+    copy.flushCopy();
+    reportedNanos = System.nanoTime();
+  }
+}

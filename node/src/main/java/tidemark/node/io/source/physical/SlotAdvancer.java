@@ -1,0 +1,186 @@
+package tidemark.node.io.source.physical;
+
+import java.io.InterruptedIOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import tidemark.core.ddl.SchemaChange;
+import tidemark.core.handover.AuditSample;
+import tidemark.core.log.Lsn;
+import tidemark.core.schema.ClosureReason;
+import tidemark.core.wal.tuple.UndecodableWalException;
+import tidemark.node.base.postgres.Session;
+import tidemark.node.base.task.Scope;
+import tidemark.node.io.source.SlotAccess;
+import tidemark.node.io.source.objects.SourceObjects;
+
+/**
+ * Advances the logical slot in SQL while no walsender does, and stops on the way to audit samples.
+ *
+ * <p>A capture leader that has been replaced does no harm here: it advances the slot only to LSNs
+ * that are durable in the queues, and never connects again.
+ */
+final class SlotAdvancer {
+  private static final Duration SHORTEST_PAUSE = Duration.ofSeconds(1);
+
+  /**
+   * The source rereads the WAL from {@code restart_lsn} each time, so the pause grows with that.
+   */
+  private static final int PAUSE_FACTOR = 15;
+
+  /** The slot is touched this often at least, for {@code idle_replication_slot_timeout}. */
+  private static final long IDLE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** The walsender that held the slot may take a moment to exit. */
+  private static final int TRIES_WHILE_IN_USE = 10;
+
+  /** After this much WAL the source is asked for a new place at which decoding can restart. */
+  private static final long RESTART_POINT_BYTES = 4 << 20;
+
+  private static final Map<Integer, Integer> FIRST_SAFE_MINOR_RELEASES =
+      Map.of(15, 13, 16, 9, 17, 5);
+
+  private static final String ADVANCE =
+      "SELECT pg_replication_slot_advance(slot_name, greatest(confirmed_flush_lsn, ?::pg_lsn))"
+          + " FROM pg_replication_slots WHERE slot_name = ?";
+
+  /** The function exists from PostgreSQL 16 on, and needs a grant. */
+  private static final String MAY_LOG_SNAPSHOT =
+      "SELECT has_function_privilege(to_regprocedure('pg_log_standby_snapshot()'), 'EXECUTE')";
+
+  private final SlotAccess access;
+  private final PhysicalDecoding decoding;
+  private final SampleAudit audit = new SampleAudit();
+  private final BlockingQueue<PhysicalFailure> failure = new ArrayBlockingQueue<>(1);
+  private volatile boolean mustStopDecoding;
+  private volatile Lsn released;
+
+  // For its own thread.
+  private Lsn advanced = Lsn.ZERO;
+  private long advancedNanos = System.nanoTime();
+  private Lsn lastRestartPoint = Lsn.ZERO;
+
+  SlotAdvancer(SlotAccess access, PhysicalDecoding decoding, Lsn released) {
+    this.access = access;
+    this.decoding = decoding;
+    this.released = released;
+  }
+
+  /**
+   * Checks that the server has the fix for advancing slots.
+   *
+   * @param version as {@code server_version_num}
+   * @throws UndecodableWalException if advancing a slot is not safe on this release
+   */
+  static void checkRelease(int version) {
+    int major = version / 10_000;
+    int fixed = FIRST_SAFE_MINOR_RELEASES.getOrDefault(major, 0);
+    if (version % 10_000 < fixed) {
+      throw new UndecodableWalException(
+          UndecodableWalException.Reason.UNSUPPORTED_SERVER,
+          "Before PostgreSQL %d.%d, advancing a slot can let vacuum remove catalog rows that it needs."
+              .formatted(major, fixed));
+    }
+  }
+
+  void run(Scope scope) throws InterruptedException {
+    PhysicalFailure reason = PhysicalFailure.because("It was interrupted.");
+    try {
+      reason = keepAdvancing(access.open(scope, "slot"));
+    } catch (SQLException | RuntimeException e) {
+      reason = PhysicalFailure.of("Advancing or auditing the slot", e);
+    } finally {
+      mustStopDecoding = true;
+      failure.add(reason);
+    }
+  }
+
+  /** Returns only when an audit has found a difference. */
+  private PhysicalFailure keepAdvancing(Session session) throws SQLException, InterruptedException {
+    // An advance takes as long as the WAL is that an open transaction has kept.
+    session.withNetworkTimeout(Duration.ZERO);
+    boolean mayLogSnapshot = session.holds(MAY_LOG_SNAPSHOT);
+    int timesInUse = 0;
+    for (long pauseMillis = 0; ; ) {
+      Thread.sleep(Math.max(SHORTEST_PAUSE.toMillis(), pauseMillis));
+      try {
+        Lsn target = released;
+        Optional<AuditSample> sample = audit.sampleBelow(target);
+        if (sample.isPresent()) {
+          advance(session, sample.get().after());
+          Optional<AuditSample.Difference> difference =
+              audit.compare(session, access.slot(), sample.get());
+          if (difference.isPresent()) {
+            return turnOff(session, difference.get());
+          }
+          decoding.audited(sample.get().transactions());
+        }
+        long began = System.nanoTime();
+        advance(session, audit.holdBack(target));
+        pauseMillis = PAUSE_FACTOR * (System.nanoTime() - began) / 1_000_000;
+        if (mayLogSnapshot && target.bits() - lastRestartPoint.bits() > RESTART_POINT_BYTES) {
+          lastRestartPoint = session.lsn("SELECT pg_log_standby_snapshot()");
+        }
+        timesInUse = 0;
+      } catch (SQLException e) {
+        if (!PhysicalFailure.isSlotInUse(e) || ++timesInUse == TRIES_WHILE_IN_USE) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void advance(Session session, Lsn target) throws SQLException {
+    if (!advanced.covers(target) || System.nanoTime() - advancedNanos > IDLE_NANOS) {
+      session.call(ADVANCE, target.toString(), access.slot());
+      advanced = advanced.max(target);
+      advancedNanos = System.nanoTime();
+    }
+  }
+
+  /** Stops the decoder first, so that it decodes nothing after the tables have been closed. */
+  private PhysicalFailure turnOff(Session session, AuditSample.Difference difference)
+      throws SQLException {
+    mustStopDecoding = true;
+    String finding =
+        "The physical decoder's output differed from pgoutput's for the commit at %s, in the tables with the OIDs %s."
+            .formatted(difference.commit(), difference.tables());
+    decoding.turnOff(finding);
+    if (!difference.tables().isEmpty()) {
+      session.execute("SET synchronous_commit = local");
+      SourceObjects.announce(
+          session,
+          access.slot(),
+          new SchemaChange.Close(
+              List.copyOf(difference.tables()), ClosureReason.Cause.DECODER_MISMATCH, ""));
+    }
+    return PhysicalFailure.because(finding);
+  }
+
+  /** Allows the slot's confirmed flush LSN to be advanced up to here. */
+  void release(Lsn lsn) {
+    released = lsn;
+  }
+
+  SampleAudit audit() {
+    return audit;
+  }
+
+  /** Whether the physical decoder must hand over; {@link #awaitFailure} then says why. */
+  boolean mustStopDecoding() {
+    return mustStopDecoding;
+  }
+
+  PhysicalFailure awaitFailure() throws InterruptedIOException {
+    try {
+      return failure.take();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+}
