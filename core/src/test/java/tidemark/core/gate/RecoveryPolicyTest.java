@@ -30,11 +30,12 @@ class RecoveryPolicyTest {
   @ValueSource(strings = {"1x2", "1x1 1x1", "2x2", "3x1", "2x1 2x1", "3x1 1x1", "2x2 1x1"})
   void everyCombinationOfDamageIsRepairedWhileTheQueuesAreAtTheirCap(String layout) {
     List<Place> places = places(layout);
-    int kinds = Condition.values().length;
+    List<Condition> all = List.of(Condition.values());
+    int kinds = all.size();
     for (int combination = 0; combination < Math.pow(kinds, places.size()); combination++) {
       List<Condition> conditions = new ArrayList<>();
       for (int rest = combination; conditions.size() < places.size(); rest /= kinds) {
-        conditions.add(Condition.values()[rest % kinds]);
+        conditions.add(all.get(rest % kinds));
       }
       for (int order = 0; order < 4; order++) {
         long seed = new Random(combination * 4L + order).nextLong();
