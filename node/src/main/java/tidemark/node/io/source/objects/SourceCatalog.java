@@ -106,6 +106,8 @@ public final class SourceCatalog {
             "among", "$1",
             "locked_exclusively", "$2",
             "thorough", Boolean.toString(thorough),
+            // Even unused, that query would be parsed by each session's first DDL.
+            "own_functions", thorough ? OwnFunctions.QUERY : "NULL",
             "in_trigger", "true",
             "if_absent", "'INVISIBLE'",
             "writes", "0"));
