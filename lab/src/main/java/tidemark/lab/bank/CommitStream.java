@@ -88,7 +88,7 @@ final class CommitStream implements AutoCloseable {
       if (bytes == null) {
         return;
       }
-      PacedSockets.arrived(bytes);
+      PacedSockets.arrived(bytes, 0);
       ByteBuffer message = ByteBuffer.wrap(bytes);
       boolean replyWanted = false;
       if (message.get() == 'k') {

@@ -49,7 +49,7 @@ final class DecodingCeiling {
       long lsn = 0;
       while (lsn < end.bits()) {
         byte[] message = copy.readFromCopy();
-        PacedSockets.arrived(message);
+        PacedSockets.arrived(message, 0);
         lsn = ByteBuffer.wrap(message).getLong(1);
       }
       connection.abort(Runnable::run);

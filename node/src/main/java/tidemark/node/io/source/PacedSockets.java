@@ -10,23 +10,28 @@ import java.net.Socket;
 import java.net.SocketAddress;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.locks.LockSupport;
 import tidemark.core.source.PgOutput;
 import tidemark.node.base.postgres.AbortableSockets;
 
 /**
- * Sockets that read in bulk from a busy walsender on the same machine.
+ * Sockets that read in bulk from a busy walsender on this host or on a nearby one.
  *
  * <p>A walsender sends each message by itself. While the TCP window is open each becomes a packet,
- * and on loopback the walsender also pays for receiving it: two thirds of its time. While the
- * window is closed, its messages are merely appended to a buffer. So the window is kept small, and
- * the reader stays a few milliseconds behind the sender, which keeps the window closed. Across a
- * network a small window would cap the rate instead.
+ * and sending those takes two thirds of its time. While the window is closed, its messages are
+ * merely appended to a buffer. So the window is kept small, and the reader stays a few milliseconds
+ * behind the sender, which keeps the window closed. The window must still cover the network's round
+ * trip, so for another host {@link SourceNetworkPath} chooses it.
  *
  * <p>Public because the JDBC driver instantiates it by name.
  */
 public final class PacedSockets extends AbortableSockets {
-  private static final int WINDOW_BYTES = 12 << 10;
+  /** Enough when both ends are on one machine. */
+  public static final int LEAST_WINDOW_BYTES = 12 << 10;
+
+  private static final String WINDOW_PROPERTY = "pacedWindowBytes";
 
   /**
    * The window shrinks to less than half at times. If it no longer holds a segment, TCP sticks: it
@@ -47,9 +52,29 @@ public final class PacedSockets extends AbortableSockets {
   /** The driver keeps the socket to itself, but reads it on the thread that takes the messages. */
   private static final ThreadLocal<long[]> LAST_SENT = ThreadLocal.withInitial(() -> new long[1]);
 
-  /** Must be called for each message, by the thread that read it. */
-  public static void arrived(byte[] message) {
-    LAST_SENT.get()[0] = PgOutput.sentMicros(message);
+  private final int windowBytes;
+
+  /** Called by the JDBC driver, with the connection's properties. */
+  public PacedSockets(Properties properties) {
+    windowBytes = Integer.parseInt(properties.getProperty(WINDOW_PROPERTY));
+  }
+
+  /** With a window of zero, only a connection to this host is paced. */
+  public static Map<String, String> driverSettings(int windowBytes) {
+    return Map.of(
+        "socketFactory",
+        PacedSockets.class.getName(),
+        WINDOW_PROPERTY,
+        Integer.toString(windowBytes));
+  }
+
+  /**
+   * Must be called for each message, by the thread that read it.
+   *
+   * @param clockOffsetMicros how far the sender's clock is ahead of ours
+   */
+  public static void arrived(byte[] message, long clockOffsetMicros) {
+    LAST_SENT.get()[0] = PgOutput.sentMicros(message) - clockOffsetMicros;
   }
 
   @Override
@@ -63,10 +88,10 @@ public final class PacedSockets extends AbortableSockets {
         paced =
             address instanceof InetSocketAddress inet
                 && !inet.isUnresolved()
-                && isLocal(inet.getAddress())
+                && (windowBytes > 0 || isLocal(inet.getAddress()))
                 && SegmentLimit.set(this, SEGMENT_BYTES);
         if (paced) {
-          setReceiveBufferSize(WINDOW_BYTES);
+          setReceiveBufferSize(Math.max(windowBytes, LEAST_WINDOW_BYTES));
         }
         super.connect(address, timeout);
       }
@@ -78,11 +103,11 @@ public final class PacedSockets extends AbortableSockets {
     };
   }
 
-  private static boolean isLocal(InetAddress address) throws IOException {
+  static boolean isLocal(InetAddress address) throws IOException {
     return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
   }
 
-  private static long nowMicros() {
+  static long nowMicros() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 

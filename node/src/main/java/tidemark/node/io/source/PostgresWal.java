@@ -211,9 +211,10 @@ final class PostgresWal implements Source.Log {
     SourceObjects.evict(control, slot.name());
     Optional<BacklogPlanner.Division> plan = backlogPlanner.plan(control, slot.name(), from);
     List<SqlDecoder> decoders = plan.isPresent() ? decoders(owner, plan.get()) : List.of();
-    Session sender = same(Walsender.connect(owner, database));
+    SourceNetworkPath path = SourceNetworkPath.watch(owner, database, control);
+    Session sender = same(Walsender.connect(owner, database, path));
     if (decoders.isEmpty()) {
-      return follow(owner, sender, from);
+      return follow(owner, path, sender, from);
     }
     Lsn end = plan.get().end();
     LOG.info(
@@ -221,13 +222,14 @@ final class PostgresWal implements Source.Log {
         (end.bits() - from.bits()) >> 20,
         decoders.size());
     return new ParallelCatchUp(
-        owner, backlogPlanner, plan.get(), decoders, follow(owner, sender, end));
+        owner, backlogPlanner, plan.get(), decoders, follow(owner, path, sender, end));
   }
 
-  private Source.Stream follow(Scope owner, Session sender, Lsn from) throws SQLException {
+  private Source.Stream follow(Scope owner, SourceNetworkPath path, Session sender, Lsn from)
+      throws SQLException {
     return new SilentRollbackDetector(
         owner,
-        Walsender.start(database, sender, slot.name(), from),
+        Walsender.start(database, path, sender, slot.name(), from),
         asking -> openSame(asking, "savepoints"));
   }
 

@@ -28,6 +28,7 @@ final class Walsender implements Source.Stream {
 
   private static final long HEARTBEAT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private final SourceNetworkPath path;
   private final CopyDual copy;
   private final MessageSignature signature;
   private final BoundedMessageReader messages;
@@ -37,17 +38,20 @@ final class Walsender implements Source.Stream {
   /** The LSN of a keepalive that has not been answered yet; zero if there is none. */
   private long asked;
 
-  private Walsender(MessageSignature signature, CopyDataReader in, CopyDual copy) {
+  private Walsender(
+      SourceNetworkPath path, MessageSignature signature, CopyDataReader in, CopyDual copy) {
     this.signature = signature;
+    this.path = path;
     this.copy = copy;
     messages = new BoundedMessageReader(in, signature, this::heartbeat);
   }
 
   /** A connection that takes SQL and replication commands until it is {@link #start}ed. */
-  static Session connect(Scope scope, Database database) throws SQLException {
+  static Session connect(Scope scope, Database database, SourceNetworkPath path)
+      throws SQLException {
     Map<String, String> settings = new HashMap<>(PostgresSource.REPLICATION);
     settings.putAll(UnconvertedText.DRIVER_SETTINGS);
-    settings.put("socketFactory", PacedSockets.class.getName());
+    settings.putAll(path.driverSettings());
     Session session =
         database.open(scope, "capture", settings).withNetworkTimeout(PostgresSource.SILENCE);
     session.execute(SETTINGS);
@@ -55,9 +59,11 @@ final class Walsender implements Source.Stream {
     return session;
   }
 
-  static Walsender start(Database database, Session session, String slot, Lsn from)
+  static Walsender start(
+      Database database, SourceNetworkPath path, Session session, String slot, Lsn from)
       throws SQLException {
     return new Walsender(
+        path,
         MessageSignature.read(database, session, slot),
         new CopyDataReader(session),
         session
@@ -70,6 +76,11 @@ final class Walsender implements Source.Stream {
 
   @Override
   public byte[] next() throws SQLException {
+    if (path.needsNewWindow()) {
+      throw new SQLException(
+          "the network to the source has become slower, so capture reconnects with a larger TCP window",
+          "08006");
+    }
     Optional<byte[]> next = messages.next();
     if (next.isEmpty()) {
       copy.readFromCopy(); // Throws the source's error, if it sent one.
@@ -79,7 +90,7 @@ final class Walsender implements Source.Stream {
     if (PgOutput.wantsReply(message)) {
       asked = ByteBuffer.wrap(message).getLong(1);
     }
-    PacedSockets.arrived(message);
+    PacedSockets.arrived(message, path.clockOffsetMicros());
     return message;
   }
 

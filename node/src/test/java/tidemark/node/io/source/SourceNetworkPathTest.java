@@ -1,0 +1,58 @@
+package tidemark.node.io.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import tidemark.node.io.source.SourceNetworkPath.Measurement;
+
+class SourceNetworkPathTest {
+  private long nowMicros = 1_000_000_000;
+  private int queries;
+
+  @Test
+  void theClockOffsetComesFromTheShortestRoundTrip() throws SQLException {
+    Measurement measurement =
+        Measurement.take(
+            () -> {
+              // All replies but the seventh are held up on their way back.
+              nowMicros += 150;
+              long there = nowMicros - 3_600_000_000L;
+              nowMicros += ++queries == 7 ? 150 : 2000;
+              return there;
+            },
+            () -> nowMicros);
+
+    assertThat(measurement).isEqualTo(new Measurement(300, -3_600_000_000L));
+  }
+
+  @Test
+  void aDistantSourceIsAskedOnlyAFewTimesAndGetsNoSmallWindow() throws SQLException {
+    Measurement measurement =
+        Measurement.take(
+            () -> {
+              queries++;
+              return nowMicros += 80_000;
+            },
+            () -> nowMicros);
+
+    assertThat(queries).isEqualTo(3);
+    assertThat(new SourceNetworkPath(measurement).driverSettings())
+        .isEqualTo(PacedSockets.driverSettings(0));
+  }
+
+  @Test
+  void theWindowCoversTheRoundTripUntilThatHasGrownForGood() {
+    SourceNetworkPath path = new SourceNetworkPath(new Measurement(400, 5));
+    assertThat(path.driverSettings()).isEqualTo(PacedSockets.driverSettings(40_000));
+
+    for (long roundTrip : new long[] {5000, 5000, 1100, 5000, 5000}) {
+      path.update(new Measurement(roundTrip, 7));
+      assertThat(path.needsNewWindow()).isFalse();
+    }
+    path.update(new Measurement(5000, 9));
+
+    assertThat(path.needsNewWindow()).isTrue();
+    assertThat(path.clockOffsetMicros()).isEqualTo(9);
+  }
+}
