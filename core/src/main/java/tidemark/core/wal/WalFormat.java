@@ -25,7 +25,7 @@ record WalFormat(
       case 16 -> new WalFormat(0xD113, 0x08, 0x0F, 12, 21);
       case 17 -> new WalFormat(0xD116, 0x08, 0x0F, 12, 21);
       case 18 -> new WalFormat(0xD118, 0x08, 0x0F, 16, 21);
-      case 19 -> new WalFormat(0xD121, 0x04, 0x07, 16, 22);
+      case 19 -> new WalFormat(0xD122, 0x04, 0x07, 16, 22); // The betas had other numbers.
       default ->
           throw new UndecodableWalException(
               Reason.UNSUPPORTED_SERVER,

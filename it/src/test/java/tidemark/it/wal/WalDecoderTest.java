@@ -1,0 +1,363 @@
+package tidemark.it.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tidemark.core.wal.tuple.SourceLayouts;
+import tidemark.core.wal.tuple.UndecodableWalException;
+import tidemark.core.wal.tuple.UndecodableWalException.Reason;
+import tidemark.it.fixture.OpenTransaction;
+import tidemark.lab.rig.Database;
+import tidemark.lab.rig.Postgres;
+
+/** Whatever the physical decoder delivers is byte for byte what {@code pgoutput} sends. */
+class WalDecoderTest {
+  /** {@code -Dwal.transactions=20000} makes a long run, and {@code -Dwal.seed} another one. */
+  private static final int TRANSACTIONS = Integer.getInteger("wal.transactions", 400);
+
+  private static final long SEED = Long.getLong("wal.seed", 0) * 100;
+
+  /** About 5 MB of messages, which is enough to be streamed. */
+  private static final String BATCH =
+      "INSERT INTO bulk SELECT i, repeat('x', 1000) FROM generate_series(1, 5000) i";
+
+  private static final Map<Postgres.Version, Postgres> SERVERS = new TreeMap<>();
+  private static final AtomicInteger DATABASES = new AtomicInteger();
+
+  private Postgres server;
+  private Database database;
+  private DecoderComparison comparison;
+
+  private enum Outcome {
+    UNNOTICED,
+    NEW_LAYOUTS,
+    HANDOVER
+  }
+
+  static Stream<Postgres.Version> versions() {
+    return Stream.of(Postgres.Version.OLDEST, Postgres.Version.NEWEST).distinct();
+  }
+
+  private void start(Postgres.Version version) throws Exception {
+    start(version, UnaryOperator.identity());
+  }
+
+  private void start(Postgres.Version version, UnaryOperator<SourceLayouts> plantedFault)
+      throws Exception {
+    Map<String, String> settings =
+        Map.of(
+            "shared_buffers", "32MB",
+            "max_prepared_transactions", "20",
+            "wal_compression", "pglz",
+            "fsync", "off");
+    server = SERVERS.computeIfAbsent(version, unused -> Postgres.start(version, settings));
+    database = server.createDatabase("wal_" + DATABASES.incrementAndGet());
+    database.execute(RandomWriter.SCHEMA);
+    comparison = new DecoderComparison(server, database, plantedFault);
+  }
+
+  @AfterEach
+  void disconnect() {
+    if (comparison != null) {
+      comparison.close();
+      // One that a failed test has left would keep the next test from creating its slot.
+      database
+          .rows("SELECT gid FROM pg_prepared_xacts WHERE database = current_database()")
+          .forEach(name -> database.execute("ROLLBACK PREPARED '" + name + "'"));
+    }
+  }
+
+  @AfterAll
+  static void stopServers() {
+    SERVERS.values().forEach(Postgres::close);
+    SERVERS.clear();
+  }
+
+  @ParameterizedTest
+  @MethodSource("versions")
+  void randomTransactionsBesideADatabaseWithTheSameFilenodes(Postgres.Version version)
+      throws Exception {
+    start(version);
+    comparison.close();
+    String twin = database.name() + "_twin";
+    server.database("postgres").execute("CREATE DATABASE " + twin + " TEMPLATE " + database.name());
+    comparison.reconnect();
+    AtomicInteger left = new AtomicInteger(TRANSACTIONS);
+    List<Callable<Void>> sessions = writers(left);
+    sessions.add(new RandomWriter(server.database(twin), SEED + 9, () -> left.get() > 0));
+    sessions.add(repeating(left, "CHECKPOINT", "VACUUM ANALYZE keyed, whole"));
+
+    followWhileRunning(sessions);
+
+    assertThat(comparison.assertSameAsPgOutput()).isPositive();
+    assertThat(comparison.doubts()).isEmpty();
+    assertThat(comparison.resumptions()).isZero();
+  }
+
+  @ParameterizedTest
+  @MethodSource("versions")
+  void randomTransactionsUnderRandomDdl(Postgres.Version version) throws Exception {
+    start(version);
+    AtomicInteger left = new AtomicInteger(TRANSACTIONS);
+    List<Callable<Void>> sessions = writers(left);
+    sessions.add(
+        repeating(
+            left,
+            "TRUNCATE bulk",
+            "VACUUM FULL keyed",
+            "VACUUM FULL pg_class",
+            "ALTER TABLE whole ADD COLUMN IF NOT EXISTS extra int DEFAULT 7",
+            "ALTER TABLE whole DROP COLUMN IF EXISTS extra",
+            "ALTER TABLE keyed ALTER n TYPE numeric",
+            "ALTER TABLE keyed ALTER n TYPE int8",
+            "ALTER TABLE low REPLICA IDENTITY FULL",
+            "ALTER TABLE low REPLICA IDENTITY DEFAULT",
+            "ALTER PUBLICATION everything SET TABLE keyed, whole, low, high, bulk, unpublished",
+            "ALTER PUBLICATION everything SET TABLE keyed, whole, low, high, bulk"));
+
+    followWhileRunning(sessions);
+    comparison.catchUp();
+    database.execute("INSERT INTO bulk VALUES (1, 'last')");
+
+    assertThat(comparison.assertSameAsPgOutput()).isPositive();
+    assertThat(comparison.doubts())
+        .allSatisfy(
+            doubt -> assertThat(doubt.reason()).isIn(Reason.STALE_LAYOUTS, Reason.MALFORMED_ROW));
+  }
+
+  @ParameterizedTest
+  @MethodSource("versions")
+  void eachSchemaChangeIsNoticedAndEverydayOnesNeedNoHandover(Postgres.Version version)
+      throws Exception {
+    start(version);
+    database.execute("INSERT INTO keyed VALUES (1, 0, noise(200))");
+    String toast =
+        database.value("SELECT reltoastrelid::regclass FROM pg_class WHERE relname = 'keyed'");
+    expect(
+        Outcome.UNNOTICED,
+        "VACUUM ANALYZE keyed",
+        "ANALYZE",
+        "CREATE TEMP TABLE scratch AS SELECT 1; INSERT INTO bulk VALUES (1)",
+        "ALTER TABLE unpublished ADD COLUMN other int",
+        "TRUNCATE unpublished",
+        "BEGIN; ALTER TABLE bulk ALTER id TYPE text; INSERT INTO bulk VALUES ('x'); ROLLBACK",
+        "SELECT pg_replication_origin_create(current_database());"
+            + " SELECT pg_replication_origin_session_setup(current_database());"
+            + " SELECT pg_replication_origin_xact_setup('0/1', '2001-02-03');"
+            + " INSERT INTO bulk VALUES (2)");
+    expect(
+        Outcome.NEW_LAYOUTS,
+        "TRUNCATE bulk, unpublished, parted RESTART IDENTITY",
+        "VACUUM FULL keyed",
+        "VACUUM FULL " + toast,
+        "VACUUM FULL pg_attribute",
+        "ALTER TABLE keyed ADD COLUMN at timestamp DEFAULT '2020-01-01';"
+            + " SELECT pg_logical_emit_message(true, 'note', 'added'); INSERT INTO bulk VALUES (3)",
+        "ALTER TABLE keyed ALTER at TYPE timestamptz",
+        "ALTER TABLE keyed RENAME at TO moment",
+        "ALTER TABLE keyed REPLICA IDENTITY FULL",
+        "SET session_replication_role = replica; ALTER TABLE keyed DROP COLUMN moment",
+        "ALTER TYPE mood RENAME VALUE 'calm' TO 'serene'",
+        "CREATE TABLE higher PARTITION OF parted FOR VALUES FROM (1000000) TO (MAXVALUE);"
+            + " ALTER PUBLICATION everything ADD TABLE higher",
+        "ALTER PUBLICATION everything DROP TABLE high",
+        "BEGIN; ALTER TABLE whole ADD COLUMN late int DEFAULT 1; PREPARE TRANSACTION 'ddl';"
+            + " COMMIT PREPARED 'ddl'");
+    expect(
+        Outcome.HANDOVER,
+        "TRUNCATE bulk; INSERT INTO bulk VALUES (4)",
+        "TRUNCATE bulk; INSERT INTO bulk VALUES (4); TRUNCATE bulk",
+        "ALTER TABLE whole RENAME late TO later; INSERT INTO whole VALUES (5)",
+        "CREATE TABLE filled (id int); ALTER PUBLICATION everything ADD TABLE filled;"
+            + " INSERT INTO filled VALUES (6)",
+        "SELECT pg_logical_emit_message(true, 'note', repeat('x', 3000000))",
+        "INSERT INTO bulk VALUES (7, noise(100000))");
+    assertThat(comparison.assertSameAsPgOutput()).isGreaterThan(26);
+  }
+
+  /** Runs each script, then writes to every table so that stale layouts would show. */
+  private void expect(Outcome outcome, String... scripts) throws Exception {
+    for (String script : scripts) {
+      int resumptions = comparison.resumptions();
+      int doubts = comparison.doubts().size();
+      database.execute(script.split("; (?=COMMIT PREPARED)"));
+      comparison.catchUp();
+      database.execute(
+          """
+          UPDATE keyed SET body = noise(200); INSERT INTO whole (id) VALUES (1); DELETE FROM parted;
+          INSERT INTO bulk VALUES (0); INSERT INTO parted VALUES (1), (100)""");
+      comparison.catchUp();
+      Outcome actual =
+          comparison.doubts().size() > doubts
+              ? Outcome.HANDOVER
+              : comparison.resumptions() > resumptions ? Outcome.NEW_LAYOUTS : Outcome.UNNOTICED;
+      assertThat(actual).as("%s, with %s", script, comparison.doubts()).isEqualTo(outcome);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("versions")
+  void layoutsThatAreAheadOfTheWalDeliverNoWrongRow(Postgres.Version version) throws Exception {
+    start(version);
+    // The layouts that are read for the first change already include the second.
+    database.execute(
+        "ALTER TABLE bulk ADD COLUMN at timestamp DEFAULT '2020-01-01'",
+        "INSERT INTO bulk VALUES (1)",
+        "ALTER TABLE bulk ALTER at TYPE timestamptz");
+    comparison.catchUp();
+    assertThat(comparison.doubts()).hasSize(1);
+
+    // The same, but the row between them is of another table.
+    database.execute(
+        "ALTER TABLE bulk DROP COLUMN at", "INSERT INTO keyed VALUES (1)", "TRUNCATE bulk");
+    comparison.catchUp();
+    assertThat(comparison.doubts()).hasSize(1);
+
+    // A row is read only after the label that it was written with has been renamed.
+    try (OpenTransaction open =
+        OpenTransaction.on(database, "BEGIN; INSERT INTO whole VALUES (1)")) {
+      database.execute("ALTER TYPE mood RENAME VALUE 'calm' TO 'serene'");
+      comparison.restartDecoder();
+      open.execute("COMMIT");
+    }
+    comparison.catchUp();
+    assertThat(comparison.doubts()).hasSize(2);
+
+    // A write to a catalog names a file that is gone by the time the layouts are read.
+    try (OpenTransaction open =
+        OpenTransaction.on(database, "BEGIN; ALTER TYPE mood RENAME VALUE 'serene' TO 'still'")) {
+      database.execute("VACUUM FULL pg_enum");
+      comparison.restartDecoder();
+      open.execute("COMMIT");
+    }
+    database.execute("INSERT INTO whole VALUES (2)");
+    assertThat(comparison.assertSameAsPgOutput()).isGreaterThanOrEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @MethodSource("versions")
+  void largeTransactionsAreStreamedWithTheirRollbacks(Postgres.Version version) throws Exception {
+    start(version);
+    try (OpenTransaction open = OpenTransaction.on(database, "BEGIN; " + BATCH)) {
+      // The decoder starts inside the transaction, and new layouts arrive while it is open.
+      comparison.restartDecoder();
+      open.execute("SELECT pg_logical_emit_message(true, 'note', 'kept')");
+      open.execute("INSERT INTO whole VALUES (1); SAVEPOINT a; SAVEPOINT b");
+      open.execute(BATCH.replace("5000", "500") + "; RELEASE b");
+      database.execute(
+          "INSERT INTO keyed VALUES (1)",
+          "CREATE TABLE fresh (id int); ALTER PUBLICATION everything ADD TABLE fresh");
+      comparison.catchUp();
+      open.execute("ROLLBACK TO a"); // This savepoint has written no record of its own.
+      open.execute("INSERT INTO bulk VALUES (2, noise(100000)); ROLLBACK TO a"); // Undecodable.
+      open.execute("INSERT INTO bulk VALUES (3, noise(200)); COMMIT");
+    }
+    database.execute("BEGIN; " + BATCH + "; ROLLBACK");
+
+    assertThat(comparison.assertSameAsPgOutput()).isEqualTo(2);
+    assertThat(comparison.doubts()).isEmpty();
+    assertThat(comparison.decoded().streamedCommits()).isEqualTo(1);
+    assertThat(comparison.decoded().streamedSavepointAborts()).isEqualTo(1);
+    assertThat(comparison.decoded().openCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @MethodSource("versions")
+  void aCrashLeavesOpenTransactionsAndHalfARecord(Postgres.Version version) throws Exception {
+    start(version);
+    database.execute("CHECKPOINT; BEGIN; INSERT INTO keyed VALUES (1); PREPARE TRANSACTION 'kept'");
+    try (OpenTransaction open = OpenTransaction.on(database, "BEGIN; " + BATCH)) {
+      database.execute("SELECT pg_switch_wal()", "INSERT INTO keyed VALUES (2)");
+      comparison.catchUp();
+      assertThat(comparison.decoded().openCount()).isEqualTo(1);
+      open.execute("SELECT pg_logical_emit_message(false, 'torn', repeat('x', 17 << 20))");
+      String lastSegment = database.value("SELECT pg_walfile_name(pg_current_wal_insert_lsn())");
+      server.halt();
+      Files.deleteIfExists(server.dataFolder().resolve("pg_wal").resolve(lastSegment));
+    }
+    server.restart();
+    comparison.reconnect();
+    database.execute("COMMIT PREPARED 'kept'", "INSERT INTO keyed VALUES (3)", "CHECKPOINT");
+
+    assertThat(comparison.assertSameAsPgOutput()).isEqualTo(3);
+    assertThat(comparison.doubts()).isEmpty();
+    assertThat(comparison.decoded().openCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @MethodSource("versions")
+  void theComparisonCatchesADecoderThatMissesASchemaChange(Postgres.Version version)
+      throws Exception {
+    start(
+        version,
+        layouts ->
+            new SourceLayouts(
+                layouts.server(),
+                layouts.snapshot(),
+                layouts.readAt(),
+                layouts.tables(),
+                List.of(),
+                layouts.rowTypeRelations()));
+    database.execute(
+        "ALTER TYPE mood RENAME VALUE 'calm' TO 'cold'", "INSERT INTO whole VALUES (1)");
+
+    assertThatThrownBy(comparison::assertSameAsPgOutput)
+        .isNotInstanceOf(UndecodableWalException.class)
+        .hasMessageContaining("message 1 of the commit");
+  }
+
+  private List<Callable<Void>> writers(AtomicInteger transactionsLeft) {
+    List<Callable<Void>> writers = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      writers.add(
+          new RandomWriter(database, SEED + i, () -> transactionsLeft.getAndDecrement() > 0));
+    }
+    return writers;
+  }
+
+  /** A session that runs one of the statements after about every 30th transaction. */
+  private Callable<Void> repeating(AtomicInteger transactionsLeft, String... statements) {
+    return () -> {
+      SplittableRandom random = new SplittableRandom(SEED);
+      for (int due = TRANSACTIONS; transactionsLeft.get() > 0; Thread.sleep(2)) {
+        if (transactionsLeft.get() <= due) {
+          due -= random.nextInt(60);
+          database.execute(statements[random.nextInt(statements.length)]);
+        }
+      }
+      return null;
+    };
+  }
+
+  private void followWhileRunning(List<Callable<Void>> sessions) throws Exception {
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try {
+      for (Future<Void> session : sessions.stream().map(threads::submit).toList()) {
+        while (!session.isDone()) {
+          comparison.catchUp();
+          Thread.sleep(10);
+        }
+        session.get();
+      }
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+}
