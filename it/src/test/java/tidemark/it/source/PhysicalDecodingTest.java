@@ -1,6 +1,7 @@
 package tidemark.it.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.it.fixture.Commands.finish;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.source.Sources.OURS;
 import static tidemark.it.source.Sources.createSource;
@@ -10,22 +11,28 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tidemark.core.log.Lsn;
+import tidemark.it.fixture.Commands;
 import tidemark.it.fixture.OpenTransaction;
 import tidemark.it.fixture.Replication;
 import tidemark.it.fixture.Servers;
 import tidemark.it.fixture.SideBySide;
+import tidemark.it.fixture.SteadyWriter;
 import tidemark.it.fixture.Transfers;
-import tidemark.lab.rig.ChildProcess;
 import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 import tidemark.lab.rig.Postgres.Version;
+import tidemark.lab.rig.Scratch;
+import tidemark.lab.rig.Wait;
 import tidemark.node.Json;
 
 /** {@code decoding = "physical"} in a running replicator. */
 class PhysicalDecodingTest {
+  private static final String PHYSICAL_COMMAND = "REPLICATION PHYSICAL";
   private static final String WALSENDER =
       "SELECT pid FROM pg_stat_replication WHERE application_name = 'tidemark capture'";
   private static final String PHYSICAL_READER =
@@ -85,12 +92,111 @@ class PhysicalDecodingTest {
       }
       replication.assertSame();
       assertThat(decoding(replication).path("mismatch").asText()).isEmpty();
-      ChildProcess status = replication.cluster().command("status");
-      status.awaitExit(Replication.PATIENCE);
-      assertThat(status.log()).contains("Decoder physical");
+      assertThat(finish(replication.cluster().command("status"), 0)).contains("Decoder physical");
       assertThat(get(replication, "metrics"))
           .contains("tidemark_decoder{decoder=\"physical\"} 1", "tidemark_decoder_mismatch 0");
     }
+  }
+
+  @SideBySide
+  @Test
+  void itYieldsToTheSourceToItsStandbysAndToItsAudit() throws IOException {
+    try (Postgres server = Servers.small(Version.V18);
+        RewritingProxy proxy = new RewritingProxy(server.port())) {
+      createSource(
+          server,
+          "CREATE TABLE t (k int PRIMARY KEY); CREATE TABLE odd (k int PRIMARY KEY, v float8)");
+      // The source refuses the stream, as a hosted service does, and rounds its floats.
+      proxy.replace(PHYSICAL_COMMAND, "REPLICATION REFUSED!");
+      proxy.replace("SET extra_float_digits = 3", "SET extra_float_digits = 0");
+      try (Replication replication = start(new Database(proxy.port(), Sources.NAME))) {
+        assertARefusalLeavesTheWalsenderAtWork(replication, proxy);
+        assertCommandsKnowOfIt(replication);
+        assertItWaitsForSynchronizedStandbys(replication);
+        assertADifferenceTurnsItOff(replication);
+      }
+    }
+  }
+
+  private static void assertARefusalLeavesTheWalsenderAtWork(
+      Replication replication, RewritingProxy proxy) {
+    replication.assertSameAfter("INSERT INTO t VALUES (1)");
+    eventually(
+        () ->
+            assertThat(decoding(replication).path("reason").asText())
+                .contains("Streaming the physical WAL failed", "syntax error"));
+    String walsender = replication.source().value(WALSENDER);
+    replication.assertSameAfter("INSERT INTO t VALUES (2)");
+    assertThat(replication.source().rows(WALSENDER)).containsExactly(walsender);
+    proxy.stopReplacing(PHYSICAL_COMMAND);
+    awaitPhysical(replication);
+  }
+
+  private static void assertCommandsKnowOfIt(Replication replication) {
+    assertThat(finish(replication.cluster().command("check"), 0))
+        .contains("the WAL of every database", "postgres");
+    // The slot is mostly inactive, and yet it must count as being read.
+    try (Scratch scratch = Scratch.create("destroy")) {
+      List<String> destroy = List.of("destroy", "--yes", "--source=" + replication.source().uri());
+      assertThat(finish(Commands.start(scratch, "destroy", destroy), 1)).contains("Stop it first");
+    }
+  }
+
+  /** A slot that is advanced by hand stands for the standby. */
+  private static void assertItWaitsForSynchronizedStandbys(Replication replication) {
+    Database source = replication.source();
+    source.execute(
+        "SELECT pg_create_physical_replication_slot('standby', true)",
+        "ALTER SYSTEM SET synchronized_standby_slots = 'standby'",
+        "SELECT pg_reload_conf()");
+    eventually(
+        () ->
+            assertThat(get(replication, "status")).contains("holding its log back for a standby"));
+    Wait.sleep(Duration.ofMillis(200)); // The decoder asks for the setting every 100 ms.
+    source.execute("INSERT INTO t VALUES (3)");
+    Lsn confirmed = Lsn.parse(source.value("SELECT pg_current_wal_flush_lsn()"));
+    source.execute(
+        "INSERT INTO t VALUES (4)",
+        "SELECT pg_replication_slot_advance('standby', '%s')".formatted(confirmed));
+    eventually(() -> assertThat(replication.replica().rows("TABLE t")).contains("3"));
+    Wait.sleep(Duration.ofMillis(300));
+    assertThat(replication.replica().rows("TABLE t")).doesNotContain("4");
+    replication.assertSameAfter(
+        "ALTER SYSTEM RESET synchronized_standby_slots", "SELECT pg_reload_conf()");
+    awaitPhysical(replication);
+  }
+
+  /** The physical decoder prints all digits of a float, and this source does not. */
+  private static void assertADifferenceTurnsItOff(Replication replication) {
+    Database source = replication.source();
+    String odd = source.value("SELECT 'odd'::regclass::int8");
+    try (SteadyWriter writer =
+        new SteadyWriter(
+            source,
+            Duration.ofMillis(50),
+            random ->
+                "INSERT INTO t VALUES (%1$d); INSERT INTO odd VALUES (%1$d, 0.30000000000000004)"
+                    .formatted(random.nextInt()))) {
+      eventually(
+          () ->
+              assertThat(decoding(replication).path("mismatch").asText())
+                  .contains("OIDs [" + odd + "]"));
+      writer.awaitWrites(1);
+    }
+    eventually(
+        () -> assertThat(replication.run().log()).contains("copying table public.odd again"));
+    assertThat(replication.run().log()).doesNotContain("copying table public.t again");
+    replication.awaitOpen();
+
+    replication.run().restart();
+    replication.assertSameAfter("DELETE FROM odd");
+    eventually(
+        () ->
+            assertThat(get(replication, "metrics"))
+                .contains(
+                    "tidemark_decoder{decoder=\"logical\"} 1", "tidemark_decoder_mismatch 1"));
+    assertThat(get(replication, "status")).contains("physical decoding has been turned off");
+    assertThat(source.rows(PHYSICAL_READER)).isEmpty();
   }
 
   private static void assertTheSlotAdvancesAndIsAudited(Replication replication) {

@@ -30,6 +30,7 @@ import tidemark.node.io.replica.SiteLocaleCheck;
 import tidemark.node.io.replica.layout.StandInTypes;
 import tidemark.node.io.source.Source;
 import tidemark.node.io.source.objects.SourceCatalog;
+import tidemark.node.io.source.physical.PhysicalDecodingAdvice;
 
 /**
  * What {@code tidemark check} finds. {@link Preflight} checks only what a start requires; this also
@@ -111,6 +112,7 @@ public record CheckFindings(
 
     private void source(Scope scope, Session session) throws SQLException {
       warnings.addAll(Source.of(config).advice(scope));
+      warnings.addAll(PhysicalDecodingAdvice.warnings(session, config.decoding()));
       sourceLocale = Optional.of(DatabaseLocale.of(session));
       sourceCatalog =
           new SourceCatalog(config.selection())

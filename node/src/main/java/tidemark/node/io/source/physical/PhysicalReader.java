@@ -117,8 +117,8 @@ final class PhysicalReader {
   private void decode() throws SQLException, InterruptedException {
     session = access.open(scope, "layouts");
     session.execute("SET synchronous_commit = local");
+    SlotAdvancer.checkPossible(session);
     SourceLayouts layouts = readLayouts();
-    SlotAdvancer.checkRelease(layouts.server().version());
     standbys = new StandbyLimit(session, access.slot(), layouts.server().majorVersion());
     deliverAfter = chooseStart(layouts);
     SlotPosition slot = slotPosition();

@@ -48,6 +48,12 @@ final class SlotAdvancer {
       "SELECT pg_replication_slot_advance(slot_name, greatest(confirmed_flush_lsn, ?::pg_lsn))"
           + " FROM pg_replication_slots WHERE slot_name = ?";
 
+  private static final String DENIED_FUNCTIONS =
+      """
+      SELECT proname FROM pg_proc
+      WHERE pronamespace = 'pg_catalog'::regnamespace AND NOT has_function_privilege(oid, 'EXECUTE')
+        AND proname IN ('pg_replication_slot_advance', 'pg_logical_slot_peek_binary_changes')""";
+
   /** The function exists from PostgreSQL 16 on, and needs a grant. */
   private static final String MAY_LOG_SNAPSHOT =
       "SELECT has_function_privilege(to_regprocedure('pg_log_standby_snapshot()'), 'EXECUTE')";
@@ -71,20 +77,27 @@ final class SlotAdvancer {
   }
 
   /**
-   * Checks that the server has the fix for advancing slots.
+   * Checks that the session may advance and audit a slot, and that this is safe on its server.
    *
-   * @param version as {@code server_version_num}
-   * @throws UndecodableWalException if advancing a slot is not safe on this release
+   * @throws UndecodableWalException if not
    */
-  static void checkRelease(int version) {
+  static void checkPossible(Session session) throws SQLException {
+    int version = (int) session.number("SHOW server_version_num");
     int major = version / 10_000;
     int fixed = FIRST_SAFE_MINOR_RELEASES.getOrDefault(major, 0);
     if (version % 10_000 < fixed) {
-      throw new UndecodableWalException(
-          UndecodableWalException.Reason.UNSUPPORTED_SERVER,
+      throw unsupported(
           "Before PostgreSQL %d.%d, advancing a slot can let vacuum remove catalog rows that it needs."
               .formatted(major, fixed));
     }
+    List<String> denied = session.texts(DENIED_FUNCTIONS);
+    if (!denied.isEmpty()) {
+      throw unsupported("Tidemark's role may not execute " + String.join(" and ", denied) + ".");
+    }
+  }
+
+  private static UndecodableWalException unsupported(String detail) {
+    return new UndecodableWalException(UndecodableWalException.Reason.UNSUPPORTED_SERVER, detail);
   }
 
   void run(Scope scope) throws InterruptedException {

@@ -1,0 +1,86 @@
+package tidemark.it.source;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import tidemark.lab.rig.Scratch;
+
+/** A proxy in front of a server that replaces text in the requests by other text as long. */
+final class RewritingProxy implements AutoCloseable {
+  private final Scratch scratch = Scratch.create("proxy");
+  private final ServerSocket listener;
+  private final Map<String, String> replacements = new ConcurrentHashMap<>();
+
+  RewritingProxy(int serverPort) throws IOException {
+    listener = new ServerSocket(scratch.reservePorts(), 50, InetAddress.getLoopbackAddress());
+    inBackground(() -> accept(serverPort));
+  }
+
+  int port() {
+    return listener.getLocalPort();
+  }
+
+  void replace(String text, String replacement) {
+    replacements.put(text, replacement);
+  }
+
+  void stopReplacing(String text) {
+    replacements.remove(text);
+  }
+
+  private void accept(int serverPort) {
+    try {
+      while (true) {
+        Socket client = listener.accept();
+        Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort);
+        inBackground(() -> forward(client, server, this::filter));
+        inBackground(() -> forward(server, client, UnaryOperator.identity()));
+      }
+    } catch (IOException e) {
+      // The proxy has been closed.
+    }
+  }
+
+  private String filter(String request) {
+    String rewritten = request;
+    for (Map.Entry<String, String> each : replacements.entrySet()) {
+      rewritten = rewritten.replace(each.getKey(), each.getValue());
+    }
+    return rewritten;
+  }
+
+  private static void forward(Socket from, Socket to, UnaryOperator<String> filter) {
+    try (from;
+        to) {
+      to.setTcpNoDelay(true);
+      InputStream in = from.getInputStream();
+      byte[] buffer = new byte[64 << 10];
+      for (int count = in.read(buffer); count >= 0; count = in.read(buffer)) {
+        String piece = filter.apply(new String(buffer, 0, count, ISO_8859_1));
+        to.getOutputStream().write(piece.getBytes(ISO_8859_1));
+      }
+    } catch (IOException e) {
+      // One side has closed its connection.
+    }
+  }
+
+  private static void inBackground(Runnable task) {
+    Thread thread = new Thread(task, "rewriting proxy");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (scratch) {
+      listener.close();
+    }
+  }
+}
