@@ -29,6 +29,7 @@ final class OutputFunctions {
     add("xidout", 4, (value, out) -> out.decimal(value.uint32()));
     add("cidout", 4, (value, out) -> out.decimal(value.uint32()));
     add("xid8out", 8, (value, out) -> out.put(Long.toUnsignedString(value.int64())));
+    add("oid8out", 8, (value, out) -> out.put(Long.toUnsignedString(value.int64())));
     add("numeric_out", VARLENA, DecimalPrinters::numeric);
     add("cash_out", 8, DecimalPrinters::money);
     add("float4out", 4, FloatPrinters::float4);
@@ -70,6 +71,9 @@ final class OutputFunctions {
     add("circle_out", 24, GeometryPrinters::circle);
     add("path_out", VARLENA, GeometryPrinters::path);
     add("poly_out", VARLENA, GeometryPrinters::polygon);
+
+    add("$libdir/hstore:hstore_out", VARLENA, ExtensionPrinters::hstore);
+    add("$libdir/ltree:ltree_out", VARLENA, ExtensionPrinters::ltree);
   }
 
   private OutputFunctions() {}

@@ -17,7 +17,7 @@ final class TypeCatalog {
   /**
    * A row of the cursor {@code layout_types}.
    *
-   * @param outputFunction empty unless it is built into the server
+   * @param outputFunction as {@link StoredType#base} takes it
    * @param innerType a domain's base type, a range's subtype, or an array's element type
    */
   record TypeRow(

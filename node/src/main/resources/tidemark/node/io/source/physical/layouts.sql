@@ -47,7 +47,7 @@ ORDER BY c.oid;
 DECLARE layout_types CURSOR WITH HOLD FOR
 {used_types}
 SELECT t.oid, typname, typtype, typlen, typalign, typdelim, typrelid,
-       CASE WHEN lanname = 'internal' THEN prosrc ELSE '' END AS output_function,
+       CASE lanname WHEN 'internal' THEN prosrc WHEN 'c' THEN probin || ':' || prosrc ELSE '' END AS output_function,
        coalesce(nullif(typbasetype, 0), (SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)), typelem) AS inner_type,
        ARRAY(SELECT e.oid::int8 FROM pg_enum e WHERE enumtypid = t.oid ORDER BY e.oid) AS label_oids,
        ARRAY(SELECT enumlabel::text FROM pg_enum e WHERE enumtypid = t.oid ORDER BY e.oid) AS labels
