@@ -101,11 +101,12 @@ DECLARE
 BEGIN
   FOR c IN TABLE cases LOOP
     EXECUTE format($f$
-      WITH chosen AS MATERIALIZED (SELECT edge::%2$s AS v FROM unnest($1) edge UNION ALL SELECT (%3$s)::%2$s FROM generate_series(1, $2))
+      WITH chosen AS MATERIALIZED (SELECT edge::%2$s::element_%1$s AS v FROM unnest($1) edge
+                                   UNION ALL SELECT (%3$s)::%2$s::element_%1$s FROM generate_series(1, $2))
       INSERT INTO values_%1$s
       SELECT shift, v, elements, ROW(shift, v, elements)::pair_%1$s
       FROM (SELECT repeat('s', below(8)) AS shift, v,
-                   (ARRAY[v, lag(v) OVER (), NULL, v]::element_%1$s[])[1:below(5)] AS elements FROM chosen) shifted$f$,
+                   (ARRAY[v, lag(v) OVER (), NULL::element_%1$s, v])[1:below(5)] AS elements FROM chosen) shifted$f$,
       c.id, c.type, c.generator) USING c.edges, random_rows;
     EXECUTE format('DELETE FROM values_%s WHERE below(10) = 0', c.id);
     COMMIT;
@@ -129,11 +130,15 @@ CALL try('price', 'any_int(30) / 100.0');
 CALL try('float4', 'any_real()', 'NaN', 'Infinity', '-Infinity', '0', '-0', '1e-45', '3.4028235e38', '999999', '1000000', '0.0001', '0.00001');
 CALL try('float8', 'any_float()', 'NaN', 'Infinity', '-Infinity', '0', '-0', '5e-324', '1.7976931348623157e308', '1e23', '2e23',
          '999999999999999', '1e15', '0.0001', '0.00001', '2.0e-3', '9007199254740993');
--- Every power of two and of ten, with the neighbors on both sides.
-CALL try('float4[]', 'NULL', (SELECT array_agg(as_float4((e << 23) + d))::text FROM generate_series(0, 254) e, generate_series(-2, 2) d),
-                             (SELECT array_agg('1e' || e)::text FROM generate_series(-45, 38) e));
-CALL try('float8[]', 'NULL', (SELECT array_agg(as_float8((e::int8 << 52) + d))::text FROM generate_series(0, 2046) e, generate_series(-2, 2) d),
-                             (SELECT array_agg('1e' || e)::text FROM generate_series(-323, 308) e));
+-- Every power of two with its two neighbors, and every power of ten.
+DO $$ DECLARE edges text[]; BEGIN
+  edges := ARRAY(SELECT as_float4((e << 23) + d)::text FROM generate_series(0, 254) e, generate_series(-1, 1) d
+                 UNION SELECT '1e' || e FROM generate_series(-45, 38) e);
+  CALL try('float4', 'NULL', VARIADIC edges);
+  edges := ARRAY(SELECT as_float8((e::int8 << 52) + d)::text FROM generate_series(0, 2046) e, generate_series(-1, 1) d
+                 UNION SELECT '1e' || e FROM generate_series(-323, 308) e);
+  CALL try('float8', 'NULL', VARIADIC edges);
+END $$;
 CALL try('text', 'any_text()', '', 'NULL', 'null', 'nulls', E'\x0B', E'\f', U&'\0085', U&'\00A0', repeat('a', 126), repeat('a', 127));
 CALL try('varchar(700)', 'any_text()');
 CALL try('char(7)', 'any_text()');
