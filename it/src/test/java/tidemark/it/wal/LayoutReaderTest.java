@@ -80,7 +80,9 @@ class LayoutReaderTest {
     SourceLayouts after = LayoutReader.read(reader, PUBLICATIONS);
 
     assertThat(before.snapshot().sees(xid)).isFalse();
-    assertThat(table(before).columns()).extracting(ColumnLayout::name).containsExactly("id", "pair");
+    assertThat(table(before).columns())
+        .extracting(ColumnLayout::name)
+        .containsExactly("id", "pair");
     assertThat(after.snapshot().sees(xid)).isTrue();
     assertThat(table(after).columns()).hasSize(3);
     assertThat(table(after).file()).isNotEqualTo(table(before).file());
@@ -163,7 +165,8 @@ class LayoutReaderTest {
     assertThat(file.tablespace()).isNotZero();
     return Integer.parseInt(
         database.value(
-            "SELECT pg_filenode_relation(%d, %d)::oid".formatted(file.tablespace(), file.filenode())));
+            "SELECT pg_filenode_relation(%d, %d)::oid"
+                .formatted(file.tablespace(), file.filenode())));
   }
 
   private Session open(Database target) throws SQLException {

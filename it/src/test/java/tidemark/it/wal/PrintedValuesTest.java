@@ -19,7 +19,9 @@ import tidemark.lab.rig.Postgres;
 
 /** Every type and every way of storing a row is printed byte for byte as {@code pgoutput} does. */
 class PrintedValuesTest {
-  /** Of each type. {@code -Dvalues.rows=5000} makes a long run, and {@code -Dvalues.seed} another. */
+  /**
+   * Of each type. {@code -Dvalues.rows=5000} makes a long run, and {@code -Dvalues.seed} another.
+   */
   private static final int RANDOM_ROWS = Integer.getInteger("values.rows", 150);
 
   private static final int SEED = Integer.getInteger("values.seed", 0);
@@ -126,8 +128,7 @@ class PrintedValuesTest {
     int compared =
         assertPrintedAsByPgOutput(
             "DELETE FROM old WHERE id % 3 = 0",
-            "UPDATE old SET word = NULL",
-            "INSERT INTO no_columns DEFAULT VALUES");
+            "UPDATE old SET word = NULL", "INSERT INTO no_columns DEFAULT VALUES");
 
     assertThat(compared).isEqualTo(3);
   }

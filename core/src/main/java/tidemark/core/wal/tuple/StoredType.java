@@ -51,8 +51,8 @@ public final class StoredType {
    * A base type, which is supported if its output function is on the allow-list.
    *
    * @param outputFunction the name of that function inside the server. An extension's type may use
-   *     one too, as {@code citext} uses {@code textout}. A function in a library is named as
-   *     {@code $libdir/hstore:hstore_out}.
+   *     one too, as {@code citext} uses {@code textout}. A function in a library is named as {@code
+   *     $libdir/hstore:hstore_out}.
    */
   public static StoredType base(Storage storage, String outputFunction, int majorVersion) {
     return OutputFunctions.printer(outputFunction, storage.length(), majorVersion)

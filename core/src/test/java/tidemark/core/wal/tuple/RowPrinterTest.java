@@ -32,7 +32,9 @@ class RowPrinterTest {
   private static final int MUTATIONS = Integer.getInteger("tuple.mutations", 2000);
 
   private static final int LIMIT = 20_000;
-  private static final int[] EXTREME_WORDS = {0, 1, -1, 0x0FFF_FFFF, 0x3FFF_FFFF, -1 >>> 1, 1 << 31};
+  private static final int[] EXTREME_WORDS = {
+    0, 1, -1, 0x0FFF_FFFF, 0x3FFF_FFFF, -1 >>> 1, 1 << 31
+  };
   private static final StoredType TEXT = base("textout", -1, 4);
   private static final StoredType NUMERIC = base("numeric_out", -1, 4);
 
@@ -56,7 +58,8 @@ class RowPrinterTest {
         String[] fields = line.split("\\|", 5);
         Storage storage =
             new Storage(Integer.parseInt(fields[1]), fields[0], Integer.parseInt(fields[2]), 8);
-        samples.add(new Sample(fields[0], type(storage), HexFormat.of().parseHex(fields[3]), fields[4]));
+        samples.add(
+            new Sample(fields[0], type(storage), HexFormat.of().parseHex(fields[3]), fields[4]));
       }
     }
     return samples;
@@ -95,7 +98,9 @@ class RowPrinterTest {
     // With pglz: a size of 20, the literal 'a', and 19 more bytes from a distance of 1.
     byte[] compressed = {20, 0, 0, 0, 2, 'a', 0x0F, 1, 1};
     byte[][] sound = {
-      chunk(0, Arrays.copyOf(compressed, 5)), chunk(1, Arrays.copyOfRange(compressed, 5, 9)), pointer(20, 9)
+      chunk(0, Arrays.copyOf(compressed, 5)),
+      chunk(1, Arrays.copyOfRange(compressed, 5, 9)),
+      pointer(20, 9)
     };
     assertThat(toastOutcome(sound)).isEqualTo(tupleData("a".repeat(20)));
     for (int i = 0; i < 10 * MUTATIONS; i++) {
@@ -227,7 +232,8 @@ class RowPrinterTest {
 
   private static byte[] chunk(int sequence, byte[] data) {
     ByteBuffer columns = ByteBuffer.allocate(12 + data.length).order(LITTLE_ENDIAN);
-    return row(3, columns.putInt(77).putInt(sequence).putInt(4 + data.length << 2).put(data).array());
+    return row(
+        3, columns.putInt(77).putInt(sequence).putInt(4 + data.length << 2).put(data).array());
   }
 
   private static byte[] pointer(int contentBytes, int storedBytes) {
@@ -252,6 +258,13 @@ class RowPrinterTest {
 
   private static TableLayout table(StoredType type) {
     return new TableLayout(
-        1, "public", "t", new RelationFile(1, 1), Optional.empty(), 'f', columns(type), Optional.empty());
+        1,
+        "public",
+        "t",
+        new RelationFile(1, 1),
+        Optional.empty(),
+        'f',
+        columns(type),
+        Optional.empty());
   }
 }
