@@ -172,7 +172,6 @@ class PrintedValuesTest {
     List<String> methods =
         database.rows(
             "SELECT unnest(enumvals) FROM pg_settings WHERE name = 'default_toast_compression'");
-    System.out.println("METHODS " + version + methods);
     for (String method : methods) {
       database.execute(
           """

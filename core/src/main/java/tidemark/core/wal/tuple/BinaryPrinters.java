@@ -31,7 +31,7 @@ final class BinaryPrinters {
     }
     DatumReader bytes = value.take((count + 7L) / 8);
     for (int i = 0; i < count; i++) {
-      out.put('0' + (bytes.peek(i >> 3) >> 7 - (i & 7) & 1));
+      out.put('0' + (bytes.peek(i >> 3) >> (7 - (i & 7)) & 1));
     }
   }
 

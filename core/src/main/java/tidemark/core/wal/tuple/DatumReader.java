@@ -61,7 +61,7 @@ final class DatumReader {
   int uint16() {
     require(2);
     at += 2;
-    return bytes[at - 2] & 0xFF | (bytes[at - 1] & 0xFF) << 8;
+    return (bytes[at - 2] & 0xFF) | ((bytes[at - 1] & 0xFF) << 8);
   }
 
   int int32() {
@@ -82,7 +82,7 @@ final class DatumReader {
   }
 
   void align(int alignment) {
-    skip(origin - at & alignment - 1);
+    skip((origin - at) & (alignment - 1));
   }
 
   /** Takes the next bytes as a reader of their own, which is aligned as this one is. */

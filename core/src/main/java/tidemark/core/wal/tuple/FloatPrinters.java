@@ -29,14 +29,14 @@ final class FloatPrinters {
 
   private static void print(long bits, Format format, TextBuffer out) {
     long hiddenBit = 1L << format.fractionBits();
-    long fraction = bits & hiddenBit - 1;
+    long fraction = bits & (hiddenBit - 1);
     int highestExponent = (1 << format.exponentBits()) - 1;
     int exponent = (int) (bits >>> format.fractionBits()) & highestExponent;
     if (exponent == highestExponent && fraction != 0) {
       out.put("NaN");
       return;
     }
-    if (bits >>> format.fractionBits() + format.exponentBits() != 0) {
+    if (bits >>> (format.fractionBits() + format.exponentBits()) != 0) {
       out.put('-');
     }
     if (exponent == highestExponent) {

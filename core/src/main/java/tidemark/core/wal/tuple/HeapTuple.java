@@ -24,7 +24,7 @@ record HeapTuple(int attributeCount, DatumReader nullBitmap, DatumReader data) {
     int attributeCount = in.uint16() & ATTRIBUTE_COUNT_MASK;
     int bitmapBytes = (in.uint16() & HAS_NULLS) == 0 ? 0 : (attributeCount + 7) / 8;
     int headerBytes = in.uint8();
-    if (headerBytes != (FIXED_HEADER_BYTES + bitmapBytes + 7 & ~7)) {
+    if (headerBytes != ((FIXED_HEADER_BYTES + bitmapBytes + 7) & ~7)) {
       throw malformed("a row's header has an unexpected size");
     }
     DatumReader nullBitmap = in.take(bitmapBytes);

@@ -32,14 +32,14 @@ record ShortestDecimal(long digits, int exponent) {
   static ShortestDecimal of(long significand, int powerOfTwo, boolean startsBinade) {
     // Work in decimal units of which between 10 and 100 make the distance to the upper neighbor.
     // The constant is log10(2) with 32 binary places.
-    int exponent = (int) (powerOfTwo * 1_292_913_986L >> 32) - 1;
+    int exponent = (int) ((powerOfTwo * 1_292_913_986L) >> 32) - 1;
     PowerOfTen scale = POWERS[-exponent - LOWEST_POWER];
     long lowerMidpoint = scale.times(4 * significand - (startsBinade ? 1 : 2), powerOfTwo - 2);
     long upperMidpoint = scale.times(4 * significand + 2, powerOfTwo - 2);
     long quarterUnits = scale.times(8 * significand, powerOfTwo - 2);
 
     long least = (lowerMidpoint >> 1) + 1;
-    long greatest = upperMidpoint - 1 >> 1;
+    long greatest = (upperMidpoint - 1) >> 1;
     long unit = 4;
     while ((least + 9) / 10 <= greatest / 10) {
       least = (least + 9) / 10;
@@ -74,12 +74,12 @@ record ShortestDecimal(long digits, int exponent) {
      * integer part, plus one if it has a fraction, which is all that exact comparisons need.
      */
     long times(long factor, int powerOfTwo) {
-      long aligned = factor << 126 + shift + powerOfTwo;
+      long aligned = factor << (126 + shift + powerOfTwo);
       long middle = (aligned * high & LOW_63_BITS) + highPart(aligned, low);
       long integer = highPart(aligned, high) + (middle >>> 63);
       long fraction = middle & LOW_63_BITS;
       if (exact) {
-        return 2 * integer + ((fraction | aligned * low & LOW_63_BITS) == 0 ? 0 : 1);
+        return 2 * integer + ((fraction | (aligned * low & LOW_63_BITS)) == 0 ? 0 : 1);
       } else if (fraction != LOW_63_BITS) {
         return 2 * integer + 1;
       }
@@ -90,7 +90,7 @@ record ShortestDecimal(long digits, int exponent) {
 
     /** The product of two numbers that are not negative, without its lowest 63 bits. */
     private static long highPart(long a, long b) {
-      return Math.multiplyHigh(a, b) << 1 | a * b >>> 63;
+      return Math.multiplyHigh(a, b) << 1 | (a * b) >>> 63;
     }
 
     /** The integer part of a product with powers of two and ten, and the remainder. */

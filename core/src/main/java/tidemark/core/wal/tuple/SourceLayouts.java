@@ -22,6 +22,8 @@ public record SourceLayouts(
     Set<Integer> rowTypeRelations) {
 
   /**
+   * What identifies the source, and the format of its WAL.
+   *
    * @param version as {@code server_version_num}, such as 150013
    * @param database the OID of the database that is replicated
    */

@@ -233,7 +233,7 @@ class RowPrinterTest {
   private static byte[] chunk(int sequence, byte[] data) {
     ByteBuffer columns = ByteBuffer.allocate(12 + data.length).order(LITTLE_ENDIAN);
     return row(
-        3, columns.putInt(77).putInt(sequence).putInt(4 + data.length << 2).put(data).array());
+        3, columns.putInt(77).putInt(sequence).putInt((4 + data.length) << 2).put(data).array());
   }
 
   private static byte[] pointer(int contentBytes, int storedBytes) {

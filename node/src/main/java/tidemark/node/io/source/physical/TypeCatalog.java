@@ -55,7 +55,7 @@ final class TypeCatalog {
    * A row of the cursor {@code layout_attributes}.
    *
    * @param storage the attribute's own copy of its type's storage, which outlives a dropped type
-   * @param generated as {@code attgenerated}: empty, "s" for stored or "v" for virtual
+   * @param generated empty for an ordinary column, "s" for stored or "v" for virtual
    */
   record AttributeRow(
       int relation,
