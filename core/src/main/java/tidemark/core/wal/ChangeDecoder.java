@@ -126,11 +126,13 @@ final class ChangeDecoder {
   }
 
   private void toastRows(RowRecord kind, int flags, WalRecord record, OpenTransaction transaction) {
-    if (kind == RowRecord.INSERT) {
+    if (kind == RowRecord.UPDATE || kind == RowRecord.MULTI_INSERT) {
+      throw record.unsupported("writes to a TOAST table in an unknown way");
+    } else if (kind == RowRecord.INSERT && (flags & kind.tupleFlags) != 0) {
+      // The chunks that VACUUM FULL copies are logged without their tuples, and belong to no
+      // change.
       requireKnownForm(kind, flags, record);
       transaction.addToastChunk(record, largestRowBytes);
-    } else if (kind != RowRecord.DELETE) {
-      throw record.unsupported("writes to a TOAST table in an unknown way");
     }
   }
 

@@ -84,7 +84,7 @@ final class OpenTransaction {
     }
   }
 
-  /** A catalog has moved to another file, so the earlier writes may not have been recognized. */
+  /** The writes to catalogs so far may not have been recognized for what they are. */
   void assumeAnyCatalog() {
     if (wroteAnyCatalog) {
       catalogs.addAll(EnumSet.allOf(CatalogKind.class));

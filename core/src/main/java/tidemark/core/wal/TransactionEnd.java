@@ -12,6 +12,7 @@ import tidemark.core.wal.tuple.RelationFile;
  * @param micros the commit time as {@code pgoutput} reports it, counted from 2000
  * @param subXids the subtransactions that end with it; those rolled back earlier are not listed
  * @param droppedFiles only those in the replicated database
+ * @param changedCatalogs whether it invalidates anything in the replicated database's caches
  * @param invalidatedRelations only those in the replicated database; see {@link #ALL_RELATIONS}
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and there may be millions.
@@ -22,6 +23,7 @@ record TransactionEnd(
     long micros,
     int[] subXids,
     Set<RelationFile> droppedFiles,
+    boolean changedCatalogs,
     Set<Integer> invalidatedRelations) {
 
   /** Stands for every relation in an invalidation message. */
@@ -74,13 +76,21 @@ record TransactionEnd(
       throw record.unsupported("ends a transaction and has an unknown section");
     }
     return new TransactionEnd(
-        xid, record.start(), record.end(), micros, subXids, dropped, invalidated);
+        xid,
+        record.start(),
+        record.end(),
+        micros,
+        subXids,
+        dropped,
+        in.invalidatesDatabase,
+        invalidated);
   }
 
   /** A cursor in the record's main data. */
   private static final class Sections {
     private final WalRecord record;
     private int offset;
+    private boolean invalidatesDatabase;
 
     Sections(WalRecord record) {
       this.record = record;
@@ -124,6 +134,7 @@ record TransactionEnd(
       for (int left = count(INVALIDATION_BYTES); left > 0; left--) {
         int at = take(INVALIDATION_BYTES);
         int scope = record.mainInt32(at + 4); // Zero for all databases.
+        invalidatesDatabase |= scope == database;
         if (record.mainUint8(at) == RELATION_CACHE_INVALIDATION
             && (scope == database || scope == 0)) {
           relations.add(record.mainInt32(at + 8));

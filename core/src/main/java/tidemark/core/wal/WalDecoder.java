@@ -49,6 +49,7 @@ public final class WalDecoder {
 
   private final WalFormat format;
   private final WalRecordReader reader;
+  private final StartPositionCheck startCheck;
   private final OpenTransactions transactions;
   private final ChangeDecoder changes;
   private final PgOutputWriter output = new PgOutputWriter();
@@ -74,6 +75,7 @@ public final class WalDecoder {
    *     commits after {@code deliverAfter}. A logical slot's {@code restart_lsn} is such an LSN.
    * @param deliverAfter commits that end at or below this LSN are skipped
    * @param largestRowBytes a larger row, TOAST value or logical message is a doubt
+   * @throws UndecodableWalException if {@code readFrom} is later than the layouts
    */
   public WalDecoder(
       SourceLayouts layouts,
@@ -86,6 +88,7 @@ public final class WalDecoder {
     decodedUpTo = deliverAfter.bits();
     format = WalFormat.of(layouts.server().majorVersion());
     reader = new WalRecordReader(layouts.server(), readFrom, largestRowBytes);
+    startCheck = new StartPositionCheck(layouts, readFrom);
     SourceLayouts.Snapshot snapshot = layouts.snapshot();
     Lsn readAt = layouts.readAt();
     boolean snapshotIsPast = deliverAfter.covers(readAt);
@@ -195,7 +198,9 @@ public final class WalDecoder {
   }
 
   private void decode(WalRecord record) {
+    startCheck.account(record.xid());
     if (record.topLevelXid() != 0) {
+      startCheck.account(record.topLevelXid());
       transactions.assign(record);
     }
     switch (record.resourceManager()) {
@@ -205,7 +210,7 @@ public final class WalDecoder {
       }
       case WalRecord.HEAP2 -> {
         if (changes.heap2(record, layouts)) {
-          catalogRewritten();
+          catalogRewritten(record);
         }
         streamIfLarge(record.xid());
       }
@@ -216,6 +221,7 @@ public final class WalDecoder {
       case WalRecord.TRANSACTION -> transactionRecord(record);
       case WalRecord.STANDBY -> {
         if (record.info() == RUNNING_TRANSACTIONS) {
+          startCheck.runningTransactions(record);
           abortCrashed(record.mainInt32(OLDEST_RUNNING_OFFSET), record.end());
         }
       }
@@ -246,11 +252,21 @@ public final class WalDecoder {
   }
 
   /** Writes to a catalog are recognized by its file, which the layouts know for one moment only. */
-  private void catalogRewritten() {
-    if (withheld != null) {
-      throw stale("A system catalog was rewritten just after a schema change.");
-    }
+  private void catalogRewritten(WalRecord record) {
     transactions.all().forEach(OpenTransaction::assumeAnyCatalog);
+    if (record.start() >= layouts.layouts().readAt().bits()) {
+      return;
+    }
+    // The layouts may name the new file, so any schema change up to here may have gone unnoticed.
+    lastLayoutChange = record.end();
+    if (record.end() > deliverAfter) {
+      throw stale("A system catalog was rewritten just before the layouts were read.");
+    }
+    for (OpenTransaction open : transactions.all()) {
+      if (open.writes().hasTables() || open.writes().hasUnpublished()) {
+        open.addDoubt(open.xid(), openAcrossChange());
+      }
+    }
   }
 
   private void transactionRecord(WalRecord record) {
@@ -277,11 +293,16 @@ public final class WalDecoder {
         discard(owner, commit.lsn());
       }
     }
+    startCheck.account(commit.xid());
     if (isDelivered(commit)) {
+      startCheck.requireAllAccounted();
       Optional<UndecodableWalException> reason = transaction.doubtAt(commit);
       if (reason.isPresent()) {
         throw reason.get();
       }
+    } else if (commit.changedCatalogs() && startCheck.mayHaveBegunEarlier(commit.xid())) {
+      transaction.wroteCatalog(null);
+      transaction.assumeAnyCatalog();
     }
     LayoutChange.of(commit, transaction.catalogs(), layouts)
         .ifPresent(change -> layoutsChanged(change, transaction));
@@ -325,6 +346,7 @@ public final class WalDecoder {
   }
 
   private void abort(TransactionEnd abort) {
+    startCheck.account(abort.xid());
     abort(abort.xid(), abort);
     // A savepoint that has written no record itself is known only by its children.
     for (int subXid : abort.subXids()) {

@@ -39,6 +39,10 @@ final class SyntheticWal {
   private long previous;
 
   static SourceLayouts layouts() {
+    return layouts(new SourceLayouts.Snapshot(3, Set.of()), START);
+  }
+
+  static SourceLayouts layouts(SourceLayouts.Snapshot snapshot, Lsn readAt) {
     TableLayout table =
         new TableLayout(
             TABLE,
@@ -52,8 +56,8 @@ final class SyntheticWal {
             Optional.empty());
     return new SourceLayouts(
         new SourceLayouts.Server(180_001, SYSTEM_ID, DATABASE, SEGMENT_BYTES),
-        new SourceLayouts.Snapshot(3, Set.of()),
-        START,
+        snapshot,
+        readAt,
         List.of(table),
         List.of(
             new SourceLayouts.WatchedCatalog(
@@ -138,8 +142,18 @@ final class SyntheticWal {
     return plain(xid, WalRecord.TRANSACTION, 0x20, new byte[8]);
   }
 
-  static Draft runningTransactions(int oldest) {
-    return plain(0, WalRecord.STANDBY, 0x10, integers(0, 0, 0, oldest, oldest, 0));
+  /** Invalidates one entry of a catalog cache, as a renamed enum label does. */
+  static Draft commitOfCatalogWrite(int xid) {
+    return plain(xid, WalRecord.TRANSACTION, 0x80, integers(1, 0, 0x08, 1, 23, DATABASE, 0, 0));
+  }
+
+  static Draft catalogRewrite(int xid) {
+    return plain(xid, WalRecord.HEAP2, 0x00, integers(xid, DATABASE, PG_CLASS));
+  }
+
+  /** Only the newest transaction is running. */
+  static Draft runningTransactions(int xid) {
+    return plain(0, WalRecord.STANDBY, 0x10, integers(1, 0, 0, xid + 1, xid, 2, xid));
   }
 
   private static byte[] tuple(int textBytes) {
@@ -198,6 +212,10 @@ final class SyntheticWal {
     header.putLong(SYSTEM_ID).putInt(SEGMENT_BYTES).putInt(PAGE_BYTES);
     unread.write(header.array(), 0, isLong ? 40 : 24);
     position += isLong ? 40 : 24;
+  }
+
+  Lsn end() {
+    return new Lsn(position);
   }
 
   /** Where the bytes that {@link #take} will return begin. */

@@ -216,6 +216,7 @@ class WalDecoderTest {
   @MethodSource("versions")
   void layoutsThatAreAheadOfTheWalDeliverNoWrongRow(Postgres.Version version) throws Exception {
     start(version);
+    database.execute("INSERT INTO low VALUES (1, 0, noise(200))");
     // The layouts that are read for the first change already include the second.
     database.execute(
         "ALTER TABLE bulk ADD COLUMN at timestamp DEFAULT '2020-01-01'",
@@ -224,9 +225,13 @@ class WalDecoderTest {
     comparison.catchUp();
     assertThat(comparison.doubts()).hasSize(1);
 
-    // The same, but the row between them is of another table.
+    // The same, but the row between them is of another table. The last change fills a TOAST file
+    // that the layouts already know, with chunks that are not logged for decoding.
     database.execute(
-        "ALTER TABLE bulk DROP COLUMN at", "INSERT INTO keyed VALUES (1)", "TRUNCATE bulk");
+        "ALTER TABLE bulk DROP COLUMN at",
+        "INSERT INTO keyed VALUES (1)",
+        "TRUNCATE bulk",
+        "VACUUM FULL low");
     comparison.catchUp();
     assertThat(comparison.doubts()).hasSize(1);
 

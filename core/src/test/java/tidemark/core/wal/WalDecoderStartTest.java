@@ -1,0 +1,89 @@
+package tidemark.core.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tidemark.core.wal.SyntheticWal.START;
+import static tidemark.core.wal.SyntheticWal.catalogRewrite;
+import static tidemark.core.wal.SyntheticWal.commit;
+import static tidemark.core.wal.SyntheticWal.commitOfCatalogWrite;
+import static tidemark.core.wal.SyntheticWal.insert;
+import static tidemark.core.wal.SyntheticWal.runningTransactions;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tidemark.core.log.Lsn;
+import tidemark.core.source.PgOutput;
+import tidemark.core.wal.SyntheticWal.Draft;
+import tidemark.core.wal.tuple.SourceLayouts;
+import tidemark.core.wal.tuple.SourceLayouts.Snapshot;
+
+/** A schema change must not go unnoticed because of where the decoder starts to read. */
+class WalDecoderStartTest {
+  private static final Snapshot ALL_BUT_10 = new Snapshot(20, Set.of(10));
+  private static final Snapshot ALL_BUT_11 = new Snapshot(20, Set.of(11));
+
+  private WalDecoder decoder;
+
+  @Test
+  void aCommitThatIsInvisibleAndLiesBeforeTheStartIsADoubt() {
+    List<Draft> before = List.of(runningTransactions(10));
+    for (Snapshot snapshot : List.of(ALL_BUT_10, new Snapshot(10, Set.of()))) {
+      assertThatThrownBy(() -> decode(snapshot, before, insert(20, 0, 1), commit(20)))
+          .hasMessageContaining("Transaction 10 may have changed the schema");
+    }
+  }
+
+  @Test
+  void aTransactionThatWritesAfterTheStartIsKnownToBeOpen() {
+    List<Draft> before = List.of(runningTransactions(10), insert(10, 0, 1));
+    assertThat(decode(ALL_BUT_10, before, insert(20, 0, 1), commit(20))).isEqualTo("BRIC");
+  }
+
+  @Test
+  void theSlotMustNotHaveMovedPastTheLayouts() {
+    assertThatThrownBy(() -> decode(ALL_BUT_10, List.of(), new Lsn(START.bits() + 8)))
+        .hasMessageContaining("The slot has moved");
+  }
+
+  @Test
+  void aCatalogWriteFromBeforeTheStartIsKnownByItsInvalidations() {
+    List<Draft> before =
+        List.of(runningTransactions(10), insert(11, 0, 1), commitOfCatalogWrite(10));
+    assertThatThrownBy(() -> decode(ALL_BUT_11, before, commit(11)))
+        .hasMessageContaining("open across a schema change");
+
+    // This one began after the start, and so is known to have written no watched catalog.
+    List<Draft> later = List.of(runningTransactions(9), insert(11, 0, 1), commitOfCatalogWrite(10));
+    assertThat(decode(ALL_BUT_11, later, commit(11))).isEqualTo("BRIC");
+  }
+
+  @Test
+  void theLayoutsAreNotKnownToHoldBeforeTheRewriteOfACatalog() {
+    List<Draft> before = List.of(insert(11, 0, 1), catalogRewrite(10));
+    assertThatThrownBy(() -> decode(ALL_BUT_11, before, commit(11)))
+        .hasMessageContaining("open across a schema change");
+    assertThat(decoder.lastLayoutChange()).isEqualTo(decoder.decodedUpTo());
+  }
+
+  private String decode(Snapshot snapshot, List<Draft> before, Draft... after) {
+    return decode(snapshot, before, START, after);
+  }
+
+  /** Returns the messages' tags. The layouts were read between {@code before} and {@code after}. */
+  private String decode(Snapshot snapshot, List<Draft> before, Lsn readFrom, Draft... after) {
+    SyntheticWal wal = new SyntheticWal();
+    before.forEach(wal::append);
+    Lsn readAt = wal.end();
+    List.of(after).forEach(wal::append);
+    SourceLayouts layouts = SyntheticWal.layouts(snapshot, readAt);
+    decoder = new WalDecoder(layouts, (block, at, length, target) -> -1, readFrom, readAt, 1 << 20);
+    byte[] bytes = wal.take();
+    decoder.feed(START.bits(), bytes, 0, bytes.length);
+    StringBuilder tags = new StringBuilder();
+    for (byte[] message = decoder.poll(); message != null; message = decoder.poll()) {
+      tags.append((char) PgOutput.tagOf(message));
+    }
+    return tags.toString();
+  }
+}
