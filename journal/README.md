@@ -27,6 +27,7 @@ Start here.
 | Entry | Subject |
 |---|---|
 | [values-as-text](values-as-text.md) | How values are encoded and written, including TOASTed and very large ones |
+| [printing-values](printing-values.md) | Printing rows from the physical WAL exactly as `pgoutput` does |
 | [keyless-tables](keyless-tables.md) | Finding a row in a table that has no key |
 | [partitions](partitions.md) | Replicating partitioned tables |
 | [types-and-locales](types-and-locales.md) | Types, collations and encodings that the replica lacks |

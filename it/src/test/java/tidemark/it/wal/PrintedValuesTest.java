@@ -111,15 +111,14 @@ class PrintedValuesTest {
     create(
         version,
         """
-        CREATE TYPE mood AS ENUM ('calm');
         CREATE TYPE pair AS (a int2, gone text, b int8);
         CREATE TABLE old (id int PRIMARY KEY, gone int8, pair pair, gone_too text);
         ALTER TABLE old ALTER gone_too SET STORAGE EXTERNAL;
-        INSERT INTO old SELECT i, i, (i, 'x', i)::pair, repeat('x', i * 500) FROM generate_series(1, 9) i;
+        INSERT INTO old SELECT i, i, (i, repeat('x', i), i)::pair, repeat('x', i * 500) FROM generate_series(1, 9) i;
         ALTER TYPE pair DROP ATTRIBUTE gone, ADD ATTRIBUTE c text;
         ALTER TABLE old DROP gone, DROP gone_too, ADD plain text, ADD empty text DEFAULT '', ADD word text DEFAULT 'é "q"',
           ADD f float8 DEFAULT 0.30000000000000004, ADD at timestamptz DEFAULT '2020-01-02 03:04+05', ADD b bytea DEFAULT 'ab',
-          ADD list text[] DEFAULT '[2:3]={"a b",NULL}', ADD mood mood DEFAULT 'calm', ADD p pair DEFAULT '(,,)',
+          ADD list text[] DEFAULT '[2:3]={"a b",NULL}', ADD p pair, ADD span numrange DEFAULT '[1.0,)',
           ADD padded char(3) DEFAULT 'a', ADD yes bool DEFAULT true, ADD i interval DEFAULT '-1 day 2 hours', ADD brief int DEFAULT 1;
         ALTER TABLE old ALTER word SET DEFAULT 'later', DROP brief, REPLICA IDENTITY FULL;
         CREATE TABLE no_columns ();
@@ -215,17 +214,27 @@ class PrintedValuesTest {
         CREATE TABLE odd (id int, queries tsquery[], page xml);
         CREATE TABLE older AS SELECT 1 AS id;
         ALTER TABLE older ADD name regclass DEFAULT 'odd', REPLICA IDENTITY FULL;
+        CREATE TYPE mood AS ENUM ('calm');
+        CREATE TABLE labeled AS SELECT 1 AS id;
+        ALTER TABLE labeled ADD moods mood[] DEFAULT '{calm}', REPLICA IDENTITY FULL;
         CREATE TABLE filtered (id int);
-        ALTER PUBLICATION everything ADD TABLE elsewhere, odd, older, filtered WHERE (id > 0)""");
+        ALTER PUBLICATION everything ADD TABLE elsewhere, odd, older, labeled, filtered WHERE (id > 0)""");
     Map<String, Reason> doubtful =
         Map.of(
-            "INSERT INTO odd VALUES (2, '{secret}')", Reason.UNSUPPORTED_TYPE,
+            "INSERT INTO odd VALUES (2, '{secret}')",
+            Reason.UNSUPPORTED_TYPE,
             "INSERT INTO odd (page) VALUES ('<?xml version = \"1.0\"?>secret')",
-                Reason.UNSUPPORTED_TYPE,
-            "DELETE FROM older", Reason.UNSUPPORTED_TYPE,
-            "INSERT INTO odd (page) VALUES (repeat('secret', 500000)::xml)", Reason.TOO_LARGE,
-            "INSERT INTO elsewhere VALUES (1)", Reason.UNSUPPORTED_TABLE,
-            "INSERT INTO filtered VALUES (1)", Reason.UNSUPPORTED_TABLE);
+            Reason.UNSUPPORTED_TYPE,
+            "DELETE FROM labeled",
+            Reason.UNSUPPORTED_TYPE,
+            "DELETE FROM older",
+            Reason.UNSUPPORTED_TYPE,
+            "INSERT INTO odd (page) VALUES (repeat('secret', 500000)::xml)",
+            Reason.TOO_LARGE,
+            "INSERT INTO elsewhere VALUES (1)",
+            Reason.UNSUPPORTED_TABLE,
+            "INSERT INTO filtered VALUES (1)",
+            Reason.UNSUPPORTED_TABLE);
 
     try (DecoderComparison comparison = follow()) {
       database.execute("INSERT INTO odd VALUES (1, NULL), (2, '{NULL}')");

@@ -26,13 +26,22 @@ public final class StoredType {
     void print(DatumReader value, Decompressor decompressor, TextBuffer out);
   }
 
+  /** What the text of a value depends on. */
+  private enum TextSource {
+    BYTES,
+    /** Also on enum labels or on a composite's attributes. */
+    CATALOGS,
+    /** There is no printer. */
+    UNKNOWN
+  }
+
   private final Storage storage;
-  private final boolean supported;
+  private final TextSource textSource;
   private final Printer printer;
 
-  private StoredType(Storage storage, boolean supported, Printer printer) {
+  private StoredType(Storage storage, TextSource textSource, Printer printer) {
     this.storage = storage;
-    this.supported = supported;
+    this.textSource = textSource;
     this.printer = printer;
   }
 
@@ -40,7 +49,7 @@ public final class StoredType {
   public static StoredType unsupported(Storage storage) {
     return new StoredType(
         storage,
-        false,
+        TextSource.UNKNOWN,
         (value, decompressor, out) -> {
           throw new UndecodableWalException(
               Reason.UNSUPPORTED_TYPE, "the type " + storage.name() + " has no printer");
@@ -56,7 +65,7 @@ public final class StoredType {
    */
   public static StoredType base(Storage storage, String outputFunction, int majorVersion) {
     return OutputFunctions.printer(outputFunction, storage.length(), majorVersion)
-        .map(printer -> simple(storage, printer))
+        .map(printer -> simple(storage, TextSource.BYTES, printer))
         .orElseGet(() -> unsupported(storage));
   }
 
@@ -66,6 +75,7 @@ public final class StoredType {
     labels.forEach((oid, label) -> encoded.put(oid, label.getBytes(UTF_8)));
     return simple(
         storage,
+        TextSource.CATALOGS,
         (value, out) -> {
           byte[] label = encoded.get(value.int32());
           if (label == null) {
@@ -80,27 +90,31 @@ public final class StoredType {
   public static StoredType array(
       Storage storage, int elementOid, StoredType element, char delimiter) {
     return new StoredType(
-        storage, element.supported, new ArrayPrinter(elementOid, element, delimiter));
+        storage, element.textSource, new ArrayPrinter(elementOid, element, delimiter));
   }
 
   public static StoredType range(Storage storage, StoredType subtype) {
     return new StoredType(
-        storage, subtype.supported, new RangePrinter(storage.oid(), subtype)::printRange);
+        storage, subtype.textSource, new RangePrinter(storage.oid(), subtype)::printRange);
   }
 
   public static StoredType multirange(Storage storage, StoredType subtype) {
     return new StoredType(
-        storage, subtype.supported, new RangePrinter(storage.oid(), subtype)::printMultirange);
+        storage, subtype.textSource, new RangePrinter(storage.oid(), subtype)::printMultirange);
   }
 
   public static StoredType composite(Storage storage, List<ColumnLayout> fields) {
     boolean supported =
-        fields.stream().allMatch(field -> !field.published() || field.type().supported);
-    return new StoredType(storage, supported, new CompositePrinter(storage.oid(), fields));
+        fields.stream().allMatch(field -> !field.published() || field.type().isSupported());
+    return new StoredType(
+        storage,
+        supported ? TextSource.CATALOGS : TextSource.UNKNOWN,
+        new CompositePrinter(storage.oid(), fields));
   }
 
-  private static StoredType simple(Storage storage, ValuePrinter printer) {
-    return new StoredType(storage, true, (value, decompressor, out) -> printer.print(value, out));
+  private static StoredType simple(Storage storage, TextSource textSource, ValuePrinter printer) {
+    return new StoredType(
+        storage, textSource, (value, decompressor, out) -> printer.print(value, out));
   }
 
   public String name() {
@@ -109,7 +123,7 @@ public final class StoredType {
 
   /** Whether there is a printer for this type, and for all types that it contains. */
   public boolean isSupported() {
-    return supported;
+    return textSource != TextSource.UNKNOWN;
   }
 
   int length() {
@@ -139,13 +153,14 @@ public final class StoredType {
   }
 
   /**
-   * Prints the text that the server gave for {@code attmissingval}. For an unsupported type such as
-   * {@code regclass}, that text may have changed since.
+   * Prints the text that the server gave for {@code attmissingval}. An output function reads the
+   * latest catalogs, and not the layouts' snapshot, so that text is used only if it needs none.
    */
   void printMissingValue(String text, TextBuffer out) {
-    if (!supported) {
+    if (textSource != TextSource.BYTES) {
       throw new UndecodableWalException(
-          Reason.UNSUPPORTED_TYPE, "the type " + name() + " has no printer");
+          Reason.UNSUPPORTED_TYPE,
+          "a row is older than a column of type " + name() + ", whose default cannot be printed");
     }
     byte[] encoded = text.getBytes(UTF_8);
     out.put(encoded, 0, encoded.length);

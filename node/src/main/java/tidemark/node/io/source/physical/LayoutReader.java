@@ -20,7 +20,7 @@ import tidemark.node.base.postgres.Sql;
 
 /**
  * Reads how the published tables are stored, from one snapshot of the source's catalogs. It needs
- * no privilege and locks no user table.
+ * no privilege and holds no lock on a user's table.
  */
 public final class LayoutReader {
   /** What is true of the whole database in the snapshot. */

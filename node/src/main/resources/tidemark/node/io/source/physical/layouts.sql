@@ -1,4 +1,4 @@
--- Reads the catalogs in one snapshot, and locks no user table. The results are held in cursors that outlive the transaction,
+-- Reads the catalogs in one snapshot, and holds no lock on a user's table. The results are held in cursors that outlive the transaction,
 -- so its locks on the catalogs are released without waiting for the client, even one that is paused or cut off.
 BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
 -- Far below deadlock_timeout, so that a user's statement is never the one that is canceled.
