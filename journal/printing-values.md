@@ -31,6 +31,7 @@ composite is a doubt. Only the old row of a table with `REPLICA IDENTITY FULL` c
 ## Evidence
 `PrintedValuesTest` writes edge values and random ones of each type: alone, in an array and in a composite, at shifting alignments. It compares the
 decoder's messages with `pgoutput`'s. With `-Dvalues.rows=4000`, no byte differed on any of 15, 16, 17, 18 and 19.
+Apart from that, 20 million random bit patterns of each float type gave the same text as on 15.
 
 We planted twelve faults, such as accepting a float's midpoint, rounding ties upward, and the wrong release for `pg_lsn`. The test caught eleven.
 The twelfth did not skip a composite's dropped attribute, which in the test was so short that it lay within the next attribute's padding.
