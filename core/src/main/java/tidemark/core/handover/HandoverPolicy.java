@@ -15,7 +15,9 @@ public final class HandoverPolicy {
   static final Duration FIRST_PAUSE = Duration.ofMillis(100);
   static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
 
-  /** After this long at work, giving up no longer counts as a repeated failure. */
+  /**
+   * After this long at work, with some progress, giving up no longer counts as a repeated failure.
+   */
   static final Duration STABLE_RUN = Duration.ofSeconds(10);
 
   /** The walsender is at work in every state but {@link #PHYSICAL}. */
@@ -35,26 +37,34 @@ public final class HandoverPolicy {
    */
   public record Candidate(Lsn deliverAfter, Lsn decoded, boolean blocked) {}
 
+  /**
+   * The physical decoder tries again when the walsender has delivered up to {@code notBefore}, and
+   * the pause has passed after that. Otherwise it could take over before the same doubt again and
+   * again, and the walsender would never get past it.
+   */
+  public record NextTry(Duration pause, Lsn notBefore) {}
+
   private State state = State.PREPARING;
   private String obstacle = "";
   private String lastFallback = "";
   private String mismatch = "";
+  private Lsn tookOverAt = Lsn.ZERO;
+  private Lsn gaveUpAt = Lsn.ZERO;
   private long fallbacks;
   private long auditedTransactions;
   private long pauseNanos;
   private long sinceNanos;
 
-  /**
-   * A walsender has been started. Returns how long the physical decoder must wait, if it may try.
-   */
-  public Optional<Duration> walsenderStarted(long nowNanos) {
+  /** A walsender has been started. Returns when the physical decoder may try, if at all. */
+  public Optional<NextTry> walsenderStarted(long nowNanos) {
     if (state == State.TURNED_OFF) {
       return Optional.empty();
     } else if (state == State.BACKING_OFF) {
-      return Optional.of(Duration.ofNanos(Math.max(0, pauseNanos - (nowNanos - sinceNanos))));
+      long pause = Math.max(0, pauseNanos - (nowNanos - sinceNanos));
+      return Optional.of(new NextTry(Duration.ofNanos(pause), gaveUpAt));
     }
     state = State.PREPARING;
-    return Optional.of(Duration.ZERO);
+    return Optional.of(new NextTry(Duration.ZERO, gaveUpAt));
   }
 
   /**
@@ -64,23 +74,30 @@ public final class HandoverPolicy {
   public boolean shouldTakeOver(StreamSplice splice, Candidate candidate) {
     return state != State.TURNED_OFF
         && splice.canCut()
-        && splice.delivered().covers(candidate.deliverAfter())
+        && splice.delivered().covers(candidate.deliverAfter().max(gaveUpAt))
         && (candidate.blocked() || candidate.decoded().covers(splice.delivered()));
   }
 
-  public void tookOver(long nowNanos) {
+  public void tookOver(Lsn delivered, long nowNanos) {
     if (state != State.TURNED_OFF) {
+      tookOverAt = delivered;
       state = State.PHYSICAL;
       sinceNanos = nowNanos;
     }
   }
 
-  /** The physical decoder has given up, whether it was at work or still preparing. */
-  public void gaveUp(String reason, long nowNanos) {
+  /**
+   * The physical decoder has given up, whether it was at work or still preparing. The cause lies in
+   * the WAL below {@code readUpTo}, if it lies in the WAL at all.
+   */
+  public void gaveUp(String reason, Lsn readUpTo, Lsn delivered, long nowNanos) {
     if (state == State.TURNED_OFF) {
       return;
     }
-    boolean wasStable = state == State.PHYSICAL && nowNanos - sinceNanos >= STABLE_RUN.toNanos();
+    boolean wasStable =
+        state == State.PHYSICAL
+            && !tookOverAt.covers(delivered)
+            && nowNanos - sinceNanos >= STABLE_RUN.toNanos();
     pauseNanos =
         wasStable || pauseNanos == 0
             ? FIRST_PAUSE.toNanos()
@@ -88,9 +105,12 @@ public final class HandoverPolicy {
     if (state == State.PHYSICAL) {
       fallbacks++;
       lastFallback = reason;
+      // The cause may lie in WAL that the new walsender has to reread before it delivers anything.
+      gaveUpAt = gaveUpAt.max(new Lsn(delivered.bits() + 1));
     }
     state = State.BACKING_OFF;
     obstacle = reason;
+    gaveUpAt = readUpTo.max(gaveUpAt);
     sinceNanos = nowNanos;
   }
 
@@ -114,9 +134,7 @@ public final class HandoverPolicy {
 
   /** Whether a backlog is best left to the physical decoder, and not to parallel SQL sessions. */
   public boolean expectsPhysical() {
-    return state == State.PREPARING
-        || state == State.PHYSICAL
-        || (state == State.BACKING_OFF && pauseNanos == FIRST_PAUSE.toNanos());
+    return state == State.PREPARING || state == State.PHYSICAL;
   }
 
   public DecoderStatus status() {

@@ -11,35 +11,60 @@ class HandoverPolicyTest {
 
   @Test
   void thePauseDoublesUpToALimitAndIsForgottenAfterAStableRun() {
-    assertThat(policy.walsenderStarted(0)).contains(Duration.ZERO);
-    policy.gaveUp("refused", 0);
-    assertThat(policy.walsenderStarted(0)).contains(HandoverPolicy.FIRST_PAUSE);
-    policy.tookOver(0);
-    policy.gaveUp("a doubt", 1);
-    assertThat(policy.walsenderStarted(1)).contains(HandoverPolicy.FIRST_PAUSE.multipliedBy(2));
+    assertThat(pauseAt(0)).isEqualTo(Duration.ZERO);
+    policy.gaveUp("refused", Lsn.ZERO, new Lsn(100), 0);
+    assertThat(pauseAt(0)).isEqualTo(HandoverPolicy.FIRST_PAUSE);
+    policy.tookOver(Lsn.ZERO, 0);
+    policy.gaveUp("a doubt", Lsn.ZERO, new Lsn(100), 1);
+    assertThat(pauseAt(1)).isEqualTo(HandoverPolicy.FIRST_PAUSE.multipliedBy(2));
     assertThat(policy.expectsPhysical()).isFalse();
     for (int i = 0; i < 100; i++) {
-      policy.gaveUp("refused", 1);
+      policy.gaveUp("refused", Lsn.ZERO, new Lsn(100), 1);
     }
-    assertThat(policy.walsenderStarted(1)).contains(HandoverPolicy.LONGEST_PAUSE);
+    assertThat(pauseAt(1)).isEqualTo(HandoverPolicy.LONGEST_PAUSE);
     assertThat(policy.status().fallbacks()).isEqualTo(1);
     assertThat(policy.status().reason()).contains("refused");
 
-    policy.tookOver(0);
+    policy.tookOver(Lsn.ZERO, 0);
     long later = HandoverPolicy.STABLE_RUN.toNanos();
-    policy.gaveUp("a doubt", later);
-    assertThat(policy.walsenderStarted(later)).contains(HandoverPolicy.FIRST_PAUSE);
+    policy.gaveUp("a doubt", Lsn.ZERO, new Lsn(100), later);
+    assertThat(pauseAt(later)).isEqualTo(HandoverPolicy.FIRST_PAUSE);
+  }
+
+  @Test
+  void theWalsenderIsLeftToPassADoubt() {
+    HandoverPolicy.Candidate ready = new HandoverPolicy.Candidate(Lsn.ZERO, Lsn.MAX, true);
+    policy.tookOver(Lsn.ZERO, 0);
+    policy.gaveUp("a doubt", new Lsn(500), new Lsn(100), 0);
+    assertThat(policy.shouldTakeOver(new StreamSplice(new Lsn(499)), ready)).isFalse();
+    assertThat(policy.shouldTakeOver(new StreamSplice(new Lsn(500)), ready)).isTrue();
+  }
+
+  @Test
+  void aRunWithoutProgressIsNotStableAndTheWalsenderMustMakeSome() {
+    long later = HandoverPolicy.STABLE_RUN.toNanos();
+    for (int run = 0; run < 2; run++) {
+      policy.tookOver(new Lsn(100), 0);
+      policy.gaveUp("a doubt below the start", new Lsn(50), new Lsn(100), later);
+    }
+    assertThat(policy.walsenderStarted(later))
+        .contains(
+            new HandoverPolicy.NextTry(HandoverPolicy.FIRST_PAUSE.multipliedBy(2), new Lsn(101)));
   }
 
   @Test
   void aFailedAuditIsFinal() {
-    policy.tookOver(0);
+    policy.tookOver(Lsn.ZERO, 0);
     policy.turnOff("a difference");
-    policy.gaveUp("a doubt", 0);
+    policy.gaveUp("a doubt", Lsn.ZERO, new Lsn(100), 0);
     assertThat(policy.walsenderStarted(Long.MAX_VALUE)).isEmpty();
     HandoverPolicy.Candidate ready = new HandoverPolicy.Candidate(Lsn.ZERO, Lsn.MAX, false);
     assertThat(policy.shouldTakeOver(new StreamSplice(Lsn.ZERO), ready)).isFalse();
     assertThat(policy.status().decoder()).isEqualTo(DecoderStatus.LOGICAL);
     assertThat(policy.status().mismatch()).isEqualTo("a difference");
+  }
+
+  private Duration pauseAt(long nowNanos) {
+    return policy.walsenderStarted(nowNanos).orElseThrow().pause();
   }
 }

@@ -58,6 +58,11 @@ class HandoverSimulationTest {
     private final Queue<byte[]> output = new ArrayDeque<>();
     private int next;
 
+    /** It cannot decode the commit that ends here. */
+    private long undecodable = -1;
+
+    private boolean stopped;
+
     Decoder(List<WalRecord> wal, Lsn deliverAfter, int streamedFrom) {
       this.wal = wal;
       this.deliverAfter = deliverAfter;
@@ -69,10 +74,14 @@ class HandoverSimulationTest {
     }
 
     void readRecord() {
-      if (next == wal.size()) {
+      if (next == wal.size() || stopped) {
         return;
       }
       WalRecord record = wal.get(next++);
+      if (record.end() == undecodable && undecodable > deliverAfter.bits()) {
+        stopped = true;
+        return;
+      }
       int xid = record.xid();
       List<Integer> rows = buffered.computeIfAbsent(xid, unused -> new ArrayList<>());
       if (record.kind() == Kind.ROW) {
@@ -124,9 +133,13 @@ class HandoverSimulationTest {
     private boolean physicalAtWork;
     private long retryNanos;
     private long now;
+    private final boolean mayFailAudit;
+    private final int queueCapacity;
 
     Simulation(Random random) {
       this.random = random;
+      queueCapacity = random.nextBoolean() ? 5 : 200;
+      mayFailAudit = random.nextInt(4) == 0;
       Map<Integer, List<Integer>> writing = new HashMap<>();
       int[] xids = {1, 2, 3, 4};
       for (int step = 0, nextXid = 5; step < 300 + xids.length; step++) {
@@ -150,14 +163,19 @@ class HandoverSimulationTest {
 
     void run() {
       startWalsender();
+      // On a slow source, a new walsender needs longer to start than the longest back-off.
+      int longestStepMillis = random.nextBoolean() ? 100 : 10_000;
+      int steps = 0;
       Lsn end = new Lsn(wal.get(wal.size() - 1).end());
       // A decoder that takes over at the very end may still have repeats to take back.
       while (!splice.delivered().covers(end) || splice.isStreaming() || !splice.canCut()) {
-        now += Duration.ofMillis(random.nextInt(100)).toNanos();
+        assertThat(++steps).as("steps without reaching the end").isLessThan(50_000);
+        now += Duration.ofMillis(random.nextInt(longestStepMillis)).toNanos();
         if (physical == null && now >= retryNanos) {
           long ahead = RECORD_BYTES * (random.nextInt(30) - 10L);
           Lsn start = new Lsn(Math.max(0, splice.delivered().bits() + ahead));
           physical = new Decoder(wal, start, 2 + random.nextInt(6));
+          physical.undecodable = expected.get(expected.size() / 2).lsn();
         }
         for (int i = random.nextInt(12); physical != null && i > 0 && !isBlocked(); i--) {
           physical.readRecord();
@@ -167,18 +185,23 @@ class HandoverSimulationTest {
       }
     }
 
+    /** A decoder that is at work gives up only when its output has been taken. */
+    private boolean isExhausted() {
+      return physical.stopped && (!physicalAtWork || physical.output.isEmpty());
+    }
+
     private boolean isBlocked() {
-      return physical.output.size() > 200;
+      return physical.output.size() > queueCapacity;
     }
 
     private void decide() {
       if (physical == null) {
         return;
-      } else if (random.nextInt(60) == 0 && splice.canCut()) {
-        if (random.nextInt(40) == 0) {
+      } else if ((random.nextInt(60) == 0 || isExhausted()) && splice.canCut()) {
+        if (mayFailAudit && random.nextInt(10) == 0) {
           policy.turnOff("a difference");
         }
-        policy.gaveUp("a doubt", now);
+        policy.gaveUp("a doubt", physical.decoded(), splice.delivered(), now);
         if (physicalAtWork) {
           splice.cut().forEach(this::receive);
           startWalsender();
@@ -190,7 +213,7 @@ class HandoverSimulationTest {
               splice,
               new HandoverPolicy.Candidate(
                   physical.deliverAfter, physical.decoded(), isBlocked()))) {
-        policy.tookOver(now);
+        policy.tookOver(splice.delivered(), now);
         splice.cut().forEach(this::receive);
         physicalAtWork = true;
       }
@@ -206,7 +229,10 @@ class HandoverSimulationTest {
     private void awaitRetry() {
       physical = null;
       retryNanos =
-          policy.walsenderStarted(now).map(pause -> now + pause.toNanos()).orElse(Long.MAX_VALUE);
+          policy
+              .walsenderStarted(now)
+              .map(next -> now + next.pause().toNanos())
+              .orElse(Long.MAX_VALUE);
     }
 
     private void deliverOneMessage() {

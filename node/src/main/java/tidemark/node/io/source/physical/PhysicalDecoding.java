@@ -1,6 +1,5 @@
 package tidemark.node.io.source.physical;
 
-import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -51,10 +50,10 @@ public final class PhysicalDecoding implements DecoderSwitch {
     return policy.expectsPhysical();
   }
 
-  synchronized Optional<Duration> walsenderStarted() {
-    Optional<Duration> pause = policy.walsenderStarted(System.nanoTime());
+  synchronized Optional<HandoverPolicy.NextTry> walsenderStarted() {
+    Optional<HandoverPolicy.NextTry> next = policy.walsenderStarted(System.nanoTime());
     observer.accept(policy.status());
-    return pause;
+    return next;
   }
 
   /** Returns whether the candidate is to take over now, and records it if so. */
@@ -62,13 +61,13 @@ public final class PhysicalDecoding implements DecoderSwitch {
     if (!policy.shouldTakeOver(splice, candidate)) {
       return false;
     }
-    policy.tookOver(System.nanoTime());
+    policy.tookOver(splice.delivered(), System.nanoTime());
     LOG.info("the physical decoder takes over at {}", splice.delivered());
     observer.accept(policy.status());
     return true;
   }
 
-  synchronized void gaveUp(String reason, Lsn delivered) {
+  synchronized void gaveUp(String reason, Lsn readUpTo, Lsn delivered) {
     if (policy.state() == HandoverPolicy.State.PHYSICAL) {
       LOG.info("the walsender takes over at {}: {}", delivered, reason);
     } else if (policy.state() != HandoverPolicy.State.TURNED_OFF) {
@@ -76,7 +75,7 @@ public final class PhysicalDecoding implements DecoderSwitch {
           reason.replaceAll("\\p{XDigit}+/\\p{XDigit}+", ""),
           "the physical decoder cannot take over: " + reason);
     }
-    policy.gaveUp(reason, System.nanoTime());
+    policy.gaveUp(reason, readUpTo, delivered, System.nanoTime());
     observer.accept(policy.status());
   }
 

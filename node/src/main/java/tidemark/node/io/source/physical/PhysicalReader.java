@@ -61,7 +61,11 @@ final class PhysicalReader {
   private volatile Lsn walsenderPosition;
   private volatile Optional<HandoverPolicy.Candidate> progress = Optional.empty();
   private volatile Optional<PhysicalFailure> failure = Optional.empty();
+  private volatile long readUpTo;
   private volatile boolean atWork;
+
+  /** Whether capture's thread has looked at this reader since it was last woken. */
+  private volatile boolean noticed = true;
 
   // For the reader's own thread.
   private Session session;
@@ -76,14 +80,21 @@ final class PhysicalReader {
     this.walsenderPosition = walsenderPosition;
   }
 
-  /** Starts after the pause, beside a walsender that has delivered up to {@code delivered}. */
+  /** Starts when it is due, beside a walsender that has delivered up to {@code delivered}. */
   static PhysicalReader start(
-      Scope scope, SlotAccess access, Source.Stream walsender, Lsn delivered, Duration pause) {
+      Scope scope,
+      SlotAccess access,
+      Source.Stream walsender,
+      Lsn delivered,
+      HandoverPolicy.NextTry due) {
     PhysicalReader reader = new PhysicalReader(scope, access, delivered);
     scope.spawn(
         "physical decoder",
         () -> {
-          Thread.sleep(pause.toMillis());
+          while (!reader.walsenderPosition.covers(due.notBefore())) {
+            Thread.sleep(POLL_INTERVAL.toMillis());
+          }
+          Thread.sleep(due.pause().toMillis());
           scope.spawn("waking capture", () -> reader.keepWaking(walsender));
           reader.run();
         });
@@ -94,7 +105,8 @@ final class PhysicalReader {
   private void keepWaking(Source.Stream walsender) throws InterruptedException {
     try {
       for (; !atWork; Thread.sleep(POLL_INTERVAL.toMillis())) {
-        if (progress.isPresent() || failure.isPresent()) {
+        if (noticed && (progress.isPresent() || failure.isPresent())) {
+          noticed = false;
           walsender.requestKeepalive();
         }
       }
@@ -189,6 +201,7 @@ final class PhysicalReader {
       for (at = piece.lsn(); at < end; ) {
         long allowed = awaitStandbys(at, end);
         int offset = piece.from() + (int) (at - piece.lsn());
+        readUpTo = allowed;
         consumer.accept(at, piece.bytes(), offset, offset + (int) (allowed - at));
         at = allowed;
       }
@@ -319,6 +332,12 @@ final class PhysicalReader {
 
   void walsenderReached(Lsn delivered) {
     walsenderPosition = delivered;
+    noticed = true;
+  }
+
+  /** How much of the WAL it has given to a decoder. */
+  Lsn readUpTo() {
+    return new Lsn(readUpTo);
   }
 
   /** Empty until the first WAL has been decoded. */

@@ -15,8 +15,8 @@ import tidemark.node.io.source.objects.SourceObjects;
  * records a sample of consecutive transactions. When the slot has been advanced to its beginning,
  * the {@link SlotAdvancer}'s thread has the source decode the same transactions.
  *
- * <p>No sample is taken while a large transaction is open, since the source would have to decode
- * all of that too.
+ * <p>No sample is audited while a large transaction is open, or until the slot's {@code
+ * restart_lsn} has passed it, since the source would have to decode all of that too.
  */
 final class SampleAudit {
   private static final int MOST_MESSAGES = 20_000;
@@ -53,6 +53,9 @@ final class SampleAudit {
 
   private volatile Optional<AuditSample> recorded = Optional.empty();
 
+  /** The last position at which a large transaction was open. */
+  private volatile Lsn lastStreamed = Lsn.ZERO;
+
   // For capture's thread.
   private AuditSample recording;
   private long startedNanos;
@@ -63,7 +66,10 @@ final class SampleAudit {
   void beforeMessage(StreamSplice splice) {
     if (!splice.canCut()) {
       return;
-    } else if (recording != null && recording.transactions() > 0) {
+    } else if (splice.isStreaming()) {
+      lastStreamed = splice.delivered();
+    }
+    if (recording != null && recording.transactions() > 0) {
       if (System.nanoTime() - startedNanos > RECORDING_NANOS) {
         endSample();
       }
@@ -110,6 +116,25 @@ final class SampleAudit {
     return begin.map(released::min).orElse(released);
   }
 
+  /** Drops the sample if comparing it would make the source reread a large transaction. */
+  boolean dropIfCostly(Session session, String slot, AuditSample sample) throws SQLException {
+    boolean costly =
+        session.holds(
+            "SELECT restart_lsn < ?::pg_lsn FROM pg_replication_slots WHERE slot_name = ?",
+            lastStreamed.min(sample.after()).toString(),
+            slot);
+    if (costly) {
+      finish(SHORTEST_PAUSE_NANOS);
+    }
+    return costly;
+  }
+
+  private void finish(long pauseNanos) {
+    dueNanos = System.nanoTime() + pauseNanos;
+    recorded = Optional.empty();
+    begin = Optional.empty();
+  }
+
   /** The slot must be at the sample's beginning. */
   Optional<AuditSample.Difference> compare(Session session, String slot, AuditSample sample)
       throws SQLException {
@@ -134,10 +159,7 @@ final class SampleAudit {
     if (!complete) {
       throw new SQLException("something else has advanced the slot", "55000");
     }
-    long now = System.nanoTime();
-    dueNanos = now + Math.max(SHORTEST_PAUSE_NANOS, PAUSE_FACTOR * (now - began));
-    recorded = Optional.empty();
-    begin = Optional.empty();
+    finish(Math.max(SHORTEST_PAUSE_NANOS, PAUSE_FACTOR * (System.nanoTime() - began)));
     return sample.compareWith(expected);
   }
 }

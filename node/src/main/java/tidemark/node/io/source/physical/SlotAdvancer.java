@@ -123,7 +123,7 @@ final class SlotAdvancer {
       try {
         Lsn target = released;
         Optional<AuditSample> sample = audit.sampleBelow(target);
-        if (sample.isPresent()) {
+        if (sample.isPresent() && !audit.dropIfCostly(session, access.slot(), sample.get())) {
           advance(session, sample.get().after());
           Optional<AuditSample.Difference> difference =
               audit.compare(session, access.slot(), sample.get());

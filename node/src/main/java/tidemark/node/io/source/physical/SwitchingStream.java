@@ -73,7 +73,7 @@ final class SwitchingStream implements Source.Stream {
       Optional<PhysicalFailure> failure = candidate.failure();
       Optional<HandoverPolicy.Candidate> progress = candidate.progress();
       if (failure.isPresent()) {
-        decoding.gaveUp(failure.get().reason(), splice.delivered());
+        decoding.gaveUp(failure.get().reason(), candidate.readUpTo(), splice.delivered());
         prepareReader();
       } else if (progress.isPresent() && decoding.takeOver(splice, progress.get())) {
         switchToPhysical(candidate);
@@ -115,7 +115,7 @@ final class SwitchingStream implements Source.Stream {
   }
 
   private void switchToWalsender(PhysicalFailure failure) throws IOException, SQLException {
-    decoding.gaveUp(failure.reason(), splice.delivered());
+    decoding.gaveUp(failure.reason(), reader.orElseThrow().readUpTo(), splice.delivered());
     if (failure.lostConnection().isPresent()) {
       throw failure.lostConnection().get();
     } else if (!splice.canCut()) {
@@ -133,8 +133,7 @@ final class SwitchingStream implements Source.Stream {
     reader =
         decoding
             .walsenderStarted()
-            .map(
-                pause -> PhysicalReader.start(scope, access, walsender, splice.delivered(), pause));
+            .map(next -> PhysicalReader.start(scope, access, walsender, splice.delivered(), next));
   }
 
   @Override
