@@ -16,6 +16,15 @@ public final class ConfigException extends ProblemException {
     super(problems);
   }
 
+  /**
+   * The same problems as a failure that a node reports and retries, and does not exit for. This is
+   * for a node that is already running: the right source may come back, and meanwhile the replica
+   * still serves readers.
+   */
+  public ProblemException asRetryable() {
+    return new ProblemException(problems());
+  }
+
   /** Fails unless this release can read the given version of a stored format. */
   public static void requireReadable(VersionedFormat format, String what, int version) {
     Optional<Problem> refusal = format.refusal(what, version);

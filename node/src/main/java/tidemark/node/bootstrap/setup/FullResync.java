@@ -91,8 +91,7 @@ public final class FullResync {
       checkNotBehind(source.gauge(scope, "").read().flushed(), request.floor());
       return request;
     } catch (ConfigException e) {
-      // Not a reason for a node to exit: the replica still serves readers.
-      throw new ProblemException(e.problems());
+      throw e.asRetryable();
     } catch (IOException | SQLException e) {
       throw new ProblemException(List.of(source.cannotUse(e)));
     }

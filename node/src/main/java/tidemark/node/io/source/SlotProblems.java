@@ -25,15 +25,12 @@ final class SlotProblems {
     }
   }
 
-  /**
-   * The same check, but a mismatch is no reason to exit: the right server may come back, and the
-   * replica is still serving readers.
-   */
+  /** The same check, but a mismatch is no reason to exit. */
   static void checkSystemWhileRunning(Source.Slot slot, String system) {
     try {
       checkSystem(slot, system);
     } catch (ConfigException e) {
-      throw new ProblemException(e.problems());
+      throw e.asRetryable();
     }
   }
 

@@ -4,7 +4,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
 import tidemark.core.Problem;
-import tidemark.core.ProblemException;
 import tidemark.core.log.Lsn;
 import tidemark.node.base.config.ConfigException;
 import tidemark.node.base.postgres.Database;
@@ -76,7 +75,7 @@ final class SourceHealthWatch implements Source.Watch, AutoCloseable {
     try {
       PostgresSource.released(session, slot);
     } catch (ConfigException e) {
-      throw new ProblemException(e.problems());
+      throw e.asRetryable();
     }
     nudge(session);
     return session.problems(RISKS, slot.name()).stream().findFirst();

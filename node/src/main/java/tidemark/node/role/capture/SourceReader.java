@@ -109,9 +109,7 @@ final class SourceReader {
       transcoder = new RowTranscoder(log.encoding(), CopyDataReader.LARGEST_ROW_BYTES);
       return log.from(captureLoop.read());
     } catch (ConfigException e) {
-      // Not a reason to exit: the right server may come back, and the replica is still serving
-      // readers.
-      throw new ProblemException(e.problems());
+      throw e.asRetryable();
     } catch (SQLException e) {
       throw Database.isAway(e) ? e : new ProblemException(List.of(source.cannotUse(e)));
     }
