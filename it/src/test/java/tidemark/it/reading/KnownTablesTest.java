@@ -24,6 +24,9 @@ class KnownTablesTest {
   private static final String SCHEMA =
       "CREATE TYPE mood AS ENUM ('up'); CREATE TABLE t (k int PRIMARY KEY, m mood)";
 
+  private static final String STORAGE_OF_T =
+      "SELECT string_agg(oid::regclass::text, ', ') FROM pg_class JOIN pg_attribute ON attrelid = oid WHERE attname = 'm' AND relkind IN ('r', 'p')";
+
   @SideBySide
   @Test
   void aSpareHeadKnowsWhatIsPublishedAndOneThatIsFrozenHoldsNothingBack() throws SQLException {
@@ -148,6 +151,32 @@ class KnownTablesTest {
       assertThat(statesUntilAnswered(server.database(), "TABLE t"))
           .allMatch(state -> state.matches("|40001|57P01|08..."));
       replication.assertSame();
+    }
+  }
+
+  @SideBySide
+  @Test
+  void anEmptiedServerKnowsItsTablesWhileItWaitsForItsPeer() throws SQLException {
+    Database source = Servers.newDatabase();
+    source.execute(SCHEMA);
+    try (Site first = Site.start(Site.Layout.ONE_SERVER, Site::smallServer);
+        Site second = Site.start("second", Site.Layout.ONE_SERVER, Site::smallServer);
+        Replication replication = Replication.between(source, first, it -> it.site(second));
+        Connection onPeer = replication.replica().connect()) {
+      replication.catchUp();
+      Site.Server server = second.servers().get(0);
+      eventually(() -> assertThat(refusal(server.database(), "TABLE t")).isEmpty());
+      // The rebuild has to wait for this lock before it creates any table.
+      String storage = replication.replica().value(STORAGE_OF_T);
+      assertThat(state(onPeer, "BEGIN READ WRITE; LOCK " + storage)).isEmpty();
+      server.postgres().halt();
+      server.wipe();
+      server.postgres().restart();
+      eventually(() -> assertThat(refusal(server.database(), "TABLE t")).isEqualTo("40001"));
+
+      state(onPeer, "COMMIT");
+      assertThat(statesUntilAnswered(server.database(), "TABLE t"))
+          .allMatch(state -> state.matches("|40001|57P01|08..."));
     }
   }
 

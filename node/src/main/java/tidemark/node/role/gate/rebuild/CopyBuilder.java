@@ -93,7 +93,7 @@ public final class CopyBuilder {
   }
 
   private void build(Scope scope) throws Exception {
-    if (state.isEmpty() && !hasPeer() && site.read(state.copy().shard().number()).equals(state)) {
+    if (needsTableNames()) {
       rebuild.holdPlace(scope, state.copy());
     }
     Optional<RecoveryPolicy.Rebuild> plan = claim();
@@ -115,6 +115,17 @@ public final class CopyBuilder {
         copy.endBuilding(built);
       }
     }
+  }
+
+  /**
+   * Readers connect to a single server directly, so it needs the names however it will be built. A
+   * shard needs them only if its head reads it and it has no peer.
+   */
+  private boolean needsTableNames() {
+    return !state.copy().behindHead()
+        || (state.isEmpty()
+            && !hasPeer()
+            && site.read(state.copy().shard().number()).equals(state));
   }
 
   /** Choosing and claiming are one step, so that no two builders take the same copy or shard. */

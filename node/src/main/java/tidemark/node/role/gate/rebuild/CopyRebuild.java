@@ -115,9 +115,6 @@ final class CopyRebuild {
   /** The peer holds the same shard, and goes on applying. The copy gets its cursors too. */
   void fromPeer(Scope scope, Copy copy, Copy peer, Consumer<CopyProgress> progress)
       throws Exception {
-    if (!copy.behindHead()) {
-      holdPlace(scope, copy);
-    }
     PeerSnapshot snapshot = new PeerSnapshot(scope, new Replica(config, peer, setup.queues()));
     LOG.info("building copy {} from {}", copy.name(), peer.name());
     Target target = begin(scope, copy);
