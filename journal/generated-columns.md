@@ -23,6 +23,11 @@ A body in a string is parsed anew by each session that writes, so it is held to 
 The source checks stored values before any replica has judged the function, so its owner now counts among those who have code in the table.
 PL/pgSQL with variables or branches, and a function that calls another of the user's, still close the table.
 
+An overload of a name in such a body was first left to the catalog comparison. But a transaction that creates the overload, writes a row and drops it again
+leaves nothing to compare: the source stored `mine`, the replica computed `c`, and the table stayed open. So the event trigger now looks for the name of each new function, aggregate
+or operator in the bodies of generated columns' functions, and closes their tables with that commit.
+It cannot see a column that is not yet committed. Covering that would take a barrier for every `CREATE FUNCTION`, and was not built.
+
 A wrong guess: the first advice was `UPDATE t SET g = DEFAULT`. On 15 the table stayed closed after it. Assigning an input column to itself works.
 
 Four tables of 15's regression suite stay closed. `gtest_normal_child` and `gtest_normal_child2`, and so their parent, can be given any value by an

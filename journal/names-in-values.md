@@ -21,4 +21,7 @@ After the OID counter has wrapped around, a `CREATE` does change the hash, and c
 That left one likely case: a role that is created, written into a row and renamed between two comparisons. Closing at every `CREATE ROLE` would
 cover it, but some sites create roles all day. So the comparison searches the role columns for the new roles' names.
 
+**`regconfig` and `regdictionary` keep their types,** although a value that names a user's own configuration then closes its table. As text they would open
+that table, but `to_tsvector(language, body)` takes no text as its first argument. Queries, indexes and generated columns that use it with a built-in configuration work now, and would fail.
+
 [data.md](../docs/data.md#values-that-name-an-object) lists what can still be stale.

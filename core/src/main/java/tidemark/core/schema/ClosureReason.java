@@ -21,7 +21,9 @@ public record ClosureReason(Cause cause, String detail, TimedLsn since, long tok
     NAMES_CHANGED(
         "A column of regclass or a similar type may name an object that was renamed or dropped.",
         WAIT),
-    FUNCTION_CHANGED("A function in one of its generated columns was altered on the source.", WAIT),
+    FUNCTION_CHANGED(
+        "A function that one of its generated columns uses was altered or overloaded on the source.",
+        WAIT),
     CONCURRENT_DDL("It was altered by a transaction whose snapshot had missed other DDL.", WAIT),
     UNSEEN_DDL("It was altered without Tidemark's event trigger noticing.", WAIT),
     DETACHING("A partition is being detached from it.", "Nothing to do: it opens in a moment."),

@@ -260,6 +260,35 @@ class SchemaTrackingTest {
         "DROP FUNCTION public.array_to_string; DROP TABLE " + String.join(", ", bodies.keySet()));
   }
 
+  /** Each overload is gone by its commit, so no catalog comparison could see it. */
+  @Test
+  void overloadingANameInAGeneratedColumnsFunctionClosesItsTableWithThatCommit() {
+    createTableThatCalls("listed", "sql AS $$ SELECT Array_To_String (tags, ',') $$");
+    createTableThatCalls("summed", "sql AS $$ SELECT k + 1 $$");
+    List<String> tables = List.of("listed", "summed");
+    tables.forEach(table -> assertNeverWrong("TABLE " + table));
+
+    source.execute(
+        """
+        CREATE FUNCTION array_to_string(text[], text) RETURNS text RETURN 'mine';
+        INSERT INTO listed VALUES (2, '{c}'); DROP FUNCTION public.array_to_string
+        """,
+        """
+        SET LOCAL search_path = public, pg_catalog;
+        CREATE OPERATOR + (LEFTARG = int, RIGHTARG = int, FUNCTION = int4mi);
+        INSERT INTO summed VALUES (2, '{c}'); DROP OPERATOR public.+ (int, int)
+        """);
+    replication.catchUp();
+    for (String table : tables) {
+      if (hasGeneratedValuesInWal()) {
+        assertFollowed("TABLE " + table + " ORDER BY k");
+      } else {
+        assertThat(answer("TABLE " + table)).containsExactly("40001");
+      }
+    }
+    source.execute("DROP TABLE listed, summed");
+  }
+
   @Test
   void aFunctionThatMayGiveAnotherResultOnTheReplicaClosesItsTable() {
     Map<String, String> bodies =
