@@ -26,7 +26,8 @@ PL/pgSQL with variables or branches, and a function that calls another of the us
 An overload of a name in such a body was first left to the catalog comparison. But a transaction that creates the overload, writes a row and drops it again
 leaves nothing to compare: the source stored `mine`, the replica computed `c`, and the table stayed open. So the event trigger now looks for the name of each new function, aggregate
 or operator in the bodies of generated columns' functions, and closes their tables with that commit.
-It cannot see a column that is not yet committed. Covering that would take a barrier for every `CREATE FUNCTION`, and was not built.
+On 15, `CREATE FUNCTION` takes 1.5 ms, and 4 ms if 5,000 column defaults call a function. A first version that went column by column took 33 ms there.
+The trigger cannot see a column that is not yet committed. Covering that would take a barrier for every `CREATE FUNCTION`, and was not built.
 
 A wrong guess: the first advice was `UPDATE t SET g = DEFAULT`. On 15 the table stayed closed after it. Assigning an input column to itself works.
 

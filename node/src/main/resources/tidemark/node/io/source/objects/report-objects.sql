@@ -17,18 +17,23 @@ BEGIN
     IF $2 ~ '^(CREATE OPERATOR|(CREATE|ALTER) (FUNCTION|ROUTINE|AGGREGATE))$' AND current_setting('server_version_num')::int < 180000 THEN
       -- The command is on a function that a generated column calls, or on a name that such a function's body looks up
       -- each time that it is parsed. Names are found as in own-functions.sql.
+      -- Thousands of defaults may call one function, so the functions are matched first, and then their columns are found.
       SELECT array_agg(DISTINCT adrelid::int4) INTO computed
-      FROM (SELECT objid, refobjid FROM pg_depend WHERE (refclassid, classid) = ('pg_proc'::regclass, 'pg_attrdef'::regclass) OFFSET 0) d,
-        LATERAL (SELECT adrelid, (SELECT prosrc FROM pg_proc WHERE oid = d.refobjid LIMIT 1) AS body FROM pg_attrdef
-                 WHERE oid = d.objid AND (SELECT attgenerated <> '' FROM pg_attribute WHERE attrelid = adrelid AND attnum = adnum LIMIT 1)
-                 LIMIT 1) generated
-      WHERE EXISTS (
-        SELECT FROM pg_event_trigger_ddl_commands() command WHERE CASE command.classid
-          WHEN 'pg_proc'::regclass THEN command.objid = d.refobjid OR EXISTS (
-            SELECT FROM regexp_matches(body, '(?:"([^"]+)"|([[:alnum:]_$]+))(?=\s*(?:\(|--))', 'g') word
-            JOIN pg_proc ON oid = command.objid AND proname = coalesce(word[1], lower(word[2] COLLATE "C"))::name)
-          WHEN 'pg_operator'::regclass THEN EXISTS (
-            SELECT FROM pg_operator WHERE oid = command.objid AND greatest(oprleft, oprright) < 16384 AND strpos(body, oprname) > 0) END);
+      FROM (
+        SELECT id FROM (SELECT DISTINCT refobjid FROM pg_depend WHERE (refclassid, classid) = ('pg_proc'::regclass, 'pg_attrdef'::regclass)) called(id),
+          LATERAL (SELECT prosrc AS body FROM pg_proc WHERE oid = id LIMIT 1) definition
+        WHERE EXISTS (
+          SELECT FROM pg_event_trigger_ddl_commands() command WHERE CASE command.classid
+            WHEN 'pg_proc'::regclass THEN command.objid = id OR EXISTS (
+              SELECT FROM regexp_matches(body, '(?:"([^"]+)"|([[:alnum:]_$]+))(?=\s*(?:\(|--))', 'g') word
+              JOIN pg_proc ON oid = command.objid AND proname = coalesce(word[1], lower(word[2] COLLATE "C"))::name)
+            WHEN 'pg_operator'::regclass THEN EXISTS (
+              SELECT FROM pg_operator WHERE oid = command.objid AND greatest(oprleft, oprright) < 16384 AND strpos(body, oprname) > 0) END)
+        OFFSET 0) affected,
+        LATERAL (
+          SELECT adrelid FROM pg_depend d JOIN pg_attrdef ON pg_attrdef.oid = d.objid
+          WHERE (d.refclassid, d.refobjid, d.classid) = ('pg_proc'::regclass, affected.id, 'pg_attrdef'::regclass)
+            AND (SELECT attgenerated <> '' FROM pg_attribute WHERE attrelid = adrelid AND attnum = adnum LIMIT 1) OFFSET 0) generated;
     END IF;
   END IF;
   IF catalogs IS NOT NULL THEN
