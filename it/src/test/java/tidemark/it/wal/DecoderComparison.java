@@ -46,7 +46,7 @@ final class DecoderComparison implements AutoCloseable {
   private final NavigableMap<Lsn, Lsn> handovers = new TreeMap<>();
 
   private final List<UndecodableWalException> doubts = new ArrayList<>();
-  private final Lsn restartLsn;
+  private Lsn restartLsn;
   private Scope scope = new Scope();
   private Session session;
   private WalDecoder decoder;
@@ -73,6 +73,12 @@ final class DecoderComparison implements AutoCloseable {
     session =
         tidemark.node.base.postgres.Database.source(DatabaseUri.parse(database.uri()))
             .open(scope, "test");
+  }
+
+  /** Later decoders read from here, as if the slot's {@code restart_lsn} had advanced. */
+  void advanceRestartLsn() throws SQLException {
+    restartLsn = session.lsn("SELECT pg_current_wal_insert_lsn()::text");
+    session.execute("CHECKPOINT"); // It logs the running transactions.
   }
 
   /** Starts a new decoder, as after a restart of capture. */

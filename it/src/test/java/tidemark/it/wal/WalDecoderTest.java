@@ -258,6 +258,28 @@ class WalDecoderTest {
 
   @ParameterizedTest
   @MethodSource("versions")
+  void aSchemaChangeThatBeganBeforeTheRestartLsnIsNoticedAtItsCommit(Postgres.Version version)
+      throws Exception {
+    start(version);
+    try (OpenTransaction ddl =
+        OpenTransaction.on(database, "BEGIN; ALTER TYPE mood RENAME VALUE 'calm' TO 'serene'")) {
+      comparison.advanceRestartLsn();
+      try (OpenTransaction writer =
+          OpenTransaction.on(database, "BEGIN; INSERT INTO whole VALUES (1)")) {
+        ddl.execute("COMMIT");
+        comparison.restartDecoder();
+        writer.execute("COMMIT");
+      }
+    }
+    comparison.catchUp();
+    database.execute("INSERT INTO whole VALUES (2)");
+
+    assertThat(comparison.assertSameAsPgOutput()).isEqualTo(1);
+    assertThat(comparison.doubts()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("versions")
   void largeTransactionsAreStreamedWithTheirRollbacks(Postgres.Version version) throws Exception {
     start(version);
     try (OpenTransaction open = OpenTransaction.on(database, "BEGIN; " + BATCH)) {
