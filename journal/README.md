@@ -86,6 +86,7 @@ Start here.
 | [baseline](baseline.md) | The first complete version's figures, against which later ones are compared |
 | [hot-path](hot-path.md) | A profile of lag and CPU at the bank's load, and four optimizations |
 | [reading-the-walsender](reading-the-walsender.md) | Getting more throughput from one walsender by limiting the TCP window |
+| [decoder-handover](decoder-handover.md) | Switching between the physical decoder and the walsender, and auditing one against the other |
 | [catching-up](catching-up.md) | Decoding a WAL backlog in several SQL sessions |
 | [large-parts](large-parts.md) | Applying one channel's share of a large transaction on several connections |
 | [log-records](log-records.md) | Writing fewer WAL records on the replica for a large transaction |
