@@ -3,7 +3,6 @@ package tidemark.it.wal;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -101,7 +100,8 @@ final class CommittedTransactions {
   }
 
   private static String quote(ByteBuffer in) {
-    byte[] bytes = Arrays.copyOfRange(in.array(), in.position(), in.limit());
+    byte[] bytes = new byte[in.remaining()];
+    in.duplicate().get(bytes);
     return bytes.length <= LONGEST_QUOTED_BYTES
         ? HexFormat.of().formatHex(bytes)
         : bytes.length + " bytes, " + Hashing.sha256().hashBytes(bytes);

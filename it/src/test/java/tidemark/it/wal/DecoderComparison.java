@@ -96,7 +96,15 @@ final class DecoderComparison implements AutoCloseable {
   }
 
   private SourceLayouts readLayouts() throws SQLException {
-    return plantedFault.apply(LayoutReader.read(session, List.of("everything")));
+    while (true) {
+      try {
+        return plantedFault.apply(LayoutReader.read(session, List.of("everything")));
+      } catch (SQLException e) {
+        if (!tidemark.node.base.postgres.Database.isLockWait(e)) { // A catalog is being rewritten.
+          throw e;
+        }
+      }
+    }
   }
 
   /** Decodes at least all that has been written so far. */

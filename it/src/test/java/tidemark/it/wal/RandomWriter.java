@@ -36,8 +36,10 @@ final class RandomWriter implements Callable<Void> {
     "NULL", "'short'", "noise(3)", "repeat('ab', 3000)", "noise(200)", "repeat(noise(9), 2000)"
   };
 
-  /** Duplicate keys, deadlocks, lock timeouts, and rows that moved to another partition. */
-  private static final Set<String> CONFLICTS = Set.of("23505", "40P01", "55P03", "40001");
+  /**
+   * Duplicate keys, deadlocks, lock timeouts (two codes), and rows that moved to another partition.
+   */
+  private static final Set<String> CONFLICTS = Set.of("23505", "40P01", "55P03", "57014", "40001");
 
   private final Database database;
   private final long seed;
@@ -56,7 +58,7 @@ final class RandomWriter implements Callable<Void> {
   public Void call() throws IOException, SQLException {
     try (Connection connection = database.connect();
         Statement statement = connection.createStatement()) {
-      statement.execute("SET lock_timeout = '20ms'; SET synchronous_commit = off");
+      statement.execute("SET synchronous_commit = off");
       while (goesOn.getAsBoolean()) {
         try {
           transaction(statement);
@@ -72,7 +74,7 @@ final class RandomWriter implements Callable<Void> {
   }
 
   private void transaction(Statement statement) throws IOException, SQLException {
-    statement.execute("BEGIN");
+    statement.execute("BEGIN; SET LOCAL lock_timeout = '20ms'");
     int depth = 0;
     for (int steps = 1 + random.nextInt(12); steps > 0; steps--) {
       int choice = random.nextInt(12);
