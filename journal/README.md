@@ -88,6 +88,7 @@ Start here.
 | [reading-the-walsender](reading-the-walsender.md) | Getting more throughput from one walsender by limiting the TCP window |
 | [decoder-handover](decoder-handover.md) | Switching between the physical decoder and the walsender, and auditing one against the other |
 | [catching-up](catching-up.md) | Decoding a WAL backlog in several SQL sessions |
+| [physical-decoder](physical-decoder.md) | Turning the physical WAL into `pgoutput`'s messages, and noticing schema changes in it |
 | [large-parts](large-parts.md) | Applying one channel's share of a large transaction on several connections |
 | [log-records](log-records.md) | Writing fewer WAL records on the replica for a large transaction |
 | [old-snapshots](old-snapshots.md) | Limiting the slowdown that a reader's long transaction causes |
