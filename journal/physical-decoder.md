@@ -56,7 +56,8 @@ does not, and that includes `TRUNCATE` followed by `INSERT`: its rows were read 
 
 ## Evidence
 
-`WalDecoderTest` passes on 15.14, 16.16, 17.12, 18.1 and 19.0. LONGRUN
+`WalDecoderTest` passes on 15.14, 16.16, 17.12, 18.1 and 19.0. So did its two random tests on each of them with three more seeds and 3,000
+transactions a test: 90,000 in all, less those that rolled back or fell into a handover.
 
 Fourteen faults were planted in the decoder by hand, one at a time, and each failed a test. Among them: no check of the database, a
 rollback that spares child savepoints, an `ON CONFLICT` row sent before its confirmation, TOAST chunks dropped after the first page of a

@@ -86,6 +86,18 @@ final class DecoderComparison implements AutoCloseable {
     startDecoder(decoder.decodedUpTo());
   }
 
+  /** Has later decoders start where a slot that has confirmed everything would have them start. */
+  void useRestartLsnOfAdvancedSlot() throws SQLException {
+    session.call("SELECT pg_copy_logical_replication_slot(current_database(), 'copy', true)");
+    for (int step = 0; step < 2; step++) {
+      session.execute("CHECKPOINT"); // Logs the running transactions.
+      session.call("SELECT pg_replication_slot_advance('copy', ?::pg_lsn)", flush().toString());
+    }
+    restartLsn =
+        session.lsn("SELECT restart_lsn::text FROM pg_replication_slots WHERE slot_name = 'copy'");
+    session.call("SELECT pg_drop_replication_slot('copy')");
+  }
+
   private void startDecoder(Lsn handedOverAt) throws SQLException {
     SourceLayouts layouts = readLayouts();
     handovers.merge(handedOverAt, layouts.readAt(), Lsn::max);

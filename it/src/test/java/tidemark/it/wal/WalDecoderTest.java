@@ -256,6 +256,28 @@ class WalDecoderTest {
     assertThat(comparison.assertSameAsPgOutput()).isGreaterThanOrEqualTo(3);
   }
 
+  /** In the WAL it looks like a schema change that still waits for a synchronous standby. */
+  @ParameterizedTest
+  @MethodSource("versions")
+  void aTransactionThatIsRunningButSilentSinceTheStartIsADoubt(Postgres.Version version)
+      throws Exception {
+    start(version);
+    try (OpenTransaction open =
+        OpenTransaction.on(database, "BEGIN; SELECT pg_current_xact_id()")) {
+      comparison.useRestartLsnOfAdvancedSlot();
+      comparison.restartDecoder();
+      comparison.catchUp();
+      assertThat(comparison.doubts())
+          .isNotEmpty()
+          .allSatisfy(doubt -> assertThat(doubt).hasMessageContaining("is not visible yet"));
+
+      open.execute("INSERT INTO keyed VALUES (1)");
+      comparison.restartDecoder();
+      open.execute("COMMIT");
+    }
+    assertThat(comparison.assertSameAsPgOutput()).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @MethodSource("versions")
   void aSchemaChangeThatBeganBeforeTheRestartLsnIsNoticedAtItsCommit(Postgres.Version version)
