@@ -33,7 +33,7 @@ and its functions once. The index builder looked at **every** table with an inde
 | **One meeting and one transaction for consecutive barriers; storage changes for each revision, everything else once** | Chosen |
 
 A channel arrives with the length of its *run*: the barriers that it has next, under the gate, with no row between them (`BarrierRun`). The shortest run is
-safe for all. `RevisionGroup` decides how many of those go together, and `GroupMigrator` makes them. Functions left the scripts that take a revision
+safe for all. `SchemaChangeGroup` decides how many of those go together, and `GroupMigrator` makes them. Functions left the scripts that take a revision
 back, since they follow from the table's definition (`DerivedObjects`). A group that fails or waits 100 ms for a lock is rolled back, and the revisions
 are made one by one, so quarantine and eviction are as they were.
 

@@ -15,9 +15,9 @@ The `seg` extension of 15.14 drops a `~` before an upper bound when it prints a 
 
 What 16 and 17 showed:
 - In 16.16, 17.12 and 19.0, `ALTER SCHEMA ... RENAME` waits for a transaction that has created something in the schema, also without Tidemark. Two races of
-  `RevisionRacesTest` run differently there: where a probe finds that lock, the test commits the first transaction while the second waits.
+  `SchemaChangeRacesTest` run differently there: where a probe finds that lock, the test commits the first transaction while the second waits.
 - A replica on 16 or 17 plans `TablesTest`'s small join as a hash join, since it takes the never-analyzed undo table for 561 rows. At first that test was pinned to 18, which hid a real
   difference: 18 analyzes a parent's children with it, and 15 to 17 do not. A copy now analyzes undo by name. The test runs on the oldest and the newest release, and failed on one without this.
 
-With `-Dpostgres=16`, 17 and 19, the six longest classes (`AnyData`, `RevisionsUnderLoad`, `Scale`, `SchemaChange`, `Tables`, `Values`) passed at the tests' own timeouts, in 17 to 20 minutes each
+With `-Dpostgres=16`, 17 and 19, the six longest classes (`AnyData`, `SchemaChangesUnderLoad`, `Scale`, `SchemaChange`, `Tables`, `Values`) passed at the tests' own timeouts, in 17 to 20 minutes each
 on five shared cores. Sixteen other classes had passed on 16, 17 and 19 on earlier code. `QuarantineTest` then met a race of its own, and has not been run with `-Dpostgres` since that was fixed.

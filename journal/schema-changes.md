@@ -53,7 +53,7 @@ has created. Such a new table stayed under the schema's old name on the replica,
 | **Each message includes its snapshot, and Tidemark's catalog records the last transactions that renamed something** | Chosen. If a message's snapshot did not see one of them, its types are not trusted: a table to which it adds a type is closed |
 
 Schemas are identified by OID, so the table gets the new name at once, in either order of the commits. Correcting the name only by a resync would be too
-late: if the name has been given to another table meanwhile, the change at the barrier fails. `RevisionRacesTest` tests both orders.
+late: if the name has been given to another table meanwhile, the change at the barrier fails. `SchemaChangeRacesTest` tests both orders.
 
 ## Making the change
 | Option | Verdict |
@@ -90,14 +90,14 @@ On the source, on an overloaded machine, `ADD COLUMN` among 2,000 tables took ab
 took 26 s for 66 such commands: each barrier read and wrote the whole catalog, [which it no longer does](following-ddl.md).
 
 ## What went wrong
-- We first switched the views at each barrier, reasoning that a reader could not tell. `RevisionsUnderLoadTest` could: between renaming
+- We first switched the views at each barrier, reasoning that a reader could not tell. `SchemaChangesUnderLoadTest` could: between renaming
   a column and adding its replacement, it got "column does not exist". Now the views keep their old names and refuse reads, and a final
   barrier shows the result of the whole transaction.
 - A prepared statement kept the OID of a type that a barrier had recreated, and failed with "target type is not an array". PostgreSQL does
   not track that dependency, so apply connections now discard their plans.
 - A change of key from `int` to `text` counted as a widening, though its rows hash to other shards. Look-ups by key missed them.
 - The secret could be read with `debug_print_plan`, until the triggers were made to send the client nothing.
-- `RevisionsUnderLoadTest` also showed that key updates with an unchanged TOAST value go one after another across channels, at about 100 a second on a
+- `SchemaChangesUnderLoadTest` also showed that key updates with an unchanged TOAST value go one after another across channels, at about 100 a second on a
   busy machine.
 - `DETACH PARTITION CONCURRENTLY` hides the partition in a first transaction that fires no event at its end, so the replica's parent went
   on showing it. The trigger at the command's start now closes the parent, which is then described without it.

@@ -166,7 +166,7 @@ class CatalogUpdaterTest {
   }
 
   private boolean joinsGroup(Relation changed) {
-    return new RevisionGroup(catalog, 10).offer(ddl(Origin.TRIGGER, now(), changed), Lsn.ZERO);
+    return new SchemaChangeGroup(catalog, 10).offer(ddl(Origin.TRIGGER, now(), changed), Lsn.ZERO);
   }
 
   private void start(Relation... relations) {

@@ -55,7 +55,7 @@ class FirstStartUnderDdlTest {
               });
         }
         replication.awaitOpen();
-        Revisions.assertAlike(replication, replication.run().log());
+        SchemaChanges.assertAlike(replication, replication.run().log());
       }
     }
   }

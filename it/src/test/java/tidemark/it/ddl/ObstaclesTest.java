@@ -1,7 +1,7 @@
 package tidemark.it.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tidemark.it.ddl.Revisions.SCHEMA;
+import static tidemark.it.ddl.SchemaChanges.SCHEMA;
 import static tidemark.it.fixture.Copies.currentTable;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;

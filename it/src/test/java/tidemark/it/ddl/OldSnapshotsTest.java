@@ -2,8 +2,8 @@ package tidemark.it.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static tidemark.it.ddl.Revisions.SCHEMA;
-import static tidemark.it.ddl.Revisions.count;
+import static tidemark.it.ddl.SchemaChanges.SCHEMA;
+import static tidemark.it.ddl.SchemaChanges.count;
 import static tidemark.it.fixture.Copies.awaitFollowing;
 import static tidemark.it.fixture.Replication.refusal;
 

@@ -1,8 +1,8 @@
 package tidemark.it.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tidemark.it.ddl.Revisions.SCHEMA;
-import static tidemark.it.ddl.Revisions.assertAlike;
+import static tidemark.it.ddl.SchemaChanges.SCHEMA;
+import static tidemark.it.ddl.SchemaChanges.assertAlike;
 import static tidemark.it.fixture.Replication.eventually;
 import static tidemark.it.fixture.Replication.refusal;
 

@@ -36,7 +36,7 @@ public record Session(Connection connection) {
   }
 
   /** Reads a row that begins with an LSN and its time, as {@code tidemark.consistent} does. */
-  public static TimedLsn moment(ResultSet row) throws SQLException {
+  public static TimedLsn timedLsn(ResultSet row) throws SQLException {
     return new TimedLsn(new Lsn(row.getLong(1)), row.getLong(2));
   }
 

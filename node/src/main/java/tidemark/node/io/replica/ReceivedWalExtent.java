@@ -31,7 +31,7 @@ public record ReceivedWalExtent(TimedLsn lastCommit, Lsn furthest) {
         ? Optional.empty()
         : session.first(
             QUERY,
-            row -> new ReceivedWalExtent(Session.moment(row), new Lsn(row.getLong(3))),
+            row -> new ReceivedWalExtent(Session.timedLsn(row), new Lsn(row.getLong(3))),
             replicator);
   }
 }

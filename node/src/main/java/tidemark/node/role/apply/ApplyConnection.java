@@ -114,7 +114,7 @@ final class ApplyConnection {
       ChannelScheduler.Turn turn, Batch batch, Map<AssignedChannel, ChannelPosition> moved)
       throws Exception {
     AssignedChannel first = turn.channels().get(0);
-    CommitPipeline pipeline = first.relay();
+    CommitPipeline pipeline = first.pipeline();
     pipeline.awaitRowsOf(batch);
     pipeline.takeCommitted().ifPresent(first::committed);
     if (moved.isEmpty()) {

@@ -84,7 +84,7 @@ final class AssignedChannel {
         worker().isAtBarrier()
             && stored.progress().applied().equals(before.applied())
             && stored.progress().ordinal() == before.ordinal();
-    claim = Optional.of(new Claim(worker(), stored, relay()));
+    claim = Optional.of(new Claim(worker(), stored, pipeline()));
     note(stored.progress());
     strikes = 0;
     rests = 0;
@@ -101,7 +101,7 @@ final class AssignedChannel {
    * and no commit.
    */
   void coast() {
-    if (!inLane && claim.isPresent() && relay().isEmpty()) {
+    if (!inLane && claim.isPresent() && pipeline().isEmpty()) {
       reach = worker().coast(grant.clearance());
     }
   }
@@ -149,17 +149,17 @@ final class AssignedChannel {
     return claim.orElseThrow().worker();
   }
 
-  CommitPipeline relay() {
+  CommitPipeline pipeline() {
     return claim.orElseThrow().relay();
   }
 
   /** The position from which the next batch starts. */
   ChannelPosition position() {
-    return relay().lastPosition().orElse(claim.orElseThrow().position());
+    return pipeline().lastPosition().orElse(claim.orElseThrow().position());
   }
 
   boolean hasWork() {
-    return claim.isEmpty() || !relay().isEmpty() || worker().hasWork(grant.clearance());
+    return claim.isEmpty() || !pipeline().isEmpty() || worker().hasWork(grant.clearance());
   }
 
   /** Updates the estimate of effort per byte of frames, from the batch that was just filled. */
@@ -198,6 +198,6 @@ final class AssignedChannel {
   boolean isAmidPart() {
     return claim.isPresent()
         && !worker().isAtBarrier()
-        && (position().progress().ordinal() > 0 || !relay().isEmpty());
+        && (position().progress().ordinal() > 0 || !pipeline().isEmpty());
   }
 }

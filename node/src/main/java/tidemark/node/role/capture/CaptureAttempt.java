@@ -180,7 +180,7 @@ final class CaptureAttempt {
     return dataDir;
   }
 
-  CaptureLoop pacer() {
+  CaptureLoop captureLoop() {
     return captureLoop;
   }
 

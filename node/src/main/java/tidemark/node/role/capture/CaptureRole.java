@@ -131,7 +131,7 @@ public final class CaptureRole {
     Source own = source.limitedTo(setup.plan(), setup.share(electionId.share()));
     // With several captures, each knows only its own watermarks, not the gate. So it confirms the
     // slot's flush LSN only up to the consistent LSN, as with a replication factor of one.
-    new SourceReader(own, setup, attempt.pacer(), divergenceCheck, warnings, unreadDdl)
+    new SourceReader(own, setup, attempt.captureLoop(), divergenceCheck, warnings, unreadDdl)
         .start(scope, config.queue().copies() > 1 && config.captures() == 1);
     // A leader that was replaced during an initial sync can wake up later and still create its
     // slot.
@@ -142,11 +142,11 @@ public final class CaptureRole {
           source.removeEarlierAttempts(sweep, setup.id(), setup.slot());
         });
     TableResyncScheduler resyncs =
-        new TableResyncScheduler(config, source, setup.slot(), attempt.pacer(), warnings);
+        new TableResyncScheduler(config, source, setup.slot(), attempt.captureLoop(), warnings);
     scope.spawnWithRetry(
         new Retry("copying tables again", warnings::resync), unused -> resyncs.run());
     SchemaComparison comparison =
-        new SchemaComparison(source, setup.slot(), attempt.pacer(), selection);
+        new SchemaComparison(source, setup.slot(), attempt.captureLoop(), selection);
     scope.spawnWithRetry(new Retry("comparing the schemas"), comparison::run);
     scope.join();
   }

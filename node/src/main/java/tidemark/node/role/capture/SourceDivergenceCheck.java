@@ -77,7 +77,7 @@ final class SourceDivergenceCheck {
     this.config = config;
     this.setup = setup;
     this.leadership = leadership;
-    resume = attempt.pacer().lowestMark();
+    resume = attempt.captureLoop().lowestMark();
     queued = attempt.highestMark();
     dataDir = attempt.dataDir();
     noted = VerifiedSourceRecord.read(zooKeeper);

@@ -121,7 +121,7 @@ public final class GateRole {
         SchemaHistory schemaHistory = new SchemaHistory(zooKeeper, controller.setup());
         scope.spawnWithRetry(
             new Retry("reading capture's catalog"),
-            unused -> poller.keepReadingCatalog(schemaHistory, controller.intake()));
+            unused -> poller.keepReadingCatalog(schemaHistory, controller.watermarks()));
       }
       scope.join();
     } finally {
@@ -136,7 +136,7 @@ public final class GateRole {
    * second.
    */
   private static void startKeepers(Scope scope, LeaderTerm term) {
-    ChannelAssigner assigner = term.hub().placer();
+    ChannelAssigner assigner = term.hub().assigner();
     scope.spawnWithRetry(
         new Retry("placing channels"), unused -> assigner.run(term.leadership()::nextEpoch));
     CountDownLatch together = new CountDownLatch(1);

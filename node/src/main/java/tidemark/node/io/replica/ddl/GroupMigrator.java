@@ -10,8 +10,8 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.apply.StagedChanges;
-import tidemark.core.ddl.RevisionGroup;
 import tidemark.core.ddl.SchemaChange;
+import tidemark.core.ddl.SchemaChangeGroup;
 import tidemark.core.log.Lsn;
 import tidemark.core.schema.Catalog;
 import tidemark.node.SourceMessageCodec;
@@ -50,7 +50,7 @@ final class GroupMigrator {
   }
 
   /** The first schema changes of the run that can be applied together. There may be none. */
-  List<RevisionGroup.Member> groupFrom(List<StagedChanges.Barrier> run) throws SQLException {
+  List<SchemaChangeGroup.Member> groupFrom(List<StagedChanges.Barrier> run) throws SQLException {
     ViewDeferral deferral = new ViewDeferral(session, behindHead);
     if (!latest.catalog().equals(latest.source())
         || deferral.isPending()
@@ -58,8 +58,8 @@ final class GroupMigrator {
         || catalogVersions.tablesAdvanced(run.get(0).commit()) > 0) {
       return List.of();
     }
-    RevisionGroup group =
-        new RevisionGroup(
+    SchemaChangeGroup group =
+        new SchemaChangeGroup(
             latest.source(), Math.min(MOST_CHANGES, LockBudget.tablesOnCopy(session)));
     for (StagedChanges.Barrier barrier : run) {
       if (!group.offer(
@@ -71,7 +71,7 @@ final class GroupMigrator {
       return group.members();
     }
     // A group changes the views at once, so it takes only whole transactions that close nothing.
-    List<RevisionGroup.Member> open =
+    List<SchemaChangeGroup.Member> open =
         group.members().stream()
             .takeWhile(member -> member.outcome().catalog().closed().isEmpty())
             .toList();
@@ -79,7 +79,7 @@ final class GroupMigrator {
   }
 
   /** How many of the members belong to transactions that end among them. */
-  private static int throughLastEnd(List<RevisionGroup.Member> members) {
+  private static int throughLastEnd(List<SchemaChangeGroup.Member> members) {
     int ended = members.size();
     while (ended > 0 && !(members.get(ended - 1).revision() instanceof SchemaChange.End)) {
       ended--;
@@ -88,7 +88,7 @@ final class GroupMigrator {
   }
 
   /** Returns false, and has changed nothing, if a statement fails or has to wait for a lock. */
-  boolean tryToMake(List<RevisionGroup.Member> group) throws SQLException {
+  boolean tryToMake(List<SchemaChangeGroup.Member> group) throws SQLException {
     int ended = throughLastEnd(group);
     session.execute(BEGIN);
     try {
@@ -112,7 +112,7 @@ final class GroupMigrator {
     return true;
   }
 
-  private void changeStorage(List<RevisionGroup.Member> members) throws SQLException {
+  private void changeStorage(List<SchemaChangeGroup.Member> members) throws SQLException {
     Catalog shown = catalogVersions.shown().catalog();
     Catalog last = members.get(members.size() - 1).outcome().catalog();
     // The locks that conflict with readers are taken first, so that this never waits for a reader
@@ -122,7 +122,7 @@ final class GroupMigrator {
     migration(members.get(0).commit(), 0).suspendViews(shown, suspended);
     DerivedObjects derived = new DerivedObjects();
     List<CatalogVersions.Addition> additions = new ArrayList<>();
-    for (RevisionGroup.Member member : members) {
+    for (SchemaChangeGroup.Member member : members) {
       Catalog after = member.outcome().catalog();
       if (member.outcome().emptied().isEmpty() && after.equals(latest.catalog())) {
         continue;

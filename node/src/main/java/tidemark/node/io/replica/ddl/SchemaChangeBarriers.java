@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Problem;
 import tidemark.core.apply.StagedChanges;
-import tidemark.core.ddl.RevisionGroup;
 import tidemark.core.ddl.SchemaChange;
+import tidemark.core.ddl.SchemaChangeGroup;
 import tidemark.core.log.Lsn;
 import tidemark.core.quarantine.QuarantinedRelation;
 import tidemark.core.schema.Catalog;
@@ -254,7 +254,7 @@ public final class SchemaChangeBarriers {
   private int migrateTogether(Session session, List<StagedChanges.Barrier> run)
       throws SQLException {
     GroupMigrator migrator = new GroupMigrator(session, behindHead);
-    List<RevisionGroup.Member> group = migrator.groupFrom(run);
+    List<SchemaChangeGroup.Member> group = migrator.groupFrom(run);
     if (!group.isEmpty() && !migrator.tryToMake(group)) {
       groupLimit.set(1);
       return 0;

@@ -127,7 +127,7 @@ public final class HeadSession {
         "UPDATE tidemark.consistent SET keeper = ? WHERE keeper < ? AND epoch = ? AND epoch > 0"
             + " AND EXISTS (SELECT FROM tidemark.serving WHERE since = pg_postmaster_start_time())"
             + " RETURNING lsn, micros",
-        Session::moment,
+        Session::timedLsn,
         epoch,
         epoch,
         turn);
@@ -339,7 +339,7 @@ public final class HeadSession {
 
   private TimedLsn update(String statement, Object... parameters) throws SQLException {
     return session
-        .first(statement + " RETURNING lsn, micros", Session::moment, parameters)
+        .first(statement + " RETURNING lsn, micros", Session::timedLsn, parameters)
         .orElseThrow(() -> new SQLException("another gate has taken this head over", "40001"));
   }
 }

@@ -58,7 +58,7 @@ public final class ReplicaBackends {
     return session
         .first(
             "SELECT greatest(lsn, durable_lsn), greatest(micros, durable_micros) FROM tidemark.consistent",
-            Session::moment)
+            Session::timedLsn)
         .orElse(TimedLsn.ZERO);
   }
 

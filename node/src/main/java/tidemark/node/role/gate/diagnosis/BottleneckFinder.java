@@ -70,7 +70,7 @@ record BottleneckFinder(
 
   /** Also reports whatever else is broken, since it would still be so after a resume. */
   private Optional<Wait> paused() {
-    Optional<OperatorPause.Hold> held = hub.intake().held().filter(hold -> !site.isPromoted());
+    Optional<OperatorPause.Hold> held = hub.watermarks().held().filter(hold -> !site.isPromoted());
     if (held.isEmpty()) {
       return Optional.empty();
     }
@@ -130,7 +130,7 @@ record BottleneckFinder(
   private Optional<Wait> apply(String usual) {
     CopyState copy = slowestCopy();
     int channel = copy.laggard();
-    boolean placed = hub.placer().nodesOf(copy.copy()).containsKey(channel);
+    boolean placed = hub.assigner().nodesOf(copy.copy()).containsKey(channel);
     Optional<Message.Trouble> trouble = copy.trouble(channel).filter(unused -> placed);
     String reason =
         trouble.map(Message.Trouble::reason).orElse(placed ? usual : "no apply node is connected");
@@ -154,7 +154,7 @@ record BottleneckFinder(
       Status.Cause cause = upstream.heard().isPresent() ? SOURCE : CAPTURE;
       return blame(upstream.notes().copying() == null ? cause : COPY, obstacle);
     }
-    int all = hub.intake().captures();
+    int all = hub.watermarks().captures();
     int silent = all - upstream.reports().size();
     String who = all == 1 ? "it is" : "%d of its %d shares are".formatted(silent, all);
     return silent > 0 ? blame(CAPTURE, who + " not reporting to the gate") : Optional.empty();
@@ -215,7 +215,7 @@ record BottleneckFinder(
   }
 
   private Optional<Wait> queue(String usual) {
-    int channel = hub.intake().laggard();
+    int channel = hub.watermarks().laggard();
     return blame(QUEUE, channel, upstream.queueTroubles().getOrDefault(channel, usual));
   }
 

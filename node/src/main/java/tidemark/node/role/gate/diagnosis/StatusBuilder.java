@@ -75,7 +75,7 @@ public final class StatusBuilder {
   }
 
   private synchronized UpstreamState observe() {
-    UpstreamState upstream = UpstreamState.look(controller.intake(), poller);
+    UpstreamState upstream = UpstreamState.look(controller.watermarks(), poller);
     long now = upstream.nowNanos();
     lags.forEach((site, lag) -> lag.look(now, site.consistent(), upstream.end()));
     delays.forEach(
@@ -107,7 +107,9 @@ public final class StatusBuilder {
   /** A site that has all that it may apply is not slow, even if it waits short of the gate. */
   private Lsn passedOn(SiteState site, UpstreamState upstream) {
     TimedLsn frontier = site.frontier();
-    return (frontier.covers(controller.intake().gateOf(site.site())) ? upstream.gate() : frontier)
+    return (frontier.covers(controller.watermarks().gateOf(site.site()))
+            ? upstream.gate()
+            : frontier)
         .lsn();
   }
 
@@ -141,10 +143,10 @@ public final class StatusBuilder {
         warnings(),
         poller.source(upstream.heard().map(heard -> upstream.read().lsn())),
         new Status.Queues(queuedBytes(), config.queue().capBytes()),
-        controller.intake().heard().map(WatermarkTracker.Heard::node).orElse(""),
+        controller.watermarks().heard().map(WatermarkTracker.Heard::node).orElse(""),
         poller.notes().decoding(),
         withChannels ? channels(site, upstream) : List.of(),
-        poller.nodes(upstream.captureNodes(), Optional.of(controller.placer().loads())),
+        poller.nodes(upstream.captureNodes(), Optional.of(controller.assigner().loads())),
         sites,
         controller.sites().stream().flatMap(each -> copies(each, upstream).stream()).toList());
   }
@@ -179,7 +181,7 @@ public final class StatusBuilder {
     Message.Durable durable = controller.durable();
     return durable.equals(Message.Durable.UNKNOWN)
         ? 0
-        : controller.intake().queuedBytes(durable.bytes());
+        : controller.watermarks().queuedBytes(durable.bytes());
   }
 
   private Status.Site site(SiteState site, UpstreamState upstream) {
@@ -189,7 +191,7 @@ public final class StatusBuilder {
     return new Status.Site(
         site.site().name(),
         site.provenConsistent().map(Lsn::toString).orElse(null),
-        controller.intake().gateOf(site.site()).toString(),
+        controller.watermarks().gateOf(site.site()).toString(),
         site.head().map(DatabaseUri::toString).orElse(null),
         site.isOpen(),
         lag.isKnown(System.currentTimeMillis()) ? millis : null,
@@ -207,7 +209,7 @@ public final class StatusBuilder {
     }
     Map<String, ClosureReason> closures = site.closures(frontier);
     Lsn whole = site.lastWhole(frontier).lsn();
-    Optional<TimedLsn> held = controller.intake().heldAt(site.site()).filter(frontier::covers);
+    Optional<TimedLsn> held = controller.watermarks().heldAt(site.site()).filter(frontier::covers);
     if (closures.isEmpty() && held.isPresent()) {
       closures = poller.captured().closuresByName();
       whole = held.get().lsn();
@@ -226,7 +228,7 @@ public final class StatusBuilder {
     List<Status.Channel> channels = new ArrayList<>();
     for (int channel = 0; channel < names.size(); channel++) {
       CopyState copy = site.read(channel % site.site().shards());
-      DurableWatermark watermark = controller.intake().tail(channel);
+      DurableWatermark watermark = controller.watermarks().tail(channel);
       int index = copy.copy().shard().indexOf(channel);
       long finished = copy.checkpoint().map(known -> known.bytes().get(index)).orElse(0L);
       TimedLsn reach = copy.reach(channel).max(lags.get(site).consistent());
@@ -239,7 +241,7 @@ public final class StatusBuilder {
               lags.get(site).millisAt(reach, lagMillis),
               Math.max(0, watermark.bytes() - finished),
               nodes
-                  .computeIfAbsent(copy, read -> controller.placer().nodesOf(read.copy()))
+                  .computeIfAbsent(copy, read -> controller.assigner().nodesOf(read.copy()))
                   .get(channel),
               queueTroubles.getOrDefault(
                   channel, copy.trouble(channel).map(Message.Trouble::reason).orElse(null))));

@@ -184,7 +184,7 @@ final class CopyChooser {
   private boolean isCutOff() {
     return site.copiesOf(shard).stream().allMatch(copy -> probes.get(copy).isSilentFor(LAST_HOPE))
         && site.copiesOf(shard).stream()
-            .anyMatch(copy -> copy.headway().hasBeenAnsweringFor(LAST_HOPE));
+            .anyMatch(copy -> copy.watchdog().hasBeenAnsweringFor(LAST_HOPE));
   }
 
   /**

@@ -62,8 +62,8 @@ public final class CopyPublisher {
     if (!state.copy().behindHead()) {
       site.closed();
     }
-    controller.placer().wakeAll();
-    controller.placer().reconsider();
+    controller.assigner().wakeAll();
+    controller.assigner().reconsider();
     site.due().raise();
   }
 
@@ -91,7 +91,7 @@ public final class CopyPublisher {
       session.keepSchemaMarker(state::setSchemaMarker);
     }
     state.connected(builds, session.checkpoint(PublishProposal.NONE), session.floor());
-    controller.placer().reconsider();
+    controller.assigner().reconsider();
     announced = Optional.empty();
     revealed = Optional.empty();
     announce(session);
@@ -120,7 +120,7 @@ public final class CopyPublisher {
     Optional<RecoveryTarget> awaited =
         state.copy().behindHead()
             ? Optional.empty()
-            : Optional.of(new RecoveryTarget(scope, controller.intake(), term.leadership()));
+            : Optional.of(new RecoveryTarget(scope, controller.watermarks(), term.leadership()));
     long checkpointNanos = System.nanoTime();
     for (long spokeNanos = checkpointNanos; ; state.due().await(CHECKPOINT_NANOS)) {
       state.requireSame(builds);
@@ -129,7 +129,7 @@ public final class CopyPublisher {
         state.fenced(session.fence(site.epoch()));
       }
       if (now - checkpointNanos >= CHECKPOINT_NANOS && state.takeCursorsMoved()) {
-        state.tookFrames(session.checkpoint(state.proposal()), controller.intake()::tail);
+        state.tookFrames(session.checkpoint(state.proposal()), controller.watermarks()::tail);
         controller.cursorsChanged();
         checkpointNanos = now;
         spokeNanos = now;
@@ -140,7 +140,7 @@ public final class CopyPublisher {
         session.ping();
         spokeNanos = now;
       }
-      state.headway().answered();
+      state.watchdog().answered();
       announce(session);
       if (awaited.filter(this::mayServe).isPresent()) {
         session.serve();

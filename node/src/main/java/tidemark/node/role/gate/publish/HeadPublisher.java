@@ -113,7 +113,7 @@ public final class HeadPublisher {
     if (resumed.isEmpty()) {
       awaitLastHeadsEnd();
       RecoveryTarget recoveryTarget =
-          new RecoveryTarget(scope, term.hub().intake(), term.leadership());
+          new RecoveryTarget(scope, term.hub().watermarks(), term.leadership());
       while (!publisher.mayServe()) {
         publish(session, publisher, choosers);
         recoveryTarget

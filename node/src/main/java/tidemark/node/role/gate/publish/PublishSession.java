@@ -83,7 +83,7 @@ public final class PublishSession {
   /** Returns the LSN that readers now see. */
   public TimedLsn reveal(TimedLsn whole) throws SQLException {
     return session
-        .first(REVEAL, Session::moment, whole.lsn().bits(), whole.micros())
+        .first(REVEAL, Session::timedLsn, whole.lsn().bits(), whole.micros())
         .orElseThrow(() -> new SQLException("the replica is being built anew", "40001"));
   }
 
@@ -173,7 +173,7 @@ public final class PublishSession {
   }
 
   private TimedLsn published(ResultSet row) throws SQLException {
-    TimedLsn consistent = Session.moment(row);
+    TimedLsn consistent = Session.timedLsn(row);
     boolean revised = row.getLong(3) != catalogNumber;
     boolean quarantineChanged = row.getLong("quarantine") != quarantineFingerprint;
     catalogNumber = row.getLong(3);

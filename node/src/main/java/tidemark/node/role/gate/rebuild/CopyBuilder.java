@@ -58,7 +58,7 @@ public final class CopyBuilder {
       // The gate stands still too while a large transaction fills the queues.
       boolean stuck =
           before.covers(state.consistent())
-              && (!before.covers(controller.intake().gate()) || state.hasTrouble());
+              && (!before.covers(controller.watermarks().gate()) || state.hasTrouble());
       if (state.isEmpty() ? hasPeer() : stuck) {
         readFirstFrames(); // The copy may lack frames, and so may its peer.
       }
@@ -101,7 +101,7 @@ public final class CopyBuilder {
       return;
     }
     List<CopyState> crew = plan.get().copies().stream().map(controller::stateOf).toList();
-    controller.placer().reconsider();
+    controller.assigner().reconsider();
     boolean built = false;
     try {
       if (plan.get().peer().isPresent()) {

@@ -47,7 +47,7 @@ final class RetentionPin implements CopyRebuild.Queues {
     this.term = term;
     this.crew = crew;
     controller = term.hub();
-    TimedLsn gate = controller.intake().gate();
+    TimedLsn gate = controller.watermarks().gate();
     if (gate.equals(TimedLsn.ZERO)) {
       throw new IOException("capture has not yet said where the queues end");
     }
@@ -74,11 +74,11 @@ final class RetentionPin implements CopyRebuild.Queues {
 
   /** Returns the gate, as it was before. */
   private TimedLsn moveToTheEnds() throws Exception {
-    TimedLsn gate = controller.intake().gate();
+    TimedLsn gate = controller.watermarks().gate();
     QueueOffset empty = QueueOffset.start(new TimedLsn(controller.setup().start(), 0));
     for (CopyState copy : crew) {
       for (int channel : copy.channels()) {
-        QueueEnd end = controller.intake().end(channel);
+        QueueEnd end = controller.watermarks().end(channel);
         QueueOffset cursor = cursors.getOrDefault(channel, empty);
         if (cursor.frames() < end.tail().frames()) {
           cursor = new QueueReader(term.ledgers(), channel).lastBreak(end).orElse(empty);
@@ -127,11 +127,11 @@ final class RetentionPin implements CopyRebuild.Queues {
               .reduce(TimedLsn::floor)
               .orElse(TimedLsn.ZERO));
     }
-    controller.placer().wakeAll();
+    controller.assigner().wakeAll();
   }
 
   private Captured captured() {
-    WatermarkTracker watermarks = controller.intake();
+    WatermarkTracker watermarks = controller.watermarks();
     return new Captured(
         watermarks.gate().lsn(),
         IntStream.range(0, controller.setup().channels())
@@ -141,7 +141,7 @@ final class RetentionPin implements CopyRebuild.Queues {
 
   /** Keeps every frame, without counting any against the queues' cap. */
   private QueueOffset wholeQueue(int channel) {
-    return new QueueOffset(0, controller.intake().tail(channel).bytes(), TimedLsn.ZERO);
+    return new QueueOffset(0, controller.watermarks().tail(channel).bytes(), TimedLsn.ZERO);
   }
 
   private static Checkpoint checkpoint(

@@ -54,7 +54,7 @@ public final class ControllerState {
     return setup;
   }
 
-  public WatermarkTracker intake() {
+  public WatermarkTracker watermarks() {
     return watermarks;
   }
 
@@ -62,7 +62,7 @@ public final class ControllerState {
     return sites;
   }
 
-  public ChannelAssigner placer() {
+  public ChannelAssigner assigner() {
     return assigner;
   }
 
@@ -84,7 +84,7 @@ public final class ControllerState {
         TimedLsn gate = watermarks.gateOf(site.site());
         for (CopyState copy : site.copies()) {
           if (copy.phase() == CopyPhase.FOLLOWING && copy.consistent().covers(gate)) {
-            copy.headway().recordProgress();
+            copy.watchdog().recordProgress();
           }
         }
       }
@@ -94,7 +94,7 @@ public final class ControllerState {
       RecoveryPolicy policy = recoveryPolicy();
       policy.copies().stream()
           .filter(policy::shouldAbandonAtCap)
-          .forEach(copy -> stateOf(copy).headway().abandon());
+          .forEach(copy -> stateOf(copy).watchdog().abandon());
     }
     if (watermarks.take(from, marks)) {
       assigner.wakeAll();

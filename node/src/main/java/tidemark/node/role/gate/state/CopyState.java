@@ -88,7 +88,7 @@ public final class CopyState {
     return channels;
   }
 
-  public ProgressWatchdog headway() {
+  public ProgressWatchdog watchdog() {
     return watchdog;
   }
 

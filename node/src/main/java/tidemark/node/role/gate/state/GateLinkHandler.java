@@ -42,7 +42,7 @@ public final class GateLinkHandler {
 
   /** Watermarks come in. The copies' progress goes out, so that capture can trim the queues. */
   private void withCapture(Message.CaptureHello capture, Message.Marks first) throws IOException {
-    CapturePartition partition = controller.intake().shareOf(capture);
+    CapturePartition partition = controller.watermarks().shareOf(capture);
     Signal changed = controller.captureJoined(partition);
     scope.spawn(
         "durable",
@@ -58,7 +58,7 @@ public final class GateLinkHandler {
 
   /** Apply limits go out, and resolved LSNs come back. */
   private void withApplyNode(Message.ApplyHello apply) throws IOException {
-    ChannelAssigner.Seat seat = scope.own(controller.placer().join(apply.node()));
+    ChannelAssigner.Seat seat = scope.own(controller.assigner().join(apply.node()));
     scope.spawn(
         "cleared",
         () ->

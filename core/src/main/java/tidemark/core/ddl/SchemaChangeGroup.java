@@ -23,7 +23,7 @@ import tidemark.core.schema.Table;
  *       miss the table while the consistent LSN is still before the group's earlier commits.
  * </ul>
  */
-public final class RevisionGroup {
+public final class SchemaChangeGroup {
   /** One schema change of the group, with the catalog that it leads to. */
   public record Member(SchemaChange revision, Lsn commit, SchemaChange.Outcome outcome) {}
 
@@ -32,7 +32,7 @@ public final class RevisionGroup {
   private int remainingChanges;
 
   /** {@code mostChanges} bounds the group's locks and duration: each changed table counts once. */
-  public RevisionGroup(Catalog start, int mostChanges) {
+  public SchemaChangeGroup(Catalog start, int mostChanges) {
     catalog = start;
     remainingChanges = mostChanges;
   }

@@ -11,7 +11,7 @@ import tidemark.it.fixture.Replication;
 import tidemark.lab.rig.Database;
 
 /** What the tests of schema changes share. */
-final class Revisions {
+final class SchemaChanges {
 
   static final String SCHEMA =
       """
@@ -29,7 +29,7 @@ final class Revisions {
       GROUP BY nspname, relname ORDER BY nspname COLLATE "C", relname COLLATE "C"
       """;
 
-  private Revisions() {}
+  private SchemaChanges() {}
 
   static void assertAlike(Replication replication, String step) {
     Database source = replication.source();

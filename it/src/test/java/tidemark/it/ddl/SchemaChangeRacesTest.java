@@ -18,7 +18,7 @@ import tidemark.lab.rig.Database;
 import tidemark.lab.rig.Postgres;
 
 /** Schema changes that overlap with what takes no lock against them. */
-class RevisionRacesTest {
+class SchemaChangeRacesTest {
   /** Each pair overlaps. The second begins and commits while the first is open. */
   private static final List<List<String>> RACES =
       List.of(
@@ -65,7 +65,7 @@ class RevisionRacesTest {
             open.execute("COMMIT");
           }
           replication.awaitOpen();
-          Revisions.assertAlike(replication, race.toString());
+          SchemaChanges.assertAlike(replication, race.toString());
         }
       }
     }

@@ -29,7 +29,7 @@ import tidemark.lab.rig.Wait;
  * the books balanced across its revision, so a reader that saw one apart from the other would know.
  */
 @StartsEarly
-class RevisionsUnderLoadTest {
+class SchemaChangesUnderLoadTest {
 
   private static final List<String> REVISIONS =
       List.of(
