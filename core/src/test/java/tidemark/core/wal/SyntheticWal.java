@@ -18,6 +18,7 @@ import tidemark.core.wal.tuple.StoredType;
 import tidemark.core.wal.tuple.TableLayout;
 
 /** Writes WAL as PostgreSQL 18 does, for one published table {@code (id int4, body text)}. */
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer here is from ByteBuffer.allocate().
 final class SyntheticWal {
   static final Lsn START = new Lsn(1 << 20);
   static final int TABLE = 20_000;

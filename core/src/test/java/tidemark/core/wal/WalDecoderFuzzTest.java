@@ -16,6 +16,7 @@ import tidemark.core.wal.tuple.SourceLayouts;
 import tidemark.core.wal.tuple.UndecodableWalException;
 
 /** Whatever the bytes, the decoder may only give up: no other exception, and no huge allocation. */
+@SuppressWarnings("ByteBufferBackingArray") // The decoder gives each message an array of its own.
 class WalDecoderFuzzTest {
   private static final SourceLayouts LAYOUTS = SyntheticWal.layouts();
   private static final int ROUNDS = Fuzzer.ROUNDS / 5;
