@@ -82,6 +82,8 @@ We measured on PostgreSQL 15 with fsync on, on an otherwise idle machine of 32 c
 | The same as the first DDL of its session | 1.3 to 1.6 ms | **20 to 23 ms** | Missed | |
 
 The goal for loading the schema (the first row) is missed in these cases:
+- After the trigger had learnt to follow [names in values](names-in-values.md) and [generated columns](generated-columns.md), three runs on another machine took
+  7.4, 8.1 and 6.5 s against 2.6, 2.6 and 2.2: **2.85, 3.10 and 3.03 times**, with 1.32 times the WAL.
 - On 4 cores that the source shares with Tidemark and the replica, 3.8 times (one run). In the source's processor time alone, which counts without fsync, 4.7 times.
 - In one transaction, 5.7 times on those 4 cores. `pg_lock_status()` copies every lock, and such a transaction ends up with thousands. It is the only way
   found to learn the present savepoint's transaction id.
