@@ -21,7 +21,7 @@ An unresponsive ZooKeeper server caused 2.6 to 7 s, although no data passes thro
 | **Both kinds of heartbeat must stop** | Chosen. A leader that has lost only ZooKeeper is replaced after 15 s, since it cannot assign channels to workers |
 
 The leader is named in an ordinary ZooKeeper record. A spare takes over with a compare-and-set, which also checks that the leader has written
-no heartbeat in the meantime (`LeaderRecord`, `LeaderElection`).
+no heartbeat in the meantime (`LeaderRecord`). The decisions are in `core.election`, where the [simulation](simulation.md) runs them.
 
 **In theory, this broke the heads' lease.** A gate that is cut off together with a head and some copies used to stop when its ZooKeeper session
 expired. Now it keeps running, and would renew that head's lease for ever. So a lease is counted from the last time at which the gate was *certain*

@@ -7,23 +7,14 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.data.Stat;
+import tidemark.core.election.LeaderObservation;
+import tidemark.core.election.Term;
 
 /**
  * ZooKeeper's record of who leads in one election. It is not tied to a ZooKeeper session, so it
  * survives any outage of ZooKeeper itself.
  */
 final class LeaderRecord {
-  /**
-   * One node's period as the leader.
-   *
-   * @param node empty while no one leads
-   * @param number the version of the record, which every change of leader raises
-   */
-  record Term(String node, int number) {}
-
-  /** One reading of the record. {@code beats} changes with each heartbeat of the leader. */
-  record Sight(Term term, int beats) {}
-
   private final CuratorFramework client;
   private final ElectionId electionId;
   private final String holderPath;
@@ -36,7 +27,7 @@ final class LeaderRecord {
     beatPath = holderPath + "/beat";
   }
 
-  Sight look() throws Exception {
+  LeaderObservation read() throws Exception {
     client.sync().forPath(holderPath);
     Stat beat = client.checkExists().forPath(beatPath);
     if (beat == null) {
@@ -45,22 +36,22 @@ final class LeaderRecord {
       } catch (KeeperException.NodeExistsException e) {
         // Someone else was quicker.
       }
-      return look();
+      return read();
     }
     Stat holder = new Stat();
     byte[] node = client.getData().storingStatIn(holder).forPath(holderPath);
-    return new Sight(
+    return new LeaderObservation(
         new Term(node == null ? "" : new String(node, UTF_8), holder.getVersion()),
         beat.getVersion());
   }
 
   /** Begins a new term, unless anything has changed since it was seen. */
-  Optional<Term> take(Sight seen, String node) throws Exception {
+  Optional<Term> take(LeaderObservation seen, String node) throws Exception {
     try {
       client
           .transaction()
           .forOperations(
-              client.transactionOp().check().withVersion(seen.beats()).forPath(beatPath),
+              client.transactionOp().check().withVersion(seen.heartbeats()).forPath(beatPath),
               client
                   .transactionOp()
                   .setData()
@@ -90,7 +81,7 @@ final class LeaderRecord {
   }
 
   void confirm(Term term) throws Exception {
-    if (!look().term().equals(term)) {
+    if (!read().term().equals(term)) {
       throw new LeadershipLostException(electionId.toString());
     }
   }

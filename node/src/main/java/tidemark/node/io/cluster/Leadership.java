@@ -3,12 +3,12 @@ package tidemark.node.io.cluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.CuratorFramework;
+import tidemark.core.election.ElectionTimeouts;
+import tidemark.core.election.LeaderLease;
+import tidemark.core.election.Term;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.NodeConfig;
 import tidemark.node.base.task.Retry;
@@ -21,47 +21,37 @@ import tidemark.node.base.task.Signal;
  */
 public final class Leadership {
   private static final int ANY_VERSION = -1;
-  private static final long BEAT_NANOS = Duration.ofMillis(200).toNanos();
   private static final long CONFIRM_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long PULSE_NANOS = Duration.ofMillis(100).toNanos();
 
   private final ZooKeeperSession zooKeeper;
   private final CuratorFramework client;
   private final ElectionId electionId;
   private final LeaderRecord leaderRecord;
-  private final LeaderRecord.Term term;
-  private final long predecessorsAssuredNanos;
+  private final Term term;
+  private final ElectionTimeouts timeouts;
 
-  /** For each other candidate, when the last heartbeat that it has acknowledged was sent. */
-  private final Map<NodeConfig, Long> confirmedNanos = new HashMap<>();
-
-  /**
-   * The same, but only while the candidate knew this term as the latest. One that has restarted,
-   * and not yet read ZooKeeper, acknowledges any heartbeat, though it may have led in the meantime.
-   */
-  private final Map<NodeConfig, Long> recognizedNanos = new HashMap<>();
+  /** Guarded by this object. */
+  private final LeaderLease lease;
 
   /** Each wakes a thread that sends heartbeats. */
   private final List<Signal> senders = new ArrayList<>();
 
-  private long beatNanos;
-  private boolean over;
-
   Leadership(
-      ZooKeeperSession zooKeeper, ElectionId electionId, LeaderRecord.Term term, long heardNanos) {
+      ZooKeeperSession zooKeeper,
+      ElectionId electionId,
+      LeaderLease lease,
+      ElectionTimeouts timeouts) {
     this.zooKeeper = zooKeeper;
     this.electionId = electionId;
-    this.term = term;
+    this.lease = lease;
+    this.timeouts = timeouts;
+    term = lease.term();
     client = zooKeeper.client();
     leaderRecord = new LeaderRecord(client, electionId);
-    predecessorsAssuredNanos = heardNanos;
-    beatNanos = heardNanos;
   }
 
   /** Sends heartbeats for the other candidates to see, until the scope ends. */
   synchronized void hold(Scope scope, Config config, List<NodeConfig> rivals) {
-    rivals.forEach(rival -> confirmedNanos.put(rival, beatNanos));
-    recognizedNanos.putAll(confirmedNanos);
     scope.own(this::resign);
     Signal beatDue = new Signal();
     senders.add(beatDue);
@@ -84,16 +74,9 @@ public final class Leadership {
     return term.number();
   }
 
-  /**
-   * The latest time at which this node was certainly the leader: it then sent a heartbeat that
-   * ZooKeeper accepted, or one that every other candidate acknowledged. So any successor knows that
-   * this node was alive until then.
-   */
+  /** See {@link LeaderLease#assuredNanos}. */
   public synchronized long assuredNanos() {
-    long now = System.nanoTime();
-    long byRivals =
-        confirmedNanos.values().stream().min(Comparator.comparing(at -> at - now)).orElse(now);
-    return !over && byRivals - beatNanos > 0 ? byRivals : beatNanos;
+    return lease.assuredNanos(System.nanoTime());
   }
 
   /**
@@ -106,27 +89,22 @@ public final class Leadership {
    */
   public synchronized boolean awaitProof(Duration timeout) throws InterruptedException {
     long asked = System.nanoTime();
-    if (!recognizedNanos.isEmpty()) {
+    if (!lease.isProvenAfter(asked)) {
       senders.forEach(Signal::raise);
     }
-    while (!over && !isProvenAfter(asked)) {
+    while (!lease.isOver() && !lease.isProvenAfter(asked)) {
       long left = asked + timeout.toNanos() - System.nanoTime();
       if (left <= 0) {
         return false;
       }
       TimeUnit.NANOSECONDS.timedWait(this, left);
     }
-    return !over;
-  }
-
-  private boolean isProvenAfter(long nanos) {
-    return beatNanos - nanos > 0
-        || recognizedNanos.values().stream().allMatch(at -> at - nanos > 0);
+    return !lease.isOver();
   }
 
   /** No earlier leader's {@link #assuredNanos} can ever pass this time. */
-  public long predecessorsAssuredNanos() {
-    return predecessorsAssuredNanos;
+  public synchronized long predecessorsAssuredNanos() {
+    return lease.predecessorsAssuredNanos();
   }
 
   /** A new fencing token (epoch), higher than any that a leader in this election has had. */
@@ -215,12 +193,12 @@ public final class Leadership {
    * ZooKeeper still has the term.
    */
   private void keepBeating(boolean watched, Signal due) throws Exception {
-    for (; ; due.await(watched ? BEAT_NANOS : CONFIRM_NANOS)) {
+    for (; ; due.await(watched ? timeouts.zooKeeperHeartbeat().toNanos() : CONFIRM_NANOS)) {
       long sentNanos = System.nanoTime();
       if (watched) {
         leaderRecord.beat(term);
         synchronized (this) {
-          beatNanos = sentNanos;
+          lease.zooKeeperAccepted(sentNanos);
           notifyAll();
         }
       } else {
@@ -237,18 +215,15 @@ public final class Leadership {
       throws IOException, InterruptedException {
     NodeLink link = NodeLink.connect(scope, config, rival);
     Message.Pulse pulse = new Message.Pulse(electionId.toString(), term.number());
-    for (; ; due.await(PULSE_NANOS)) {
+    for (; ; due.await(timeouts.directHeartbeat().toNanos())) {
       long sentNanos = System.nanoTime();
       link.send(pulse);
       int latest = link.receive(Message.Pulse.class).term();
-      if (latest > term.number()) {
-        throw new LeadershipLostException(electionId.toString());
-      }
       synchronized (this) {
-        confirmedNanos.put(rival, sentNanos);
-        if (latest == term.number()) {
-          recognizedNanos.put(rival, sentNanos);
-          notifyAll();
+        lease.rivalAnswered(rival.name(), latest, sentNanos);
+        notifyAll();
+        if (lease.isOver()) {
+          throw new LeadershipLostException(electionId.toString());
         }
       }
     }
@@ -256,7 +231,7 @@ public final class Leadership {
 
   private void resign() throws Exception {
     synchronized (this) {
-      over = true;
+      lease.end();
       notifyAll();
     }
     leaderRecord.vacate(term);

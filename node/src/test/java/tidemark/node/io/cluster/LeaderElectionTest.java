@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.core.election.ElectionTimeouts;
 import tidemark.node.base.config.Config;
 import tidemark.node.base.config.ConfigFile;
 import tidemark.node.base.config.NodeConfig;
@@ -93,7 +94,8 @@ class LeaderElectionTest {
 
     assertThat(first.term().hasEnded()).as("it cannot know").isFalse();
     assertThat(next.number()).isGreaterThan(old.number());
-    assertThat(System.nanoTime() - old.assuredNanos()).isGreaterThan(LeaderElection.SILENCE_NANOS);
+    assertThat(System.nanoTime() - old.assuredNanos())
+        .isGreaterThan(ElectionTimeouts.DEFAULT.silence().toNanos());
     assertThat(old.awaitProof(A_WHILE)).isFalse();
     assertThat(next.awaitProof(PATIENCE)).isTrue();
     assertThat(next.predecessorsAssuredNanos() - old.assuredNanos()).isNotNegative();

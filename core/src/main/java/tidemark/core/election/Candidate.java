@@ -1,0 +1,95 @@
+package tidemark.core.election;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Decides when this node may take over as the leader. It lives as long as the process, through any
+ * number of terms, because it also answers the direct heartbeats of other leaders.
+ */
+public final class Candidate {
+  /** What to do after a reading of ZooKeeper's record. */
+  public enum Decision {
+    WAIT,
+    /** No one leads, or the record names an earlier process of this node. */
+    TAKE_VACANCY,
+    REPLACE_LEADER
+  }
+
+  private final String self;
+  private final List<String> rivals;
+  private final ElectionTimeouts timeouts;
+
+  /** The number of the latest term that this process has read from ZooKeeper; 0 before that. */
+  private int latestTerm;
+
+  private Optional<LeaderObservation> observed = Optional.empty();
+  private long observedNanos;
+
+  /** When the record was first seen as it is now. Its last heartbeat was sent before that. */
+  private long unchangedSinceNanos;
+
+  /** Since when the polls have followed each other without a stall. */
+  private long pollingSinceNanos;
+
+  private long directHeartbeatNanos;
+
+  /** An earlier process of this node may have acknowledged heartbeats until {@code nowNanos}. */
+  public Candidate(String self, List<String> rivals, ElectionTimeouts timeouts, long nowNanos) {
+    this.self = self;
+    this.rivals = List.copyOf(rivals);
+    this.timeouts = timeouts;
+    directHeartbeatNanos = nowNanos;
+  }
+
+  /** Starts to watch the record afresh: at first, after a term, or after ZooKeeper has failed. */
+  public void startWatching() {
+    observed = Optional.empty();
+  }
+
+  /**
+   * Takes in a reading of the record, at the time when it arrived. To act on the decision, begin a
+   * term by a compare-and-set that fails if the record differs from this reading in any way.
+   */
+  public Decision observe(LeaderObservation observation, long nowNanos) {
+    if (observed.isEmpty() || nowNanos - observedNanos > timeouts.stall().toNanos()) {
+      pollingSinceNanos = nowNanos;
+    }
+    if (!observed.equals(Optional.of(observation))) {
+      unchangedSinceNanos = nowNanos;
+    }
+    observed = Optional.of(observation);
+    observedNanos = nowNanos;
+    latestTerm = observation.term().number();
+    // An earlier process of this node is dead, since this one holds its data directory.
+    String leader = observation.term().leader();
+    if (leader.isEmpty() || leader.equals(self)) {
+      return Decision.TAKE_VACANCY;
+    }
+    return isLeaderLost(nowNanos) ? Decision.REPLACE_LEADER : Decision.WAIT;
+  }
+
+  /** Takes in a direct heartbeat, and returns the answer: the latest term known here. */
+  public int acknowledgeHeartbeat(int term, long nowNanos) {
+    if (term >= latestTerm) {
+      directHeartbeatNanos = nowNanos;
+    }
+    return latestTerm;
+  }
+
+  /** The compare-and-set has succeeded. From now on, earlier leaders are told of the new term. */
+  public LeaderLease beginTerm(Term term) {
+    latestTerm = term.number();
+    long lastHeardNanos =
+        directHeartbeatNanos - unchangedSinceNanos > 0 ? directHeartbeatNanos : unchangedSinceNanos;
+    return new LeaderLease(term, rivals, lastHeardNanos);
+  }
+
+  private boolean isLeaderLost(long nowNanos) {
+    long unchanged = nowNanos - unchangedSinceNanos;
+    long polling = nowNanos - pollingSinceNanos;
+    long silent = Math.min(unchanged, nowNanos - directHeartbeatNanos);
+    return (silent > timeouts.silence().toNanos() && polling > timeouts.graceAfterStall().toNanos())
+        || Math.min(unchanged, polling) > timeouts.withoutZooKeeper().toNanos();
+  }
+}

@@ -1,0 +1,69 @@
+package tidemark.core.election;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.junit.jupiter.api.Test;
+import tidemark.core.election.Candidate.Decision;
+
+class CandidateTest {
+  private static final ElectionTimeouts TIMEOUTS = ElectionTimeouts.DEFAULT;
+  private static final long POLL = TIMEOUTS.poll().toNanos();
+  private static final LeaderObservation SILENT = new LeaderObservation(new Term("a", 1), 7);
+
+  private final Candidate spare = new Candidate("b", List.of("a"), TIMEOUTS, 0);
+
+  @Test
+  void aVacancyIsTakenAtOnce() {
+    assertThat(spare.observe(new LeaderObservation(new Term("", 2), 0), 0))
+        .isEqualTo(Decision.TAKE_VACANCY);
+    assertThat(spare.observe(new LeaderObservation(new Term("b", 3), 0), 1))
+        .isEqualTo(Decision.TAKE_VACANCY);
+  }
+
+  @Test
+  void aSilentLeaderIsReplaced() {
+    assertTakesOverAfter(TIMEOUTS.silence(), 0, now -> {});
+  }
+
+  @Test
+  void aLeaderThatHasLostOnlyZooKeeperIsReplacedMuchLater() {
+    assertTakesOverAfter(TIMEOUTS.withoutZooKeeper(), 0, now -> spare.acknowledgeHeartbeat(1, now));
+  }
+
+  @Test
+  void theHeartbeatsOfAnEarlierLeaderDoNotCount() {
+    assertTakesOverAfter(TIMEOUTS.silence(), 0, now -> spare.acknowledgeHeartbeat(0, now));
+  }
+
+  @Test
+  void aCandidateThatWasStalledGivesTheLeaderTimeToBeHeard() {
+    spare.observe(SILENT, 0);
+    assertTakesOverAfter(TIMEOUTS.graceAfterStall(), Duration.ofMinutes(1).toNanos(), now -> {});
+  }
+
+  @Test
+  void aSuccessorKnowsUntilWhenItsPredecessorCanBeAssured() {
+    LeaderLease old = new Candidate("a", List.of("b"), TIMEOUTS, 0).beginTerm(SILENT.term());
+    spare.observe(SILENT, 10);
+    old.rivalAnswered("b", spare.acknowledgeHeartbeat(1, 30), 20);
+
+    LeaderLease next = spare.beginTerm(new Term("b", 2));
+
+    assertThat(old.assuredNanos(40)).isEqualTo(20);
+    assertThat(next.predecessorsAssuredNanos()).isEqualTo(30);
+    old.rivalAnswered("b", spare.acknowledgeHeartbeat(1, 60), 50);
+    assertThat(old.isOver()).isTrue();
+    assertThat(old.assuredNanos(70)).isLessThanOrEqualTo(30);
+  }
+
+  private void assertTakesOverAfter(Duration wait, long start, LongConsumer afterEachPoll) {
+    long now = start;
+    for (; spare.observe(SILENT, now) == Decision.WAIT; now += POLL) {
+      afterEachPoll.accept(now);
+    }
+    assertThat(now - start).isBetween(wait.toNanos() + 1, wait.toNanos() + POLL);
+  }
+}
